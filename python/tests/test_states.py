@@ -395,7 +395,6 @@ if __name__ == "__main__":
 GAIN = 3
 
 
-@pytest.mark.xfail(reason="only the globals that a function's own texts name are sent", strict=True)
 def test_a_global_whose_name_is_computed_is_sent():
     class Gained(kahn.Stage):
         out, which = kahn.Out("i8", 1), "GAIN"
@@ -404,6 +403,39 @@ def test_a_global_whose_name_is_computed_is_sent():
             self.out.write(globals().get(self.which, 1))
 
     assert kahn.Trial(Gained(), most_firings=1).run()["out"][0].tolist() == [3]
+
+
+GAIN_2 = 5
+
+
+@pytest.mark.parametrize(
+    "look_up",
+    [
+        lambda number: globals().get(f"GAIN_{number}", 1),
+        lambda number: 2 * np.float64(3) * globals().get(f"GAIN_{number}", 1),
+        lambda number: 7 if globals().get(f"GAIN_{number}") else 1,
+        lambda number: sum(it for it in globals().values() if isinstance(it, int)),
+    ],
+)
+def test_a_global_that_was_not_sent_fails_by_name(look_up):
+    class Gained(kahn.Stage):
+        out = kahn.Out("i8", 1)
+
+        def fire(self, state):
+            self.out.write(look_up(2))
+
+    with pytest.raises(kahn.StageError, match="found through `globals\\(\\)`, but is not sent"):
+        kahn.Trial(Gained(), most_firings=1).run()
+
+
+def test_a_computed_name_that_the_script_lacks_is_absent():
+    class Gained(kahn.Stage):
+        out, number = kahn.Out("i8", 1), 9
+
+        def fire(self, state):
+            self.out.write(globals().get(f"GAIN_{self.number}", 1))
+
+    assert kahn.Trial(Gained(), most_firings=1).run()["out"][0].tolist() == [1]
 
 
 def moody(limit, order=1):
@@ -441,3 +473,57 @@ def test_a_state_goes_on_referring_to_the_codes_own_objects(limit, order):
     new.restore(saved)
     ((_, token),) = new.fire_apart([])
     assert np.frombuffer(token, np.int64).tolist() == [1, 1, 1, limit, 1, 2]
+
+
+@pytest.mark.parametrize("kind", ["Table", "QTable"])
+def test_a_table_and_its_slice_go_on_sharing_their_columns(kind):
+    from astropy import table, time, units
+
+    def start(state):
+        columns = {
+            "plain": np.arange(4.0),
+            "length": np.arange(4.0) * units.m,
+            "masked": table.MaskedColumn([1, 2, 3, 4], mask=[0, 1, 0, 0], fill_value=9),
+            "time": time.Time(5e4 + np.arange(4), format="mjd"),
+            "text": list("abcd"),
+        }
+        state.whole = getattr(table, kind)(columns, meta={"night": 1})
+        state.whole["plain"].format, state.whole["length"].info.description = ".2f", "of the cable"
+        state.last = state.whole[1:]
+
+    def change(state):
+        state.whole["plain"][3], state.whole["text"][3], state.whole["masked"][2] = 30, "z", np.ma.masked
+        state.last["length"][0], state.last["masked"][0] = state.last["length"][2], 8
+        return [(repr(it), it.meta, it["masked"].fill_value) for it in (state.whole, state.last)]
+
+    class Idle(kahn.Stage):
+        out = kahn.Out("i8", 1)
+
+        def fire(self, state):
+            pass
+
+    instance, plain = Instance(pack(Idle())[0]), types.SimpleNamespace()
+    start(instance.state)
+    start(plain)
+    for _ in range(2):
+        instance.restore(instance.save())
+    assert change(instance.state) == change(plain)
+
+
+@pytest.mark.parametrize("cut", [lambda it: it[1:], lambda it: it.mask[1:], lambda it: it.data[1:]])
+def test_a_masked_array_goes_on_sharing_its_mask(cut):
+    class Idle(kahn.Stage):
+        out = kahn.Out("i8", 1)
+
+        def fire(self, state):
+            pass
+
+    instance, plain = Instance(pack(Idle())[0]), types.SimpleNamespace()
+    for state in (instance.state, plain):
+        state.whole = np.ma.array([1, 2, 3, 4], mask=[0, 1, 0, 0], fill_value=9)
+        state.part = cut(state.whole)
+    for _ in range(2):
+        instance.restore(instance.save())
+    for state in (instance.state, plain):
+        state.whole[1], state.whole[2] = 7, np.ma.masked
+    assert repr(vars(instance.state)) == repr(vars(plain))

@@ -11,6 +11,8 @@ from numpy.lib.array_utils import byte_bounds
 from numpy.lib.stride_tricks import as_strided
 from numpy.typing import NDArray
 
+from .tables import own_attributes
+
 Array = NDArray[Any]
 
 
@@ -41,6 +43,13 @@ class Arrays:
         owner, buffer = (value, None) if type(value) is np.ndarray and value.base is None else _owner_of(view)
         if id(owner) in self._shared or buffer is not None:
             return self._as_view(value, owner, buffer)
+        # A masked array's own pickle has only a copy of its mask.
+        if isinstance(mask := getattr(value, "_mask", None), np.ndarray) and isinstance(
+            value, np.ma.MaskedArray
+        ):
+            if id(_owner_of(mask)[0]) in self._shared:
+                return self._as_view(value, owner, buffer)
+            self.reduce(mask)
         self._spans.setdefault(id(owner), (owner, []))[1].append(
             (0, 1 << 64) if value is owner else byte_bounds(view)
         )
@@ -72,7 +81,7 @@ class Arrays:
         return (
             _view,
             (*arguments, kind),
-            getattr(value, "__dict__", None) or None,
+            own_attributes(value) or None,
             None,
             None,
             _set_attributes,

@@ -13,6 +13,7 @@ from typing import Any
 
 import cloudpickle
 
+from .reflection import mark_unsent, with_inner
 from .stage import Stage
 
 Name = tuple[Any, ...]
@@ -34,6 +35,8 @@ class Code:
         self.classes = unpacker.classes
         """By the id with which each was packed."""
         self.functions = [made for made in unpacker.made if isinstance(made, FunctionType)]
+        for function in self.functions:
+            mark_unsent(function.__globals__)
         self._parts: dict[Name, Any] = {}
         # No `id` among the names may pass to another object.
         self._kept: list[object] = []
@@ -95,11 +98,6 @@ def _parts_of(made: Any) -> Iterator[tuple[Name, object]]:
             yield ("code", code.co_qualname, module, code.co_freevars), code
     else:
         yield ("class", made.__qualname__, made.__module__), made
-
-
-def with_inner(code: CodeType) -> list[CodeType]:
-    inner = [constant for constant in code.co_consts if isinstance(constant, CodeType)]
-    return [code, *(it for constant in inner for it in with_inner(constant))]
 
 
 def _digest(code: CodeType) -> bytes:

@@ -18,6 +18,7 @@ import numpy as np
 
 from .arrays import Array
 from .code import Code
+from .reflection import Unsent
 
 WATCHED_BYTES = 1 << 20
 """Of a larger value, only so much and its length are watched."""
@@ -97,8 +98,12 @@ def values_of(code: Code) -> Iterator[tuple[tuple[str, int], object]]:
 
 
 def _plain(names: Any) -> dict[str, object]:
-    """Without what Python itself keeps there."""
-    return {name: it for name, it in names.items() if not (name.startswith("_") and name.endswith("_"))}
+    """Without what Python itself keeps there, or what was not sent."""
+    return {
+        name: it
+        for name, it in names.items()
+        if not (name.startswith("_") and name.endswith("_") or type(it) is Unsent)
+    }
 
 
 def attributes_of(value: object) -> dict[str, object]:

@@ -12,6 +12,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
+from . import tables
 from .arrays import Arrays, owning
 from .code import CLASS_MAKERS, Code, Name
 from .constants import Constants, Place
@@ -76,6 +77,8 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
                 return functools.reduce, (operator.or_, list(value))
         if isinstance(value, np.ndarray | np.void):
             return self._arrays.reduce(value)
+        if tables.is_table(value):
+            return tables.reduce(value)
         if isinstance(value, CellType):
             # Closures that share a variable must go on sharing it.
             return _cell, (), _contents(value), None, None, _fill_cell

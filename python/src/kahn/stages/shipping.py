@@ -25,9 +25,9 @@ import numpy as np
 from ..errors import StageError
 from . import environment
 from .arrays import Arrays
-from .code import with_inner
 from .instance import Instance
 from .ports import In, Out
+from .reflection import reflected, texts_of
 from .stage import Stage
 
 SPARE_STATE_BYTES = 4096
@@ -158,9 +158,11 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         self._sent: dict[type, None] = {}
         self._lists_subclasses = False
         self._sets: dict[int, _SortedSet] = {}
+        self._texts: set[str] = set()
 
     def pack(self, stage: Stage) -> tuple[bytes, set[str]]:
         try:
+            self._texts = texts_of(stage)
             self.dump(stage)
         except (TypeError, pickle.PicklingError) as error:
             fix = "make files, connections and the like in `open`, not in `__init__` or as globals"
@@ -207,7 +209,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return _cached, (value.__wrapped__, value.cache_parameters())
         reduced = super().reducer_override(value)
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
-            reduced[2][1]["__globals__"].update(_reflected(value))
+            reduced[2][1]["__globals__"].update(reflected(value, self._texts))
         if isinstance(value, type) and reduced is not NotImplemented:
             # cloudpickle gives each class a random name.
             self._classes += 1
@@ -255,20 +257,6 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
                         "its code is sent to the workers"
                     )
                 self._modules.add(name)
-
-
-def _reflected(function: FunctionType) -> dict[str, object]:
-    """What a function that calls `globals` may look up: any that its texts name, and code whose name begins so."""
-    codes, names = with_inner(function.__code__), function.__globals__
-    loaded = {it.argval for code in codes for it in dis.get_instructions(code) if it.opname == "LOAD_GLOBAL"}
-    if "globals" not in loaded - names.keys():
-        return {}
-    texts = tuple(it for code in codes for it in code.co_consts if isinstance(it, str) and it.isidentifier())
-    return {
-        name: value
-        for name, value in names.items()
-        if name in texts or isinstance(value, FunctionType | type) and name.startswith(texts)
-    }
 
 
 class _SortedSet:

@@ -1,0 +1,44 @@
+"""Pickling astropy's tables so that they go on sharing memory with their slices. Their own way copies each column."""
+
+import sys
+from typing import Any
+
+import numpy as np
+
+
+def is_table(value: object) -> bool:
+    """One of a subclass that says itself how it is pickled is not."""
+    table = getattr(sys.modules.get("astropy.table"), "Table", None)
+    hooks = ["__getstate__", "__setstate__", "__reduce__", "__reduce_ex__"]
+    return (
+        table is not None
+        and issubclass(type(value), table)
+        and all(getattr(type(value), hook) is getattr(table, hook) for hook in hooks)
+    )
+
+
+def reduce(table: Any) -> tuple[Any, ...]:
+    # Other objects that serve as columns leave their link to the table behind when they are sliced.
+    columns = {name: it if _is_column(it) else it[:] for name, it in table.columns.items()}
+    return object.__new__, (type(table),), (columns, table.meta), None, None, _fill
+
+
+def _is_column(value: object) -> bool:
+    return isinstance(value, getattr(sys.modules.get("astropy.table.column"), "BaseColumn", ()))
+
+
+def own_attributes(view: object) -> dict[str, object]:
+    """Those of an array. A column's weak links to its table and to itself are made again."""
+    attributes = dict(getattr(view, "__dict__", {}))
+    if _is_column(view):
+        attributes.pop("info", None)
+        attributes["_parent_table"] = None
+    return attributes
+
+
+def _fill(table: Any, parts: tuple[dict[str, object], object]) -> None:
+    columns, meta = parts
+    table.__init__(columns, meta=meta, copy=False)
+    for name, column in columns.items():
+        if isinstance(column, np.ma.MaskedArray):
+            table[name]._mask = np.ma.getmask(column)
