@@ -1,6 +1,6 @@
 """Runs the script of each bug that has been shown, side by side. KAHN names the binary.
 
-A script ends with `RIGHT` and exit 0, or `WRONG` and exit 1. Those in `open.txt` are expected to fail.
+A script ends with `RIGHT` and exit 0, or `WRONG` and exit 1. Those in `open.txt` are expected to say `WRONG`.
 """
 
 import os
@@ -78,15 +78,15 @@ def outcomes(request):
         yield {name: pool.submit(run, name) for name in sorted(names, key=lambda name: name not in LONG)}
 
 
-@pytest.mark.parametrize(
-    "name",
-    [pytest.param(name, marks=[pytest.mark.xfail(reason="open")] * (name in OPEN)) for name in SCRIPTS],
-)
+@pytest.mark.parametrize("name", SCRIPTS)
 def test_script(name, outcomes):
     done = outcomes[name].result()
     print(done.stdout, done.stderr)
     if done.returncode and needs_missing_history(name):
         pytest.xfail("it builds an earlier release, which a shallow clone lacks")
+    # One that crashes, or whose control fails, shows nothing.
+    if name in OPEN and done.returncode == 1 and re.search("^WRONG", done.stdout, re.MULTILINE):
+        pytest.xfail("open")
     assert done.returncode == 0
     assert done.stdout.splitlines()[-1].startswith("RIGHT")
 
