@@ -111,17 +111,18 @@ impl<'a> Comparison<'a> {
     }
 
     /// Refuses the input unless what it skips ends in bytes that were compared. Earlier versions left some bytes with no
-    /// checksum at all, and there it refuses only a whole input that falls short of the stream and matches nowhere.
+    /// checksum at all, and there it refuses only a whole input that falls short of the stream and matches nowhere. They
+    /// also left a long stretch at the stream's end, and a feeder must be able to resume within that.
     pub fn check_end(&self) -> Result<()> {
         let Self { start, reached, matched, .. } = *self;
-        if matched >= reached {
+        if matched >= reached || reached == self.lane.progress(self.source).durable {
             return Ok(());
         }
         let is_covered = {
             let contents = &self.lane.contents.view().state;
             contents.fingerprints(self.source).iter().any(|it| it.offsets.contains(&(reached - 1)))
         };
-        if is_covered || (start == 0 && matched == 0 && reached < self.lane.progress(self.source).durable) {
+        if is_covered || (start == 0 && matched == 0) {
             bail!(self.refusal(format!(
                 "the source has freed bytes {matched} to {reached}, so it is unknown whether the input differs there"
             )));
