@@ -6,6 +6,14 @@ Found by earlier testers (models): K16, K18 and K20.
 - **Cause:** The log learnt what such a sink had read only afterwards.
 - **Fix:** It learns it first. A sink reads only tokens whose positions and checksum its own run has had committed, and every later run repeats those before a stop, a `set` or a mend. `Fresh` needs a commit that was asked for within the last second. A frozen run hands back what it has not read. This holds under `trust_all` too.
 - **Tests:** `crates/kahn/tests/own_kinds/fencing.rs`. Their first form passed without the fix, since a paced source catches up past the old rows at once. With a slow source, the two about old rows fail without it, 3 times of 3.
-- **Cost:** Such a sink gets at most one queue's worth for each commit, stands still while there is no leader, and keeps the log busy. On a crowded machine, one with a queue of one token wrote 51 rows a second; with the default 116,000, and with 16 MiB 138,000.
+- **Cost:** Such a sink stands still while there is no leader, and keeps the log busy.
 - **What lost:** A lease by the clock lets a cut-off worker write for its length, and still tells the log too late. Permitting positions that don't exist yet would be faster, but a replay of quiet input might never reach them.
 - **What cannot be fixed here:** A worker that is paused inside the sink's own `start`, or just between the check and that call, finishes it when it wakes. Only the place that it writes to can refuse that.
+
+## A small queue held such a sink to hundreds of rows a second
+
+- **Found by:** The control of `tests/bugs/operator/upgrade_swaps_own_file_kinds_for_built_in_ones.py`, which timed out. That script is the test.
+- **Cause:** A permit covers only tokens that have arrived, so the sink got one queueful for each commit: 51 rows a second with a queue of one token, on a crowded machine.
+- **Fix:** When a permit comes that covers most of a full queue, and is less than four commits' worth of work, the queue's share is quadrupled, as slack.
+- **What failed:** At first it did so with no event, and the simulator found stated capacities that grew in silence. It is now a `grow` event, with the reason `log`.
+- **Cost:** That queue can pass its stated capacity, by up to 16 MiB of the discretionary part. There is no other way to keep K18: a token must wait somewhere between being summed and being written, and the rate is what waits there over the time of a commit.

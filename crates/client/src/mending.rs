@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -122,9 +122,20 @@ impl Client {
                     }
                 }
                 Some(Err(_)) if !can_run && !job.state.has_stopped() && self.has_leader().await? => {}
+                // It runs once more, only to come to a stand.
+                Some(Err(_)) if job.state.has_stopped() && !*has_asked && self.has_leader().await? => {
+                    let resume = |now: &Job| {
+                        ensure!(!now.lacks_archive(), "the list of the sinks of job `{name}` cannot be read");
+                        let archive = now.archive.as_ref().map(|_| now.to_archive());
+                        let change = JobChange::ResumeToPause(difference.affected(), archive);
+                        Ok((now.mends == job.mends && now.state == job.state)
+                            .then(|| Change::Job(name.clone(), change)))
+                    };
+                    *has_asked = self.try_to_change_job(name, resume).await?;
+                }
                 Some(Err(why)) if !can_run => {
                     return Err(refuse(anyhow::anyhow!(
-                        "{why:#}\nresume it with its old network and build, and mend it while it runs"
+                        "{why:#}\nit must replay what it has saved to be mended, so start workers with its old build, and try again"
                     )));
                 }
                 _ if job.pause.is_none() && !std::mem::replace(has_asked, true) => {
@@ -141,7 +152,7 @@ impl Client {
                 let cause = status.cause.or(status.stall.map(|stall| stall.cause));
                 let cause = cause.unwrap_or("it is still replaying, or has a backlog on disk");
                 return Err(refuse(anyhow::anyhow!(
-                    "it has not come to a stand, and goes on as it was: {cause}"
+                    "it has not come to a stand, and is left as it was: {cause}"
                 )));
             }
         }

@@ -65,6 +65,8 @@ pub enum Directive {
     Predict(Prediction),
     /// Follow the waits from this process, and report them under this number.
     Why(ProcessId, u64),
+    /// Before the start: do no more than it takes to repeat what is saved.
+    OnlyRepeat,
 }
 
 /// How a process is stopped in time. The numbers are as in [`Notice::FailsAt`].

@@ -15,6 +15,7 @@
 //! | `snapshots` | the checkpoints under way, and older snapshots |
 //! | `staging` | who waits for room on the way to the store |
 //! | `permits` | the request for leave to write outside the store |
+//! | `repeating` | who is needed, in a run that only repeats |
 //! | `detection` | the deadlock detector, and its view of the rest |
 //!
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
@@ -37,6 +38,7 @@ mod pausing;
 mod permits;
 mod processes;
 mod relay;
+mod repeating;
 mod restore;
 mod route;
 mod run;
@@ -267,6 +269,8 @@ impl Shard {
                 self.survey(holds, with_settings, &watched)
             }
             Directive::Freeze(changed) => self.freeze(&changed),
+            Directive::OnlyRepeat if matches!(self.phase, Phase::Failed) => {}
+            Directive::OnlyRepeat => _ = self.repeating(),
             Directive::Doom(process, doom) => self.doom(process, doom),
             Directive::ReportHang(least) => self.report_hang(least),
             Directive::Setting(number, order) => self.obey_setting(number, order),

@@ -88,6 +88,8 @@ pub enum ChannelMessage {
     Rewindable,
     /// To such a writer: the reader has a backlog, or feeds one.
     Rewind(Rewind),
+    /// In a run that only repeats: to the writer, the tokens below this index are needed; to the reader, with none, room is.
+    Want(Option<u64>),
 }
 
 /// For each [`Home`], the position at or before which a writer should put its markers, or `u64::MAX` for any.

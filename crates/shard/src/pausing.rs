@@ -11,6 +11,7 @@ use kahn_protocol::time::Time;
 use crate::Shard;
 use crate::index::ProcessIndex;
 use crate::processes::{Process, Wait};
+use crate::repeating::Repeating;
 use crate::run::QUANTUM;
 use crate::snapshots::Snapshots;
 
@@ -21,6 +22,7 @@ const STOPPED: Doom = Doom::HangsAt(0);
 pub(crate) struct Pausing {
     is_frozen: bool,
     doomed: BTreeMap<ProcessIndex, Doom>,
+    pub repeating: Option<Repeating>,
 }
 
 impl Pausing {
@@ -81,7 +83,10 @@ impl Shard {
     /// Whether a process may fire. If not, this also sets what it waits for.
     #[cold]
     pub(crate) fn may_fire_while_pausing(&mut self, index: ProcessIndex) -> bool {
-        let Some(Pausing { is_frozen, doomed }) = &self.pausing else { return true };
+        if !self.may_repeat(index) {
+            return false;
+        }
+        let Some(Pausing { is_frozen, doomed, .. }) = &self.pausing else { return true };
         let process = &self.processes[index];
         if *is_frozen {
             self.block(index, Wait::Saving);

@@ -4,15 +4,19 @@
 //! run. [`Channels`](crate::channels::Channels) keeps what each sink may read; here the shard asks and is answered.
 
 use kahn_protocol::directive::{Notice, Permit};
+use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::time::{SECOND, Time};
 
-use crate::index::ProcessIndex;
+use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::Wait;
 use crate::{Phase, Shard};
 
 /// Leave to start afresh is good for this long after it was asked for, which is less than it takes to replace a silent
 /// worker. It doubles whenever the log was slower than that.
 const FRESH_FOR: Time = SECOND;
+/// A sink's queues get more room until a queueful keeps it busy for this many waits for the log.
+const WAITS_OF_WORK: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -22,6 +26,8 @@ pub(crate) struct Permits {
     /// When the last one that came was asked for, and how many have been too old for a fresh start.
     last: Option<Time>,
     stale: u32,
+    /// How long the last one took to come.
+    waited: Time,
 }
 
 impl Shard {
@@ -58,12 +64,52 @@ impl Shard {
 
     pub(crate) fn take_permit(&mut self, permit: Permit) {
         (self.permits.is_asking, self.permits.last) = (false, Some(permit.asked_at));
+        // One long wait is an outage, which no queue grows for.
+        let waited = self.now - permit.asked_at;
+        let wait = std::mem::replace(&mut self.permits.waited, waited).min(waited);
         for (id, consumed) in permit.sinks {
             let index = self.processes.find(id).expect("it asked for its own");
+            self.widen_for_permits(index, &consumed.positions, wait);
             self.channels.permit(self.processes[index].output(0), consumed.positions);
         }
         for index in self.permits.sinks.clone() {
             self.release(index);
+        }
+    }
+
+    /// A permit covers only tokens that have arrived, so a small queue would hold its sink to a few for each commit.
+    fn widen_for_permits(&mut self, index: ProcessIndex, permitted: &[u64], wait: Time) {
+        let process = &self.processes[index];
+        let unread = |(queue, until): (QueueIndex, &u64)| {
+            (queue, until.saturating_sub(self.channels.queue(queue).head()))
+        };
+        let unread = Vec::from_iter(process.inputs().zip(permitted).map(unread));
+        let firings = |&(queue, tokens): &(QueueIndex, u64)| {
+            tokens / u64::from(self.channels[queue].footprint.read_tokens.max(1))
+        };
+        let work = unread.iter().map(firings).max().unwrap_or(0).saturating_mul(process.firing_time);
+        let sink = process.id;
+        for (queue, tokens) in unread.into_iter().filter(|_| work < WAITS_OF_WORK * wait) {
+            let from = self.channels[queue].share;
+            if 2 * tokens >= self.channels.queue(queue).len()
+                && self.capacity.widen_if_full(&mut self.channels, queue)
+            {
+                self.note_room(queue);
+                let (channel, to, cycle) =
+                    (self.channels[queue].channel, self.channels[queue].share, vec![sink]);
+                let grew = Grew {
+                    channel,
+                    from,
+                    to,
+                    reason: GrowthReason::Log,
+                    has_spilled: false,
+                    stalled: wait,
+                    cycle,
+                };
+                if self.capacity.is_stated(queue) {
+                    self.outbox.notify(Notice::Finding(Finding::Grew(vec![grew])));
+                }
+            }
         }
     }
 

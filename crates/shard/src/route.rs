@@ -46,10 +46,13 @@ impl Shard {
                 self.channels.take_credit(queue, credit);
                 self.note_tokens(queue);
                 self.note_room(queue);
+                self.spur(self.channels[queue].owner());
             }
+            ChannelMessage::Want(tokens) => self.take_want(queue, tokens),
             ChannelMessage::Close => {
                 let useless = self.close(queue);
                 self.end_processes(useless.into_iter().collect());
+                self.spur(self.channels[queue].owner());
             }
             ChannelMessage::Rewindable => {
                 self.older.note_rewindable(queue, &self.processes, &self.channels, &mut self.outbox)
@@ -218,6 +221,9 @@ impl Shard {
     pub(crate) fn block(&mut self, process: ProcessIndex, wait: Wait) {
         self.processes.block(process, wait, self.now);
         self.watch(process);
+        if matches!(wait, Wait::Read(_) | Wait::Write(_)) {
+            self.spur(process);
+        }
     }
 
     #[inline]

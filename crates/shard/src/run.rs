@@ -246,6 +246,7 @@ impl Shard {
     pub(crate) fn most_firings(&self, index: ProcessIndex) -> u64 {
         let (process, queues) = (&self.processes[index], self.channels.queues());
         let allowed = process.firings_allowed(queues).min(self.firings_permitted(index));
+        let allowed = allowed.min(self.firings_to_repeat(index));
         QUANTUM_FIRINGS.min(allowed).min(process.firings_before_setting(queues))
     }
 

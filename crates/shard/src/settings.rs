@@ -14,7 +14,11 @@ impl Shard {
             return;
         }
         let answer = match order {
-            SettingOrder::AskAboutReplay => SettingAnswer::Replaying(self.is_replaying()),
+            SettingOrder::AskAboutReplay => {
+                // A queue that spills, or whose share falls, comes to lack room with no news of that.
+                self.processes.indexes().for_each(|index| self.spur(index));
+                SettingAnswer::Replaying(self.is_replaying())
+            }
             // An audit only repeats, and must get as far as the last run.
             SettingOrder::Hold { .. } if self.is_auditing => return,
             SettingOrder::Hold { round, processes, further } => {

@@ -281,6 +281,7 @@ impl Job {
             }
             JobChange::Resubmit(options) if !self.state.is_final() && self.archive.is_none() => {
                 (self.options, self.most_workers, self.most_memory, self.deaths) = (*options, 0, 0, 0);
+                self.pause.iter_mut().for_each(|pause| pause.stopped = None);
                 if !is_live {
                     self.pause = None;
                     // One that was cancelled before it began has nothing to resume.
@@ -317,10 +318,27 @@ impl Job {
                 self.settings.extend_from_slice(changes)
             }
             JobChange::AskToPause(changed) if is_live => {
-                self.pause.get_or_insert(super::Pause { changed: changed.clone(), is_ready: false });
+                self.pause.get_or_insert(super::Pause {
+                    changed: changed.clone(),
+                    is_ready: false,
+                    stopped: None,
+                });
+            }
+            JobChange::ResumeToPause(changed, archive) if !is_live => {
+                let (options, stopped) = (self.options, Some((self.state, self.cause.clone())));
+                let reopen = |archive| JobChange::Reopen(options, archive);
+                self.apply(&archive.clone().map_or(JobChange::Resubmit(options), reopen), time);
+                if !self.state.has_stopped() {
+                    self.pause = Some(super::Pause { changed: changed.clone(), is_ready: false, stopped });
+                }
             }
             JobChange::Free(offsets) => raise(&mut self.freed, offsets),
-            JobChange::EndPause if is_live && self.pause.is_some() => self.end_pause(time),
+            JobChange::EndPause if is_live && self.pause.is_some() => {
+                match self.pause.take().and_then(|pause| pause.stopped) {
+                    Some(stopped) => ((self.state, self.cause), self.stopped_at) = (stopped, Some(time)),
+                    None => self.end_pause(time),
+                }
+            }
             JobChange::Mend(mend) if !self.state.is_final() => self.mend((**mend).clone(), time),
             JobChange::Begin(run) if is_live => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);

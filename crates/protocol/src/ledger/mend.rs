@@ -15,6 +15,9 @@ pub struct Pause {
     pub changed: Vec<ProcessId>,
     /// Whether the job's checkpoint is that one.
     pub is_ready: bool,
+    /// If the job runs only for this: how and why it had stopped. It does so again, unless it is mended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped: Option<(JobState, Option<String>)>,
 }
 
 /// Where a job's old network ended and its new one began.

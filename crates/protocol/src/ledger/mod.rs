@@ -29,7 +29,7 @@ pub use self::tails::{FOLLOWING_SECONDS, Keep, Tail};
 use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.
-pub const LEDGER_VERSION: u32 = 5;
+pub const LEDGER_VERSION: u32 = 6;
 
 /// Drawn at random at each start of a worker or a client.
 pub type WorkerId = u64;

@@ -79,6 +79,8 @@ pub enum JobChange {
     AskToSet(Vec<SettingChange>),
     /// A user asks it to stand still, so that these processes can be changed.
     AskToPause(Vec<ProcessId>),
+    /// The same for a job that has stopped, with its archive if it has one. It runs only to repeat what it has saved.
+    ResumeToPause(Vec<ProcessId>, Option<Archive>),
     /// It goes on as it was.
     EndPause,
     /// It goes on with another network.

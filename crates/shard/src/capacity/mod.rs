@@ -29,6 +29,9 @@ use crate::spill::Sizes;
 const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
+/// A queue whose tokens wait for the log grows by this factor, up to this share.
+const FACTOR_FOR_LOG: u64 = 4;
+const LARGEST_FOR_LOG: u64 = 16 << 20;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
 /// While cycles take turns, a share above this part of the budget needs the turn, which lasts so long after a growth.
 const TURN_PART: u64 = 32;
@@ -392,6 +395,22 @@ impl Capacity {
             raised.extend(wishes.into_iter().map(|(index, _)| index));
         }
         raised
+    }
+
+    /// Gives slack to a queue whose tokens wait for the log, whatever its stated capacity. Returns whether it has.
+    pub fn widen_if_full(&mut self, channels: &mut Channels, index: QueueIndex) -> bool {
+        let (end, budget) = (&channels[index], self.budget());
+        let room = Rank::Other.room(budget.room_for(Claim::Unclaimed), discretionary(budget.limit()));
+        let share = end.share.max(end.footprint.sizes.heaviest()).saturating_mul(FACTOR_FOR_LOG);
+        let more = share.min(LARGEST_FOR_LOG).saturating_sub(end.share).min(room);
+        let is_wider = end.is_channel()
+            && self.grants[index].pinned == 0
+            && 2 * channels.queue(index).weight() > end.share
+            && more >= end.share.max(end.footprint.sizes.heaviest())
+            && self.add_slack(channels, index, more);
+        // It will stay full, which is no reason to take that back soon.
+        self.grants[index].regrowths += u32::from(is_wider);
+        is_wider
     }
 
     /// Returns whether the queue's share has risen.

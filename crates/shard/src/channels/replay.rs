@@ -74,11 +74,19 @@ impl Channels {
     /// The tokens that a queue's writer has yet to write again for its reader, or 1 until it has learnt how many.
     pub fn reader_ahead_by(&self, index: QueueIndex) -> u64 {
         let (end, queue) = (&self.ends[index], &self.queues[index]);
-        match &end.far {
-            _ if end.closed || queue.ending().is_some() => 0,
-            Far::Reader(outbound) if outbound.credit.is_none() => 1,
-            _ => queue.head().saturating_sub(queue.pushed()),
+        if end.closed || queue.ending().is_some() {
+            0
+        } else if self.awaits_reader(index) {
+            1
+        } else {
+            queue.head().saturating_sub(queue.pushed())
         }
+    }
+
+    /// Whether a queue's writer has yet to learn where its reader, in another shard, stands.
+    pub fn awaits_reader(&self, index: QueueIndex) -> bool {
+        let end = &self.ends[index];
+        !end.closed && matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
     }
 
     /// Whether the writer has been found to write other tokens than the reader had.

@@ -100,7 +100,9 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
     let was_still = std::mem::replace(still_rises, still_rises.saturating_sub(1)) > 0;
     assert!(to > from, "channel {channel} grew from {from} to {to}");
     judge_headway(picture, grew);
-    assert!(grew.cycle.contains(&picture.graph.channel(channel).writer) || reason == GrowthReason::Predicted);
+    let GraphChannel { writer, reader, .. } = picture.graph.channel(channel);
+    let held_up = if reason == GrowthReason::Log { reader } else { writer };
+    assert!(grew.cycle.contains(held_up) || reason == GrowthReason::Predicted);
     let cycle = from_least(grew.cycle.clone());
     match reason {
         GrowthReason::Deadlock => {
@@ -138,6 +140,14 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             let proofs = picture.deadlock_growths;
             assert!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} deadlocks");
             "growths: predicted"
+        }
+        GrowthReason::Log => {
+            let kind = &picture.graph.process(grew.cycle[0]).kind;
+            assert_eq!(
+                kind, "outside",
+                "channel {channel} grew for the log, which its reader does not wait for"
+            );
+            "growths: for the log"
         }
     }
 }

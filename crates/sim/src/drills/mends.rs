@@ -10,7 +10,7 @@ use crate::scenario::{Scenario, Workload};
 use crate::world::World;
 
 /// Each seed's scenario is changed in some way first. With `TRACE`, only that seed runs, and prints all that happens.
-fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
+fn mend_often(cancels: bool, change: impl Fn(&mut Scenario) + Sync) -> Tally {
     let traced = std::env::var("TRACE").ok().map(|seed| seed.parse::<u64>().unwrap());
     let simulate = |seed: u64| {
         let mut random = fastrand::Rng::with_seed(seed);
@@ -24,7 +24,9 @@ fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
         OUTSIDE.take();
         let trace = traced.is_some();
         trace!(trace, 0, "{scenario}");
-        let run = kahn_process::engine::guarded(|| Ok(World::new(&scenario, random, trace).run().tally));
+        let mut world = World::new(&scenario, random, trace);
+        world.cancels_to_mend = cancels;
+        let run = kahn_process::engine::guarded(|| Ok(world.run().tally));
         let tally = run.unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
         let is_left_over = OUTSIDE.take().values().any(|rows| rows.written.len() > rows.synced);
         let has_ended = tally.count("stops that leave a loop running") == 0;
@@ -43,7 +45,7 @@ fn mend_often(change: impl Fn(&mut Scenario) + Sync) -> Tally {
 
 #[test]
 fn users_sinks_write_the_same_bytes_in_every_run() {
-    let tally = mend_often(|scenario| {
+    let tally = mend_often(false, |scenario| {
         for Workload { network, graph, .. } in &mut scenario.workloads {
             let kinds = network.processes.iter_mut().map(|process| &mut process.kind);
             let kinds = kinds.chain(graph.processes.iter_mut().map(|process| &mut process.kind));
@@ -51,11 +53,12 @@ fn users_sinks_write_the_same_bytes_in_every_run() {
         }
     });
     assert!(tally.count("mends that changed output") > 0, "no mend changed any output:\n{tally}");
+    assert!(tally.count("growths: for the log") > 0, "every queue held its sink back:\n{tally}");
 }
 
 #[test]
 fn stages_come_and_go_among_backlogs_and_initial_tokens() {
-    let tally = mend_often(|_| {});
+    let tally = mend_often(false, |_| {});
     for reached in [
         "mends that add a stage",
         "mends that remove a stage",
@@ -66,4 +69,10 @@ fn stages_come_and_go_among_backlogs_and_initial_tokens() {
     ] {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }
+}
+
+#[test]
+fn a_cancelled_job_repeats_what_it_had_saved_and_is_mended() {
+    let tally = mend_often(true, |_| {});
+    assert!(tally.count("mends of a cancelled job") > 0, "no cancelled job was mended:\n{tally}");
 }

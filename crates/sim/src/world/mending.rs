@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::checkpoint::{self, PieceEntry};
-use kahn_protocol::ledger::{Extent, Job, JobChange};
+use kahn_protocol::ledger::{Extent, Job, JobChange, JobState};
 use kahn_protocol::mend::{self, Carried, Difference, Packer, Unaligned, Version};
 
 use super::World;
@@ -42,6 +42,12 @@ impl<'a> World<'a> {
 
     /// Tries each job's checkpoint as it is, and otherwise asks for one that will do.
     pub(super) fn go_on_mending(&mut self) {
+        for index in 0..self.checkers.len() {
+            if self.cancels_to_mend && self.checkers[index].job().state == JobState::Cancelled {
+                self.resubmit(index);
+                self.mishaps.calm.disturb(Reach::Log, self.now);
+            }
+        }
         for (index, mut wishes) in std::mem::take(&mut self.mends) {
             let job = self.checkers[index].job().clone();
             if job.state.is_final() || self.checkers[index].checkpoint_lost_until > 0 {
@@ -119,7 +125,12 @@ impl<'a> World<'a> {
                     if self.random.u32(..8) == 0 {
                         return false;
                     }
-                    self.change_job(index, JobChange::AskToPause(difference.affected()));
+                    if self.cancels_to_mend {
+                        self.change_job(index, JobChange::Cancel);
+                        self.change_job(index, JobChange::ResumeToPause(difference.affected(), None));
+                    } else {
+                        self.change_job(index, JobChange::AskToPause(difference.affected()));
+                    }
                 }
                 self.mishaps.calm.disturb(Reach::Log, self.now);
                 return true;
@@ -182,6 +193,8 @@ impl<'a> World<'a> {
         });
         self.checkers[index].note_mend(workload, change, checkpoint.as_ref(), &self.storage.objects);
         self.tally.add(if job.pause.is_some() { "mends after a pause" } else { "mends without a pause" }, 1);
+        let was_stopped = job.pause.as_ref().is_some_and(|pause| pause.stopped.is_some());
+        self.tally.add("mends of a cancelled job", was_stopped.into());
         self.change_job(index, JobChange::Mend(difference.record(job, checkpoint).into()));
         self.mishaps.calm.disturb(Reach::Log, self.now);
         false

@@ -102,6 +102,8 @@ pub struct World<'a> {
     mishaps: Mishaps,
     /// By job: what a user is about to change, the next last.
     mends: BTreeMap<usize, Vec<mending::Wish<'a>>>,
+    /// Whether that user cancels a job, where another would have it stand still.
+    pub cancels_to_mend: bool,
     /// By job.
     checkers: Vec<Checker<'a>>,
     availability: Availability,
@@ -138,6 +140,7 @@ impl<'a> World<'a> {
             storage: Storage::new(log_length),
             mishaps: Mishaps::new(scenario),
             mends: BTreeMap::new(),
+            cancels_to_mend: false,
             checkers: scenario
                 .workloads
                 .iter()

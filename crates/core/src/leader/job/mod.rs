@@ -576,7 +576,7 @@ impl Job {
         match outcome {
             Outcome::Ready => {
                 run.findings.known_deadlocks = self.deadlocks.clone();
-                Self::doom(&self.rescue, scope, run);
+                Self::restrain(&self.rescue, scope, run);
                 run.start(scope, placement, std::mem::take(&mut self.moves), None);
                 if self.audit.is_none() && self.rescue.is_none() {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);

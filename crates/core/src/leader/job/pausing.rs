@@ -72,7 +72,10 @@ impl Job {
     }
 
     /// For a run that is about to start.
-    pub(super) fn doom(rescue: &Option<Rescue>, scope: &mut Scope, run: &Run) {
+    pub(super) fn restrain(rescue: &Option<Rescue>, scope: &mut Scope, run: &Run) {
+        if scope.job.pause.as_ref().is_some_and(|pause| pause.stopped.is_some()) {
+            run.roster.direct(scope.io, &Directive::OnlyRepeat);
+        }
         let Some(rescue) = rescue else { return };
         rescue.dooms.tell(scope.io, &run.roster);
         // Whatever else has held it up meanwhile is over.
