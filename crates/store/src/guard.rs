@@ -151,6 +151,12 @@ impl Guard {
         self.mark().await
     }
 
+    /// As [`Guard::mark`], for other processes' appends too.
+    pub async fn mark_all(&self) -> Result<()> {
+        self.has_unmarked_appends.store(true, SeqCst);
+        self.mark().await
+    }
+
     /// Returns once the store would notice the loss of any append so far.
     pub async fn mark(&self) -> Result<()> {
         let mut has_marked = self.has_marked.lock().await;

@@ -9,7 +9,7 @@ use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
-use crate::log::{EtcdLog, Witness};
+use crate::log::{Copies, EtcdLog, Witness};
 use crate::marks::Marks;
 use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
@@ -131,10 +131,19 @@ impl Site {
         };
         let marks = self.marks(&objects, &mut found, claim).await?;
         found.read_only.clone().map_or(Ok(()), Err)?;
+        let mut lead = None;
         match (marks, &adoption) {
             (None, _) => {}
             // A log that cannot be read costs no key.
-            (marks, Some(Adoption::Restored(_))) => drop(unguarded(&found, &marks)?.read(1).await?),
+            (Some(marks), Some(Adoption::Restored(_))) => {
+                let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
+                // No process may start on the log before it has caught up. This fails if none could anyway.
+                if !found_lead.is_empty() {
+                    _ = marks.denounce().await;
+                }
+                unguarded(&found, &Some(marks))?.read(1).await?;
+                lead = Some(found_lead);
+            }
             (Some(marks), Some(Adoption::Moved)) => marks.check_copy().await?,
             (Some(marks), _) => marks.check().await?,
         }
@@ -155,8 +164,14 @@ impl Site {
             })
             .await?;
         }
+        if let Some((lead, marks)) = lead.zip(marks.as_ref()) {
+            lead.give_to(&marks.home).await?;
+        }
         append(&unguarded(&found, &marks)?, record).await?;
         if let Some(marks) = marks {
+            if let Err(error) = Copies::new(marks.home.clone(), &objects).begin_anew().await {
+                tracing::warn!("cannot copy the log to the store: {error}");
+            }
             marks.accept().await?;
         }
         Ok(found)

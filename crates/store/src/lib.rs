@@ -51,7 +51,7 @@ mod tls;
 
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};
-pub use log::{Log, Share, Tail};
+pub use log::{FLEETING_LOGS, Log, Share, Tail};
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;
 pub use store::{ReadBack, Store};

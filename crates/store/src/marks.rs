@@ -149,14 +149,14 @@ impl Marks {
         };
         let success = vec![Operation::put(&key, padded(next))];
         let step = Transaction { compare: vec![unchanged], success, failure: Vec::new() };
-        // Otherwise another process is at it.
-        if self.home.transact(step).await?.succeeded {
-            self.objects.put(&padded(next), Vec::new()).await?;
-            let compare = vec![Compare::text(&key, Relation::Equal, padded(next))];
-            let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
-            self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;
-            self.objects.delete_all(&names).await?;
+        if !self.home.transact(step).await?.succeeded {
+            // Another process has raised it since the look, but may never get further.
+            return self.objects.put_again(&padded(in_etcd + 1), Vec::new()).await;
         }
-        Ok(())
+        self.objects.put(&padded(next), Vec::new()).await?;
+        let compare = vec![Compare::text(&key, Relation::Equal, padded(next))];
+        let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
+        self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;
+        self.objects.delete_all(&names).await
     }
 }

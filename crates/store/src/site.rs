@@ -14,7 +14,7 @@ use crate::files::{self, Staged, off_thread};
 use crate::guard::Guard;
 use crate::home::{Claim, Home};
 use crate::location::Location;
-use crate::log::{Absence, Backend, DirectoryLog, EtcdLog, NamedLogs};
+use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, NamedLogs};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
 use crate::objects::Objects;
@@ -139,6 +139,7 @@ impl Site {
         home: Option<Arc<Home>>,
         guard: Arc<Guard>,
     ) -> Result<Store> {
+        let copies = home.clone().map(|home| Copies::new(home, &objects));
         let (log, named_logs, credentials) = match (home, &self.location) {
             (Some(home), _) => {
                 let log = EtcdLog::new(home.clone(), &descriptor.cluster, objects.within(LOG));
@@ -166,6 +167,7 @@ impl Site {
             objects,
             log,
             named_logs,
+            copies,
         })))
     }
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::descriptor::Descriptor;
 use crate::guard::Guard;
 use crate::location::Location;
-use crate::log::NamedLogs;
+use crate::log::{Copies, NamedLogs};
 use crate::objects::{DISBELIEF, Objects};
 use crate::place::Place;
 use crate::settings::Settings;
@@ -45,6 +45,8 @@ pub(crate) struct Parts {
     pub objects: Objects,
     pub log: Log,
     pub named_logs: NamedLogs,
+    /// A log in the directory is restored with the objects, and needs none.
+    pub copies: Option<Copies>,
 }
 
 impl Store {
@@ -138,14 +140,28 @@ impl Store {
 
     /// Deletes those of the objects that exist, with a listing for each of their folders and a call for each thousand.
     pub async fn delete_all(&self, names: &[String]) -> Result<()> {
-        self.0.guard.may_delete().await?;
+        self.prepare_to_free().await?;
         self.0.objects.delete_all(names).await
     }
 
     /// Deletes all of the objects in a folder, at any depth, with what crashed writers left there.
     pub async fn remove_folder(&self, folder: &str) -> Result<()> {
-        self.0.guard.may_delete().await?;
+        self.prepare_to_free().await?;
         self.0.objects.remove_folder(folder).await
+    }
+
+    /// Comes before freeing what the logs no longer need. It copies logs that are in etcd to the store, so that a restored
+    /// etcd won't need it either. A full store must get its room back, so a copy that fails stops nothing.
+    pub async fn prepare_to_free(&self) -> Result<()> {
+        self.0.guard.may_delete().await?;
+        if let Some(copies) = &self.0.copies
+            && let Err(error) = self.0.guard.heed(copies.make().await)
+        {
+            tracing::warn!(
+                "cannot copy the log to the store, for a restore of etcd to catch up from: {error}"
+            );
+        }
+        self.0.guard.may_write()
     }
 
     /// The full names of the objects in a folder at any depth, sorted. `jobs/x` doesn't cover `jobs/xy`.
@@ -195,6 +211,12 @@ impl Store {
     /// this is for a process that is about to exit.
     pub async fn mark_appends(&self) -> Result<()> {
         self.0.guard.mark().await
+    }
+
+    /// Like [`Store::mark_appends`], for all that the logs hold, whoever appended it. Call it before telling a
+    /// sender that it may let go of its input.
+    pub async fn mark_logs(&self) -> Result<()> {
+        self.0.guard.mark_all().await
     }
 
     /// Returns when a call has found that this process must [open the store anew](Error::is_superseded).

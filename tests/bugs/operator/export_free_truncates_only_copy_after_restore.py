@@ -50,6 +50,8 @@ def trial(restore):
             if restore == "etcd and the objects":
                 shutil.rmtree(store)
                 site.run("cp", "-a", "backup", store)
+            elif restore == "etcd, with no copy to catch up from":
+                shutil.rmtree(store / "log/copies")
             site.kahn(store, "init", "--restored")
         export = site.kahn(store, "export", "night", "archive", "--free", check=False)
         left = archive.read_bytes()
@@ -60,7 +62,8 @@ def trial(restore):
 
 
 assert trial(None), "the control fails"
-lost = [what for what in ["etcd and the objects", "etcd alone"] if not trial(what)]
+WAYS = ["etcd and the objects", "etcd alone", "etcd, with no copy to catch up from"]
+lost = [what for what in WAYS if not trial(what)]
 verdict(
     lost
     and f"`export --free` cut exported, freed output off its only copy after a restore of: {', '.join(lost)}",

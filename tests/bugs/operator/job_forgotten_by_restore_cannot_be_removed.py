@@ -1,10 +1,12 @@
 """A job is submitted and run after etcd's snapshot, which is then restored. docs/backups.md: its output "stays in the store until `kahn rm`".
-Right: `kahn rm` of that name frees it. The control does not restore."""
+Right: `kahn rm` of that name frees it. The log catches up with the store's copy of it, unless that is gone too. The control does not restore."""
+
+import shutil
 
 from _operators import *
 
 
-def trial(restores):
+def trial(restores, has_copies=True):
     with Site() as site:
         store, etcd = site.dir / "store", Etcd(site).start()
         site.kahn(store, "init", "--etcd", etcd.url)
@@ -16,6 +18,8 @@ def trial(restores):
                 "night", {"n": {"kind": "count", "tokens": 1000}, "out": {"kind": "sink"}}, [("n", "out")]
             ),
         )
+        if not has_copies:
+            shutil.rmtree(store / "log/copies", ignore_errors=True)
         if restores:
             etcd.restore()
             site.kahn(store, "init", "--restored")
@@ -29,7 +33,7 @@ def trial(restores):
 
 assert trial(False), "the control fails"
 verdict(
-    not trial(True)
+    not (trial(True) and trial(True, has_copies=False))
     and "no command lists or removes the objects of a job that the restored log has forgotten",
     "they were removed",
 )

@@ -1,5 +1,6 @@
 """etcd's snapshot is taken while a live job's input is journalled but unread; the job then finishes, which frees that input; the snapshot is
-put back, with `init --restored`. docs/backups.md: the job replays, or fails by name. Staying paused for ever is wrong. The control restores the objects too."""
+put back, with `init --restored`. docs/backups.md: the job finishes. If the store's copies of the log are gone, it may fail by name, but not stay paused for
+ever. The control restores the objects too."""
 
 import os
 import shutil
@@ -7,7 +8,7 @@ import shutil
 from _operators import *
 
 
-def trial(with_objects):
+def trial(with_objects, has_copies=True):
     with Site() as site:
         store, etcd = site.dir / "store", Etcd(site).start()
         site.kahn(store, "init", "--etcd", etcd.url)
@@ -26,6 +27,8 @@ def trial(with_objects):
         time.sleep(5)
         site.kill(*workers)
         etcd.restore()
+        if not has_copies:
+            shutil.rmtree(store / "log/copies")
         if with_objects:
             shutil.rmtree(store)
             site.run("cp", "-a", "backup", store)
@@ -36,11 +39,12 @@ def trial(with_objects):
         print(
             f"objects restored: {with_objects}; wait: {wait.returncode}; the job is {status['state']}: {status['cause']}"
         )
-        return status["state"] in ("finished", "failed")
+        return status["state"] == "finished" or (status["state"] == "failed" and not has_copies)
 
 
 assert trial(True), "the control fails"
 verdict(
-    not trial(False) and "150 s after the restore the job has neither replayed nor failed",
+    not (trial(False) and trial(False, has_copies=False))
+    and "150 s after the restore the job has neither replayed nor failed",
     "the job replayed, or failed by name",
 )

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_journal::{Block, Cluster, Epoch, Holder, Reply, Request, Station, blocks};
-use kahn_store::Store;
+use kahn_store::{FLEETING_LOGS, Store};
 use kahn_transport::Stream;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -64,7 +64,7 @@ impl Links {
     }
 
     pub async fn signs_of(&self, listener: SocketAddr) -> Result<Arc<Replica<Signs>>> {
-        let name = format!("array/signs/{}-{}", listener.ip(), listener.port()).replace(':', "_");
+        let name = format!("{FLEETING_LOGS}/{}-{}", listener.ip(), listener.port()).replace(':', "_");
         self.signs.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
     }
 

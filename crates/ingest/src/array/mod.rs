@@ -134,12 +134,18 @@ impl Array {
                 return Ok(None);
             };
             let least = binding.stations.keys().map(|source| needed(source)).min().unwrap_or(u64::MAX);
-            Ok((least > *before).then(|| match least {
+            anyhow::Ok((least > *before).then(|| match least {
                 u64::MAX => Change::Release(folder.into()),
                 least => Change::Need(folder.into(), Some(least)),
             }))
         };
-        self.log().await?.change(decide).await
+        let log = self.log().await?;
+        log.refresh().await?;
+        if decide(&log.view().state)?.is_none() {
+            return Ok(());
+        }
+        self.0.links.store.prepare_to_free().await?;
+        log.change(decide).await
     }
 }
 

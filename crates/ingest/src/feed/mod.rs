@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
 
 use self::comparison::Comparison;
@@ -32,6 +32,8 @@ pub struct Feed {
     pub offset: u64,
     /// Whether to leave the stream open at the end of the input.
     pub keep_open: bool,
+    /// Whether the sender acts on acknowledgements. Each then waits until a log that lost it would be noticed.
+    pub acks: bool,
 }
 
 impl Feed {
@@ -71,7 +73,17 @@ impl Feed {
             anyhow::Ok(Progress { durable, ..progress })
         };
         let acknowledged = confirmed().await?;
-        acknowledge(acknowledged, self.offset.min(acknowledged.durable));
+        let mut marked = 0;
+        let mut tell = async |acknowledged: Progress, accepted| {
+            if self.acks && acknowledged.durable > marked {
+                journal.troubles.persist(|| async { Ok(journal.store.mark_logs().await?) }).await?;
+                marked = acknowledged.durable;
+            }
+            acknowledge(acknowledged, accepted);
+            anyhow::Ok(())
+        };
+        tell(acknowledged, self.offset.min(acknowledged.durable)).await?;
+        let (committed, mut news) = watch::channel((acknowledged, 0));
 
         let (uploading, mut uploads) = mpsc::channel(UPLOADS_AT_ONCE - 1);
         let upload = async {
@@ -99,6 +111,7 @@ impl Feed {
             }
         };
         let commit = async {
+            let committed = committed;
             let mut comparison = Comparison::new(&writer.lane, seat.source, self.offset);
             while let Some((offset, mut bytes, is_last, staged)) = uploads.recv().await {
                 let (mut staged, given) = (staged.await??, offset + bytes.len() as u64);
@@ -124,12 +137,21 @@ impl Feed {
                 }
                 let acknowledged = confirmed().await?;
                 let accepted = end.min(acknowledged.durable);
-                acknowledge(acknowledged, accepted);
+                committed.send_replace((acknowledged, accepted));
                 ensure!(accepted == given, Unwanted(accepted));
             }
             Ok(())
         };
-        tokio::try_join!(upload, commit).map(drop)
+        // Commits don't wait for this, and one that fails lets it finish.
+        let tell_news = async {
+            while news.changed().await.is_ok() {
+                let (acknowledged, accepted) = *news.borrow_and_update();
+                tell(acknowledged, accepted).await?;
+            }
+            anyhow::Ok(())
+        };
+        let fed = async { Ok(tokio::try_join!(upload, commit).map(drop)) };
+        tokio::try_join!(fed, tell_news)?.0
     }
 }
 

@@ -7,7 +7,7 @@ use tokio::time::{sleep, timeout};
 use crate::{JOB, Site, noise, read_all};
 
 async fn feed(journal: &Journal, offset: usize, bytes: &[u8], keep_open: bool) -> anyhow::Result<()> {
-    Feed { offset: offset as u64, keep_open }.run(journal, JOB, "a", bytes, |_, _| {}).await
+    Feed { offset: offset as u64, keep_open, acks: true }.run(journal, JOB, "a", bytes, |_, _| {}).await
 }
 
 #[tokio::test]

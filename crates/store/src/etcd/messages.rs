@@ -70,7 +70,16 @@ impl Operation {
     }
 
     pub fn range(start: &str, end: &str) -> Self {
-        Self { range: Some(KeyRange { start: start.into(), end: end.into() }), ..Self::default() }
+        Self {
+            range: Some(KeyRange { start: start.into(), end: end.into(), put_from: 0 }),
+            ..Self::default()
+        }
+    }
+
+    /// Reads only the keys that were put after a revision.
+    pub fn range_since(start: &str, end: &str, revision: i64) -> Self {
+        let range = KeyRange { start: start.into(), end: end.into(), put_from: revision + 1 };
+        Self { range: Some(range), ..Self::default() }
     }
 
     pub fn put(key: &str, value: impl Into<Bytes>) -> Self {
@@ -88,6 +97,8 @@ struct KeyRange {
     start: String,
     #[prost(string, tag = 2)]
     end: String,
+    #[prost(int64, tag = 10)]
+    put_from: i64,
 }
 
 #[derive(Clone, Message)]

@@ -1,5 +1,6 @@
 //! The linearizable log.
 
+mod copies;
 mod directory;
 mod etcd;
 mod frame;
@@ -16,6 +17,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use copies::Copies;
 pub(crate) use directory::{Absence, DirectoryLog};
 pub(crate) use etcd::EtcdLog;
 pub(crate) use named::NamedLogs;
@@ -23,6 +25,7 @@ pub(crate) use witness::Witness;
 
 use tokio::time::{Instant, sleep};
 
+pub use self::copies::FLEETING_LOGS;
 pub use self::reserve::Share;
 use self::turns::{LONGEST_TURN, Turns, USUAL_TURN};
 use crate::error::Kind;

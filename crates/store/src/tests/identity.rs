@@ -213,3 +213,47 @@ async fn root_only_reads_another_users_store() {
     assert_says(store.put("a", Vec::new()).await, "sudo -u");
     assert!(!fixture.directory.path().join("logs").exists());
 }
+
+#[tokio::test]
+async fn a_restored_etcd_catches_up_with_the_logs_as_they_were_at_the_last_deletion() {
+    for fixture in [Fixture::directory_and_etcd().await, Fixture::s3_and_etcd().await].iter().flatten() {
+        let (store, state) = (&fixture.store, super::noise(3 << 20));
+        append(store, 1).await;
+        let (older, journal) = (fixture.back_etcd_up().await, store.named_log("x/a").await.unwrap());
+        for index in 2..=150 {
+            // Another process's whole copy replaces the start of this one's.
+            let deleter = if index == 140 { fixture.reopen().await } else { store.clone() };
+            assert!(store.log().append(index, index.to_string().into()).await.unwrap());
+            assert!(journal.append(index - 1, "input".into()).await.unwrap());
+            if index == 145 {
+                store.log().compact(index, state.clone()).await.unwrap();
+            }
+            if index <= 146 && index % 2 == 0 {
+                deleter.delete_all(&["jobs/x/1".into()]).await.unwrap();
+            }
+        }
+        assert_eq!(fixture.log_files().list("copies").await.unwrap().len(), 4);
+
+        fixture.restore_etcd(&older).await;
+        let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+        let tail = store.log().read(1).await.unwrap();
+        assert!(tail.snapshot == Some((145, state)) && tail.records == ["146", "restored"]);
+        assert_eq!(store.named_log("x/a").await.unwrap().read(1).await.unwrap().records.len(), 145);
+        assert_eq!(fixture.log_files().list("copies").await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_copy_of_the_logs_costs_only_what_follows_it() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let older = fixture.back_etcd_up().await;
+    for index in 1..=3 {
+        append(&fixture.store, index).await;
+        fixture.store.prepare_to_free().await.unwrap();
+    }
+    let second = &fixture.log_files().list("copies").await.unwrap()[1];
+    fs::write(fixture.directory.path().join("log").join(second), "damaged").unwrap();
+    fixture.restore_etcd(&older).await;
+    let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+    assert_eq!(store.log().read(1).await.unwrap().records, ["1", "restored"]);
+}

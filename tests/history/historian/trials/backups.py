@@ -115,21 +115,11 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
     yield Evidence(followed.read_bytes() == job.fed[:24_000], "the follower got wrong bytes")
     yield refuses(site, "--restored")
     yield init(site, "--restored")
-    checkpoints = [
-        path.relative_to(backup.store) for path in backup.store.rglob(f"{job.name}*/checkpoints/*")
-    ]
-    has_lost_some = not all((site.store / path).exists() for path in checkpoints)
     worker = site.worker(host)
+    yield save(site, 32_000)
     yield replace(site, job=paced).finishes_right()
     site.ask("feed", "antenna", stdin=job.fed)
-    comes_true(lambda: site.status()["state"] in ("finished", "failed"))
-    # The input before its checkpoint is freed, and that checkpoint may have been deleted since the snapshot.
-    is_named = "no longer holds all of its input" in (site.status()["cause"] or "")
-    yield Evidence(has_lost_some or not is_named, f"it failed, though {checkpoints} are all there")
-    read = site.ask("cat", "out")
-    yield Evidence(
-        read.stdout == job.fed[: 16_000 if is_named else None], f"{site.status()}, {read.stderr!r}"
-    )
+    yield site.finishes_right()
     deleted = [str(path) for path in output_files if not path.exists()]
     yield Evidence(not deleted, f"output that the log forgot was deleted: {deleted}")
 

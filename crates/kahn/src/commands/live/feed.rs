@@ -101,7 +101,7 @@ impl Feed {
         folder: &str,
         acknowledge: impl FnMut(Progress, u64),
     ) -> Result<()> {
-        let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open };
+        let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open, acks: self.acks };
         let stream = (folder, self.source.as_str());
         let [program, arguments @ ..] = &self.producer[..] else {
             rustix::pipe::fcntl_setpipe_size(std::io::stdin(), PIPE_BYTES).ok();

@@ -1,0 +1,220 @@
+//! Copies of etcd's logs among the objects, from which a restored etcd catches up.
+//!
+//! A snapshot of etcd names checkpoints and input that are deleted seconds later. So before anything is deleted, the
+//! store gets the logs as they then are, which no longer need it. All are read at one revision, so they agree.
+//!
+//! A copy is named `INDEX-REVISION-SINCE`: it has the keys that were put after the revision `SINCE`, up to `REVISION`,
+//! when the cluster's log ended at `INDEX`. One since 0 is whole, and replaces those that sort before it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use prost::Message;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use super::frame::Slot;
+use super::padded;
+use super::pieces::PIECE_BYTES;
+use crate::error::optional;
+use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
+use crate::home::Home;
+use crate::objects::Objects;
+use crate::site::{LOG, NAMED_LOGS};
+use crate::{Error, Result};
+
+/// The folder of the named logs that matter only while their writers live. They are many and busy, and are not copied.
+pub const FLEETING_LOGS: &str = "array/signs";
+
+/// A whole copy follows this many others, or sooner once they are as large as it was.
+const MOST_ADDITIONS: usize = 64;
+const LEAST_ADDED_BYTES: usize = 1 << 20;
+/// A read of the logs is followed by a rest of this many times its length, which spares etcd.
+const REST: u32 = 4;
+/// etcd takes 128 operations and 1.5 MiB in a transaction, unless it is told otherwise.
+const PUTS_AT_ONCE: usize = 64;
+const BYTES_AT_ONCE: usize = 4 * PIECE_BYTES;
+
+pub struct Copies {
+    home: Arc<Home>,
+    objects: Objects,
+    made: Mutex<Made>,
+}
+
+/// What this process has copied.
+#[derive(Default)]
+struct Made {
+    revision: i64,
+    /// How many more copies, and bytes, may be added to the last whole one.
+    allowance: (usize, usize),
+    read_at: Option<Instant>,
+    rests_until: Option<Instant>,
+}
+
+type Keys = BTreeMap<String, Bytes>;
+
+impl Copies {
+    /// `objects` are all of the store's.
+    pub fn new(home: Arc<Home>, objects: &Objects) -> Self {
+        Self { home, objects: objects.within(LOG).within("copies"), made: Mutex::default() }
+    }
+
+    /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
+    pub async fn make(&self) -> Result<()> {
+        self.make_replacing(|other, whole| other < whole).await
+    }
+
+    /// After a restore, earlier copies may be of a history that has been given up, so this replaces them all.
+    pub async fn begin_anew(self) -> Result<()> {
+        self.make_replacing(|other, whole| other != whole).await
+    }
+
+    async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<()> {
+        let asked_at = Instant::now();
+        let mut made = self.made.lock().await;
+        if made.read_at > Some(asked_at) {
+            return Ok(());
+        }
+        sleep_until(made.rests_until.unwrap_or(asked_at)).await;
+        let (copies, bytes) = made.allowance;
+        let (read_at, since) = (Instant::now(), if copies.min(bytes) > 0 { made.revision } else { 0 });
+        let found = self.read_logs(since).await?;
+        made.rests_until = Some(Instant::now() + read_at.elapsed() * REST);
+        let (index, revision) = (self.index_in(found.value(&self.home.key("last")))?, found.revision());
+        let name = [index, revision as u64, since as u64].map(padded).join("-");
+        let payload = Bytes::from(found.encode_to_vec());
+        drop(found);
+        let (header, length) = (Slot::Snapshot(index).header(&payload), payload.len());
+        self.objects.put_unique(&name, vec![header.to_vec().into(), payload], crate::ReadBack::Later).await?;
+        (made.revision, made.read_at) = (revision, Some(read_at));
+        if since > 0 {
+            made.allowance = (copies - 1, bytes.saturating_sub(length));
+            return Ok(());
+        }
+        made.allowance = (MOST_ADDITIONS, length.max(LEAST_ADDED_BYTES));
+        let mut others = self.objects.list("").await?;
+        others.retain(|other| is_replaced(stem(other), &name));
+        self.objects.delete_all(&others).await
+    }
+
+    async fn read_logs(&self, since: i64) -> Result<Outcome> {
+        let (all, fleeting) = (self.home.key(""), self.home.key(&format!("{NAMED_LOGS}/{FLEETING_LOGS}")));
+        // '0' is the byte after '/'.
+        let success = vec![
+            Operation::range_since(&all, &format!("{fleeting}/"), since),
+            Operation::range_since(
+                &format!("{fleeting}0"),
+                &format!("{}0", all.trim_end_matches('/')),
+                since,
+            ),
+        ];
+        self.home.transact(Transaction { success, ..Transaction::default() }).await
+    }
+
+    fn index_in(&self, value: Option<Bytes>) -> Result<u64> {
+        value.and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).ok_or_else(|| self.home.lost())
+    }
+
+    /// The logs that the store has more of than etcd, the cluster's own last. It changes nothing.
+    pub async fn lead(&self) -> Result<Lead> {
+        let (copied, own) = (self.newest().await?, self.home.key("last"));
+        let present = self.read_logs(0).await?;
+        let present = Keys::from_iter(present.found().map(|it| (it.key.clone(), it.value.clone())));
+        // An older copy may have logs that have been removed since.
+        if copied.get(&own) < present.get(&own) {
+            return Ok(Lead::default());
+        }
+        let lasts = copied.keys().filter(|key| key.ends_with("/last") && **key != own).chain([&own]);
+        let lasts = lasts.filter(|last| copied.get(*last) > present.get(*last));
+        let log =
+            |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
+        Ok(Lead { logs: lasts.map(log).collect(), copied })
+    }
+
+    /// The last whole copy that can be read, with all that follows on from it.
+    async fn newest(&self) -> Result<Keys> {
+        let (mut keys, mut reached) = (Keys::new(), 0);
+        for name in self.objects.sizes("").await?.into_keys() {
+            let numbers: Vec<u64> = stem(&name).split('-').filter_map(|number| number.parse().ok()).collect();
+            let (index, revision, since) = match numbers[..] {
+                [index, revision, since] if since <= reached => (index, revision, since),
+                _ => continue,
+            };
+            let Some(found) = self.read(&name, index).await? else { continue };
+            if since == 0 {
+                keys.clear();
+            }
+            keys.extend(found.found().map(|KeyValue { key, value }| (key.clone(), value.clone())));
+            reached = revision;
+        }
+        Ok(keys)
+    }
+
+    async fn read(&self, name: &str, index: u64) -> Result<Option<Outcome>> {
+        let Some(frame) = optional(self.objects.get(name, None).await)? else { return Ok(None) };
+        let place = self.objects.place(name);
+        let decode = |payload| Outcome::decode(payload).map_err(|error| Error::corrupt(&place, error));
+        let found = Slot::Snapshot(index).open(&place, frame).and_then(decode);
+        Ok(found.inspect_err(|error| tracing::warn!("a copy of the log is damaged: {error}")).ok())
+    }
+}
+
+/// A copy's name, without what makes it unique.
+fn stem(name: &str) -> &str {
+    name.split_once('.').map_or(name, |(stem, _)| stem)
+}
+
+/// What the copies have, and etcd lacks.
+#[derive(Default)]
+pub struct Lead {
+    copied: Keys,
+    /// The start of each such log's keys, and its index in etcd.
+    logs: Vec<(String, Option<Bytes>)>,
+}
+
+impl Lead {
+    pub fn is_empty(&self) -> bool {
+        self.logs.is_empty()
+    }
+
+    /// Puts it in etcd. Each log moves on in one step, so this may be cut short and done again.
+    pub async fn give_to(&self, home: &Home) -> Result<()> {
+        for (log, present) in &self.logs {
+            let last = format!("{log}last");
+            let is_unchanged = match present {
+                Some(index) => Compare::text(&last, Relation::Equal, String::from_utf8_lossy(index).into()),
+                None => Compare::absent(&last),
+            };
+            for success in self.steps(log) {
+                let (compare, failure) = (vec![is_unchanged.clone()], vec![Operation::get(&last)]);
+                let outcome = home.transact(Transaction { compare, success, failure }).await?;
+                // An attempt whose reply was lost may have taken the last step.
+                if !outcome.succeeded && outcome.value(&last).as_ref() != self.copied.get(&last) {
+                    let cause = "the log is in use: stop every worker, feeder and capture, and try again";
+                    return Err(Error::refused(home.etcd.place(), cause));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The puts of a log's entries, and last those that make them count.
+    fn steps(&self, log: &str) -> Vec<Vec<Operation>> {
+        let put = |(key, value): (&String, &Bytes)| Operation::put(key, value.clone());
+        let within = |part| self.copied.range(format!("{log}{part}/")..format!("{log}{part}0"));
+        let (mut steps, mut step, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for entry in within("pieces").chain(within("records")) {
+            if step.len() == PUTS_AT_ONCE || bytes + entry.1.len() > BYTES_AT_ONCE {
+                steps.push(std::mem::take(&mut step));
+                bytes = 0;
+            }
+            bytes += entry.1.len();
+            step.push(put(entry));
+        }
+        let heads = ["snapshot", "trimmed", "last"].map(|name| format!("{log}{name}"));
+        steps
+            .extend([step, heads.iter().filter_map(|key| self.copied.get_key_value(key)).map(put).collect()]);
+        steps
+    }
+}
