@@ -8,6 +8,7 @@ mod arrivals;
 mod backlog;
 mod health;
 mod job;
+mod late_puts;
 mod leaving;
 mod log;
 mod members;
@@ -26,6 +27,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
 use self::health::Health;
 use self::job::Job;
+use self::late_puts::LatePuts;
 use self::leaving::Departure;
 use self::log::Log;
 use self::members::Members;
@@ -50,6 +52,7 @@ pub(crate) struct Leader {
     /// One for each job that has not stopped, by name.
     jobs: BTreeMap<String, Job>,
     departures: Vec<Departure>,
+    late_puts: LatePuts,
 }
 
 impl Leader {
@@ -69,6 +72,7 @@ impl Leader {
             output_gap: OutputGap::new(io.now),
             jobs: BTreeMap::new(),
             departures: vec![],
+            late_puts: LatePuts::default(),
         };
         let silence = predecessor.heard_at.map(|heard_at| io.now.saturating_sub(heard_at));
         leader.take_up_jobs(io, silence);
@@ -92,6 +96,7 @@ impl Leader {
     pub fn step_down(&mut self, io: &mut Io) {
         self.members.iter().for_each(|(link, _)| io.act(Action::HangUp(link)));
         self.jobs.values_mut().for_each(|job| job.cancel_requests(io));
+        self.late_puts.cancel(io);
     }
 
     pub fn forgive(&mut self, pause: Time) {
@@ -177,6 +182,9 @@ impl Leader {
     }
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) {
+        if self.late_puts.owns(ticket) {
+            return self.late_puts.take_answer(io, ticket, result);
+        }
         if !self.log.owns(ticket) {
             let mut result = Some(result);
             let take = |job: &mut Job, scope: &mut Scope| {
@@ -284,6 +292,7 @@ impl Leader {
         }
         self.with_jobs(io, |_, _| true, Job::advance);
         self.answer_departures(io);
+        self.late_puts.advance(io, self.log.ledger());
         // A leader that can run nothing lets its heartbeat in the log lapse, so that workers cut off from it can try.
         let is_idle = self.jobs.values().any(Job::is_held) && !self.jobs.values().any(Job::is_placed);
         let due = self.log.advance(io, self.is_able(io.now) && !is_idle);
