@@ -110,7 +110,11 @@ impl Home {
 
     /// It must read the key `last`.
     async fn transact_unchecked(&self, transaction: Transaction) -> Result<Outcome> {
-        self.etcd.transact_finding(&self.key("last"), transaction).await?.ok_or_else(|| self.lost())
+        let outcome = self.etcd.transact_finding(&self.key("last"), transaction).await;
+        if outcome.as_ref().is_err_and(Error::is_full) {
+            self.etcd.make_room();
+        }
+        outcome?.ok_or_else(|| self.lost())
     }
 
     /// Fails if etcd would refuse a write, and writes nothing. A full etcd refuses a put even in a branch that

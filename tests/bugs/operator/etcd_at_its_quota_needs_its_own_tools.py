@@ -1,5 +1,5 @@
 """Another user of etcd fills it to its quota, and deletes those keys again. Right: `kahn cancel` then works.
-In the control, the operator has run etcd's `compact`, `defrag` and `alarm disarm`."""
+If not, the control is that it does once the operator has run etcd's `compact`, `defrag` and `alarm disarm`."""
 
 from _operators import *
 
@@ -12,9 +12,11 @@ with Site() as site:
     until(lambda: "space exceeded" in fill().said, 60, "etcd is full")
     revision = json.loads(etcd.ctl("del", "other", "-w", "json").stdout)["header"]["revision"]
     cancel = site.kahn(store, "cancel", "night", check=False)
-    for step in (["compact", "--physical", revision], ["defrag"], ["alarm", "disarm"]):
-        etcd.ctl(*step)
-    site.kahn(store, "cancel", "night")
+    if cancel.returncode:
+        for step in (["compact", "--physical", revision], ["defrag"], ["alarm", "disarm"]):
+            etcd.ctl(*step, check=False)
+        site.kahn(store, "cancel", "night")
+    assert site.status(store, "night")["state"] == "cancelled"
 verdict(
     cancel.returncode and f"cancel exited {cancel.returncode}: {cancel.said.splitlines()[-1]}",
     "the job was cancelled",

@@ -171,6 +171,59 @@ pub struct KeyValue {
 pub struct Compaction {
     #[prost(int64, tag = 1)]
     pub revision: i64,
+    /// Whether the reply comes only once the space is free.
+    #[prost(bool, tag = 2)]
+    pub is_awaited: bool,
+}
+
+#[derive(Clone, Message)]
+pub struct Status {
+    #[prost(message, optional, tag = 1)]
+    header: Option<Header>,
+    #[prost(int64, tag = 3)]
+    pub bytes: i64,
+    #[prost(int64, tag = 9)]
+    pub bytes_in_use: i64,
+}
+
+impl Status {
+    pub fn revision(&self) -> i64 {
+        self.header.as_ref().map_or(0, |header| header.revision)
+    }
+}
+
+/// The default asks for all that are raised.
+#[derive(Clone, Message)]
+pub struct AlarmRequest {
+    #[prost(int32, tag = 1)]
+    action: i32,
+    #[prost(uint64, tag = 2)]
+    member: u64,
+    #[prost(int32, tag = 3)]
+    kind: i32,
+}
+
+#[derive(Clone, Message)]
+pub struct Alarms {
+    #[prost(message, repeated, tag = 2)]
+    pub raised: Vec<Alarm>,
+}
+
+#[derive(Clone, Message)]
+pub struct Alarm {
+    #[prost(uint64, tag = 1)]
+    member: u64,
+    #[prost(int32, tag = 2)]
+    pub kind: i32,
+}
+
+impl Alarm {
+    pub const NO_SPACE: i32 = 1;
+
+    pub fn disarming(&self) -> AlarmRequest {
+        const DEACTIVATE: i32 = 2;
+        AlarmRequest { action: DEACTIVATE, member: self.member, kind: self.kind }
+    }
 }
 
 #[derive(Clone, Message)]

@@ -1,6 +1,7 @@
 //! A small etcd client: unary gRPC calls with failover, and a watch.
 
 mod messages;
+mod room;
 
 use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
@@ -49,6 +50,7 @@ pub struct Client {
     warning: Once,
     /// From then on a denial may pass, since a user or a role may be being changed.
     has_worked: AtomicBool,
+    room_made_at: tokio::sync::Mutex<Option<tokio::time::Instant>>,
 }
 
 struct Member {
@@ -74,6 +76,7 @@ impl Client {
             place,
             warning: Once::new(),
             has_worked: AtomicBool::new(false),
+            room_made_at: Default::default(),
         })
     }
 
@@ -153,7 +156,8 @@ impl Client {
     ///
     /// Some versions let only their `root` do that. The log works without it, and the next call makes up for this one.
     pub async fn forget_history(&self, revision: i64) {
-        if let Err(error) = optional(self.call::<()>("KV/Compact", &Compaction { revision }).await)
+        if let Err(error) =
+            optional(self.call::<()>("KV/Compact", &Compaction { revision, is_awaited: false }).await)
             && (error.is_denied() || !error.is_transient())
         {
             self.warning.call_once(|| {
