@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use kahn_protocol::ledger::{Change, Chapter, Job, JobChange};
 
@@ -99,9 +99,10 @@ impl Client {
             |sink| job.sinks[&sink].deletable(now).max(job.freed.get(&sink).copied().unwrap_or(0));
         let deletable = BTreeMap::from_iter(job.sinks.keys().map(|&sink| (sink, deletable(sink))));
         // By object: its freed bytes, and whether that is all.
-        let mut objects = BTreeMap::<String, (u64, bool)>::new();
+        let (mut objects, mut has_lost_chapter) = (BTreeMap::<String, (u64, bool)>::new(), false);
         while let Some(chapter) = chapters.try_next().await? {
-            for saved in chapter.map_err(|cause| anyhow!("no object is deleted: {cause}"))?.items {
+            has_lost_chapter |= chapter.is_err();
+            for saved in chapter.into_iter().flat_map(|chapter| chapter.items) {
                 let (freed, is_all) =
                     objects.entry(saved.object.clone()).or_insert((0, job.is_settled(&saved.object)));
                 for segment in &saved.segments {
@@ -110,6 +111,13 @@ impl Client {
                     *is_all &= is_freed;
                 }
             }
+        }
+        // The lost chapter may name more of an object that workers share, so all of its bytes must be accounted for.
+        if has_lost_chapter {
+            let folder = format!("{}/output", job.submission.folder);
+            let sizes = self.patience.retry(|| self.store.sizes(&folder)).await?;
+            objects.retain(|name, _| sizes.contains_key(name));
+            objects.iter_mut().for_each(|(name, (freed, is_all))| *is_all &= *freed == sizes[name]);
         }
         let spent = Vec::from_iter(objects.extract_if(.., |_, (_, is_all)| *is_all).map(|(name, _)| name));
         for names in spent.chunks(DELETES_AT_ONCE) {
