@@ -9,7 +9,7 @@ A model listed every `set_len`, truncating open, `remove`, `rename`, hole and de
 | --- | --- | --- |
 | `kahn/.../rehearsal.rs` | it deleted `kahn-disks/worker-PORT` by name, which may be another store's, with the samples of its unfinished job | only a disk with this cluster's label goes: `a_disk_is_released_only_if_it_is_empty_and_removed_only_by_its_cluster` |
 | `python/.../dawn.py` | a second night replaced the first one's products, in the folder that the manual names every night. The audit let it pass as asked for, and an independent tester (a model) saw it | the folder is labelled, and refused to other nights: `test_another_nights_products_are_not_replaced` |
-| `core/.../cleanup.rs`, `ingest/src/lane` | checkpoints and input that a snapshot of etcd names | none: [keeping them was tried and undone](operator-8-restored-live-job.md) |
+| `core/.../cleanup.rs`, `ingest/src/lane` | checkpoints and input that a snapshot of etcd names | [the store first gets a copy of the logs](operator-8-restored-live-job.md) |
 | every delete in the store | a copy could pass for the original | [it needs proof](operator-10-copy-on-second-minio.md) |
 
 ## In the store
@@ -24,8 +24,10 @@ The deletes of objects and of named logs first pass `Guard::may_delete`: the key
 | `core/.../cleanup.rs` | checkpoints | a later one is logged and doesn't name them, or every sink has ended |
 | | a tail's objects | the network asks for it, and the log has them as freed |
 | | a dead run's output | the log lists that run's strays, and a restore drops those lists |
+| `core/.../late_puts.rs` | objects that arrive after `rm` | the log has had their job as removed |
 | `ingest/src/lane` | input | it lies below a logged checkpoint, and the lane's log has sealed its objects |
 | `core/src/worker/access.rs`, `store/src/namesakes.rs`, `objects/descriptor.rs` | trial objects | this process has just put them under a name of its own |
+| `store/src/log/copies.rs` | copies of the logs | a later whole one is stored |
 | `store/src/objects/copies.rs` | a put's losing attempts | random names that nobody was told |
 | `store/src/files.rs` | staging files and empty folders | an hour old, and within `objects/` or a log's `staging/`. A writer that lives gets an error |
 | `log/directory.rs`, `log/etcd.rs`, `log/pieces.rs` | records and snapshots | a later snapshot is durable, or is in the same transaction |

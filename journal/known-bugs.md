@@ -8,8 +8,8 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | | bug | state | tests |
 | --- | --- | --- | --- |
 | K1 | Short real-valued packets are dropped | Fixed | `short_real_frames_are_kept`, `holders/tiny_packets_are_dropped` |
-| K2 | A log restored from its last 3 s goes unnoticed | Open | `operator/restore_of_the_last_seconds_goes_unnoticed`\* |
-| K3 | A restored log loses what came after it, and a live job then fails | Open for the live job: [a fix was undone](operator-8-restored-live-job.md) | `operator/live_job_fails_after_etcd_is_restored`\* |
+| K2 | A log restored from its last 3 s goes unnoticed | Fixed for what a command has acknowledged. Open for what a reader has seen | `operator/restore_of_the_last_seconds_goes_unnoticed`, `operator/restore_of_what_status_has_just_shown_goes_unnoticed`\* |
+| K3 | A restored log loses what came after it, and a live job then fails | Fixed: [the log catches up](operator-8-restored-live-job.md) | `operator/live_job_fails_after_etcd_is_restored`, `live/night_fails_after_etcd_is_restored` |
 | K4 | A live or mended job fails if its checkpoint is lost | Open | `operator/live_job_fails_without_its_checkpoint`\* |
 | K5 | Nothing repairs a damaged object | No bug: the store broke its word. The damage is named, and is never read as data | `damage_is_never_data` |
 | K6 | Stores that don't sync lose objects in a power cut | No bug, for the same reason. The manual's set-up is tested | `directory_survives_power_cuts`, `four_minio_on_disks` |
@@ -56,7 +56,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K47 | A distant client never gets to append | Fixed | `known/distant_client_cannot_stop_or_cancel` |
 | K48 | `stop` waits for ever | Fixed, but open for a loop that outlives its source | `a_stop_that_gets_no_further_than_its_request_ends_the_job`, `known/stop_waits_for_a_loop_that_outlives_its_source`\* |
 | K49 | A stop in a replay surveys back to back | Fixed before df82f81, by a rest between surveys, which has no test of its own | |
-| K50 | A full log stops everything | Fixed for a full disk. Open for etcd's quota | `operator/full_disk_job_cannot_be_cancelled_or_removed`, `operator/etcd_at_its_quota_needs_its_own_tools`\* |
+| K50 | A full log stops everything | Fixed for a full disk, and for [etcd's quota](operator-etcd-quota.md) | `operator/full_disk_job_cannot_be_cancelled_or_removed`, `operator/etcd_at_its_quota_needs_its_own_tools` |
 | K51 | A temporary error is retried for ever | No bug: the job is paused, and names the stage | `a_temporary_error_is_a_stall_and_any_other_fails` |
 | K52 | An overloaded machine misses the time limits | No bug: they are promised for cores to spare, and the bytes stay right | |
 | K53 | Waiting workers hold up `init` | Fixed, on a model of the store | `six_hundred_waiting_workers_soon_leave_the_store_room` |
@@ -80,7 +80,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K71 | A stall goes untold | Fixed for a night that never begins. The rest is no bug: floods are counted, and a store that is down cannot be told | `live/night_that_never_begins_logs_no_stall`, `stalls_that_name_no_sink_leave_sinks_their_own_events` |
 | K72 | Damaged recordings raise no event | Fixed | `science/damaged_recording_raises_no_event` |
 | K73 | An event is logged twice | Fixed, but open, with no test, if a record overflows [just at the event](known-73-event-logged-twice.md) | `leads/event_is_logged_twice` |
-| K74 | Objects are left behind | Fixed for killed puts. Open for one that outlasts `rm` | `operator/killed_puts_and_empty_folders_are_never_collected`, `operator/late_put_outlives_rm`\* |
+| K74 | Objects are left behind | Fixed for killed puts, and for [those that outlast `rm`](operator-late-put-outlives-rm.md) | `operator/killed_puts_and_empty_folders_are_never_collected`, `operator/late_put_outlives_rm` |
 | K75 | A leader's date moves paced sources | No bug: only timing changes | `clocks_and_garbage` |
 | K76 | `drain` fails as the leader dies | Fixed. SIGTERM still doesn't ask whether jobs fit, since its sender will kill the worker anyway | `known/drain_as_the_leader_dies` |
 | K77 | A cancelled job cannot be mended | Open. A fix saved more of the old code's output, and was taken out | `leads/cancelled_job_cannot_be_mended`\* |

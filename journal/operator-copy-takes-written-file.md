@@ -6,6 +6,6 @@
 - **Fix:** The label also names the store: its location, its directory's inode and its etcd servers. A run that shares none of these waits, and names the label to delete.
 - **Test:** `tests/bugs/operator/copy_of_a_store_takes_over_the_originals_file.py`.
 - **Cost:** A store with its own log that is moved to another file system is a copy, so its labels must be deleted.
-- **What is left:** A copy that has one of those names cannot be told from a store that was restored in place: a file system's snapshot, or a bucket of the same name on another server.
-  Run numbers alone then decide. An id in the descriptor would be copied with it.
-  `tests/bugs/operator/copy_at_the_same_path_takes_over_the_originals_file.py` shows it, and is expected to fail.
+- **At the original's path,** a copy passed for a store that was restored in place. The location now counts only where `kahn init` has adopted the store: with `--restored`, or as every copy of a store with etcd must be.
+  The test is `operator/copy_at_the_same_path_takes_over_the_originals_file.py`. So a backup that is put back without `--restored` now waits, and names the label.
+- **What is left:** A file system's snapshot has the original's inodes and bytes. At the original's path, nothing that a process can see tells it from the original, so run numbers alone decide.

@@ -47,7 +47,10 @@ counts before it deletes, and tries to before it appends.
 
 The price is the last 3 s. If a running process sees such a loss, it raises the store's count for those that come later. If none does,
 a run's number can be used twice. Output is safe even then, as its names have a random part.
-`tests/bugs/operator/restore_of_the_last_seconds_goes_unnoticed.py` shows that (K2). The objects cannot be the witness: they are put before their records, so those of a lost commit look like those of a writer that crashed.
+That was K2, and it cost input that a running `feed --acks` had acknowledged (`tests/bugs/operator/restore_of_the_last_seconds_goes_unnoticed.py`). Each acknowledgement now waits for a mark,
+beside the next commits, which costs it about six calls. A process that loses the race for a mark stores it too, since the winner may die first.
+
+What only `status` or `cat` has shown is still not covered (`operator/restore_of_what_status_has_just_shown_goes_unnoticed.py`, expected to fail). A reader cannot mark: it may have no right to write. The objects cannot be the witness: they are put before their records, so those of a lost commit look like those of a writer that crashed.
 Only a write to the store between each commit and each reader's sight of it would do, and that is the third option above.
 
 `--restored` appends a record that moves run numbers to the date in milliseconds, so two restores of one snapshot don't collide either. It also

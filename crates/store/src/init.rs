@@ -5,13 +5,14 @@ use kahn_transport::Credentials;
 
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
-use crate::files::off_thread;
+use crate::files::{Staged, off_thread, sync_directory};
 use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
 use crate::log::{Copies, EtcdLog, Witness};
 use crate::marks::Marks;
-use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
+use crate::mounts::Mounts;
+use crate::site::{Found, LOG, MARKS, NAMED_LOGS, RESTORED, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
 
 /// How to set a store up.
@@ -48,6 +49,9 @@ impl Site {
         found.read_only.clone().map_or(Ok(()), Err)?;
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
             found = self.rewrite(&root, found, options.adoption).await?;
+        }
+        if let Root::Directory(path) = root.clone() {
+            off_thread(&self.location, move || Ok(Mounts::of_this_user().forget(&path))).await?;
         }
         let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
         store.log().read(u64::MAX).await?;
@@ -156,7 +160,12 @@ impl Site {
 
         if let (None, Root::Directory(path)) = (&marks, root) {
             let (marks, witness) = (path.join(MARKS), Witness::new(path));
+            let (path, inode) = (path.clone(), found.place.inode);
             off_thread(&self.location, move || {
+                if let Some(inode) = inode {
+                    Staged::write(&path, &[inode.to_string().as_bytes()])?.replace(&path.join(RESTORED))?;
+                    sync_directory(&path.join(LOG))?;
+                }
                 witness.forget()?;
                 let (own, named) = (marks.join(LOG), marks.join(NAMED_LOGS));
                 optional(std::fs::remove_file(&own).at(&own))?;

@@ -13,7 +13,7 @@ use crate::{Error, Result};
 pub struct Mounts {
     pub mounted: PathBuf,
     pub planned: PathBuf,
-    /// Has a file for each shared store, which holds its mount point.
+    /// Has a file for each shared store, which holds its mount point and, on another line, its cluster.
     pub notes: Option<PathBuf>,
 }
 
@@ -31,36 +31,52 @@ impl Mounts {
     }
 
     /// Notes which file system a store is on, if it can.
-    pub fn remember(&self, root: &Path) -> Option<()> {
+    pub fn remember(&self, root: &Path, cluster: &str) -> Option<()> {
         let (note, real) = (self.note(root)?, root.canonicalize().ok()?);
         let point = points(&self.mounted).into_iter().filter(|point| real.starts_with(point)).max()?;
         // Those of the whole system are there before any worker is.
         if point.parent().is_none() || std::env::temp_dir().starts_with(&point) {
             return fs::remove_file(note).ok();
         }
-        if fs::read_to_string(&note).is_ok_and(|noted| point == Path::new(&noted)) {
+        let text = format!("{}\n{cluster}", point.to_str()?);
+        if fs::read_to_string(&note).is_ok_and(|noted| noted == text) {
             return Some(());
         }
         fs::create_dir_all(note.parent()?).ok()?;
-        fs::write(note, point.to_str()?).ok()
+        fs::write(note, text).ok()
     }
 
-    /// For a directory that has no store: fails if one may appear there with a mount.
-    pub fn check(&self, root: &Path) -> Result<()> {
+    /// The user wants the store that is there now.
+    pub fn forget(&self, root: &Path) -> Option<()> {
+        fs::remove_file(self.note(root)?).ok()
+    }
+
+    /// Fails if another store may appear with a mount, in a directory that has this cluster's or none.
+    pub fn check(&self, root: &Path, found: Option<&str>) -> Result<()> {
+        let note = self.note(root).and_then(|note| fs::read_to_string(note).ok());
+        let noted = note.as_ref().and_then(|note| match note.rsplit_once('\n') {
+            Some((point, cluster)) => (found != Some(cluster)).then_some(point),
+            None => found.is_none().then_some(note),
+        });
+        if found.is_some() && noted.is_none() {
+            return Ok(());
+        }
         let real = root
             .ancestors()
             .find_map(|path| Some(path.canonicalize().ok()?.join(root.strip_prefix(path).ok()?)));
         let is_bare = |point: &PathBuf| point.read_dir().map_or(true, |mut entries| entries.next().is_none());
         let is_above = |point: &PathBuf| real.as_ref().is_some_and(|real| real.starts_with(point));
         let planned = points(&self.planned).into_iter().filter(is_above).filter(is_bare);
-        let noted = self.note(root).and_then(|note| fs::read_to_string(note).ok()).map(PathBuf::from);
         let mounted = points(&self.mounted);
-        match planned.chain(noted).find(|point| !mounted.is_empty() && !mounted.contains(point)) {
+        match planned
+            .chain(noted.map(PathBuf::from))
+            .find(|point| !mounted.is_empty() && !mounted.contains(point))
+        {
             None => Ok(()),
             Some(point) => Err(Error::unavailable(
                 root.display(),
                 format!(
-                    "{} is not mounted; mount it, or make a store beneath it with `kahn init`",
+                    "{} is not mounted; mount it, or use a store beneath it after `kahn init`",
                     point.display()
                 ),
             )),
@@ -95,13 +111,15 @@ mod tests {
             fs::write(&mounts.mounted, format!("disk / ext4 rw 0 0\n{line}")).unwrap();
             match is_planned {
                 true => fs::write(&mounts.planned, line).unwrap(),
-                false => mounts.remember(&root).unwrap(),
+                false => mounts.remember(&root, "real").unwrap(),
             }
             fs::remove_dir(&root).unwrap();
-            mounts.check(&root).unwrap();
+            mounts.check(&root, None).unwrap();
             fs::write(&mounts.mounted, "disk / ext4 rw 0 0\n").unwrap();
-            assert!(mounts.check(&root).unwrap_err().is_transient());
-            mounts.check(&at("another/store")).unwrap();
+            assert!(mounts.check(&root, None).unwrap_err().is_transient());
+            assert_eq!(mounts.check(&root, Some("beneath")).is_ok(), is_planned);
+            mounts.check(&root, Some("real")).unwrap();
+            mounts.check(&at("another/store"), None).unwrap();
         }
     }
 }

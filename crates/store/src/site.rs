@@ -27,6 +27,8 @@ pub const OBJECTS: &str = "objects";
 pub const LOG: &str = "log";
 pub const NAMED_LOGS: &str = "logs";
 pub const MARKS: &str = "marks";
+/// In a directory with its own log, a file with the inode of the objects that were last adopted as a backup.
+pub const RESTORED: &str = "log/restored";
 
 /// A location where a store is, or may be made.
 #[derive(Clone)]
@@ -70,7 +72,10 @@ impl Site {
             (None, Location::S3 { .. }) => return Err(self.absent()),
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
-        self.open_found(&root, found, Claim::IfUnclaimed).await
+        let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
+        // An earlier release made none.
+        store.log().refill_reserve().await;
+        Ok(store)
     }
 
     pub async fn open_existing(&self) -> Result<Store> {
@@ -96,17 +101,19 @@ impl Site {
 
     async fn load_if_mounted(&self, root: &Root) -> Result<Option<Found>> {
         let found = self.load(root).await?;
-        let (None, Root::Directory(path)) = (&found, root.clone()) else { return Ok(found) };
-        off_thread(&self.location, move || Mounts::of_this_user().check(&path)).await?;
+        let Root::Directory(path) = root.clone() else { return Ok(found) };
+        let cluster = found.as_ref().map(|found| found.descriptor.cluster.clone());
+        off_thread(&self.location, move || Mounts::of_this_user().check(&path, cluster.as_deref())).await?;
         // It may have been mounted just now.
-        self.load(root).await
+        if found.is_some() { Ok(found) } else { self.load(root).await }
     }
 
     pub async fn open_found(&self, root: &Root, mut found: Found, claim: Claim) -> Result<Store> {
         let objects = self.objects_of(root, &found).await?;
         let marks = self.marks(&objects, &mut found, claim).await?;
         if let (Some(_), Root::Directory(path)) = (&marks, root.clone()) {
-            off_thread(&self.location, move || Ok(Mounts::of_this_user().remember(&path))).await?;
+            let cluster = found.descriptor.cluster.clone();
+            off_thread(&self.location, move || Ok(Mounts::of_this_user().remember(&path, &cluster))).await?;
         }
         let home = marks.as_ref().map(|marks| marks.home.clone());
         let guard = Guard::new(found.read_only.clone(), marks);

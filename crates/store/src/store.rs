@@ -11,13 +11,15 @@ use kahn_transport::Credentials;
 use tokio::time::Instant;
 
 use crate::descriptor::Descriptor;
+use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::location::Location;
 use crate::log::{Copies, NamedLogs};
+use crate::mounts::Mounts;
 use crate::objects::{DISBELIEF, Objects};
 use crate::place::Place;
 use crate::settings::Settings;
-use crate::site::{Root, Site};
+use crate::site::{RESTORED, Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
 /// A shared file system may show another machine's files late.
@@ -171,6 +173,13 @@ impl Store {
         self.0.objects.list(prefix).await
     }
 
+    /// Deletes what killed writers have left half written in a folder. A put that is under way there fails, and may be
+    /// repeated.
+    pub async fn clear_unfinished(&self, folder: &str) -> Result<()> {
+        self.0.guard.may_write()?;
+        self.0.objects.clear_unfinished(folder).await
+    }
+
     /// The length of each whole object in a folder, at any depth.
     pub async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         self.0.objects.sizes(folder).await
@@ -224,12 +233,17 @@ impl Store {
         self.0.guard.superseded().await
     }
 
-    /// Whether its directory now leads to another cluster's store, as when that has been mounted over it.
+    /// Whether its directory now leads to another cluster's store, as when that has been mounted over it. If so, this
+    /// user's processes wait for that mount from now on.
     pub async fn is_hidden(&self) -> bool {
         let site = Site { location: self.0.location.clone(), settings: Settings::default() };
         let Location::Directory(path) = &site.location else { return false };
         let found = site.load(&Root::Directory(path.clone())).await;
-        matches!(found, Ok(Some(found)) if found.descriptor.cluster != self.cluster_id())
+        let found = found.ok().flatten().map(|found| found.descriptor.cluster);
+        let Some(other) = found.filter(|cluster| cluster != self.cluster_id()) else { return false };
+        let path = path.clone();
+        _ = off_thread(&site.location, move || Ok(Mounts::of_this_user().remember(&path, &other))).await;
+        true
     }
 
     /// The key with which the cluster's members recognize each other.
@@ -242,12 +256,17 @@ impl Store {
         &self.0.descriptor.cluster
     }
 
-    /// What it is known by: its location, its directory's inode and its etcd servers. A copy that is used beside it has
-    /// none of these, while one of them outlasts a rename, a restore in place, or `init --moved`.
+    /// Its location, and then what it is known by: its directory's inode and its etcd servers. A copy has none of these,
+    /// while one outlasts a rename, a restore or `init --moved`. Any copy may be put at the location, so that is among
+    /// them only if a copy there would have needed `kahn init`. It blocks.
     pub fn names(&self) -> Vec<String> {
-        let Place { location, inode, .. } = &self.0.place;
-        let inode = inode.map(|inode| format!("inode {inode}"));
-        [location.clone()].into_iter().chain(inode).chain(self.0.descriptor.etcd.clone()).collect()
+        let (Place { location, inode, .. }, etcd) = (&self.0.place, &self.0.descriptor.etcd);
+        let restored = std::fs::read_to_string(std::path::Path::new(location).join(RESTORED));
+        let is_adopted =
+            !etcd.is_empty() || inode.is_none() || restored.ok().and_then(|text| text.parse().ok()) == *inode;
+        let (own, inode) =
+            (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
+        [location.clone()].into_iter().chain(own).chain(inode).chain(etcd.clone()).collect()
     }
 }
 

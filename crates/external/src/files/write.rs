@@ -81,8 +81,8 @@ impl WriteFile {
             && let Some(other) = label.run.store.first()
         {
             ensure!(
-                label.run.store.iter().any(|name| self.run.store.contains(name)),
-                "this job writes it from another copy of the store, {other}; if that is no longer used, delete {}",
+                self.run.store.iter().skip(1).any(|name| label.run.store.contains(name)),
+                "this job writes it from another copy of the store, which was at {other}; if that is no longer used, delete {}",
                 label.path().display()
             );
         }

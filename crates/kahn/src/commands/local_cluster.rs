@@ -157,7 +157,6 @@ impl LocalCluster {
             let store = &self.store.location;
             let mut workers =
                 LocalWorkers::start(flags, threads, memory.0, store, &job.submission, allows_programs)?;
-            #[cfg(feature = "radio")]
             let folder = job.submission.folder.clone();
             #[cfg(feature = "radio")]
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {
@@ -176,6 +175,11 @@ impl LocalCluster {
             }
             let growths = counted(seen.growths, "queue growth");
             effort = format!("after {:.1} s and {growths}", start.elapsed().as_secs_f64());
+            // The leader closes a job's last chapter just as this ends it, and nothing else looks in that folder.
+            drop(workers);
+            if let Err(error) = client.store().clear_unfinished(&format!("{folder}/chapters")).await {
+                tracing::warn!("half-written files may be left: {error}");
+            }
         }
         #[cfg(feature = "radio")]
         if let Some(rehearsal) = rehearsal {

@@ -18,7 +18,8 @@ pub struct JobRun {
     pub job: String,
     /// A later run of the job has a higher one.
     pub number: u64,
-    /// What the job's store is known by. It keeps some of these when it is renamed or restored, and a copy has none.
+    /// Where the job's store is, and then what it is known by. It keeps some of those when it is renamed or restored, and
+    /// a copy has none.
     pub store: Vec<String>,
 }
 

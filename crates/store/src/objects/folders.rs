@@ -72,9 +72,7 @@ impl Objects {
                 unfinished.retain(|(name, _)| names.contains(name.as_str()));
                 let is_below_top = !folder.is_empty();
                 let clear = move || {
-                    for (_, file) in unfinished {
-                        optional(std::fs::remove_file(&file).at(&file))?;
-                    }
+                    remove_files(unfinished)?;
                     // Only an empty one goes.
                     _ = is_below_top.then(|| std::fs::remove_dir(directory));
                     Ok(())
@@ -83,6 +81,12 @@ impl Objects {
             }
         }
         Ok(())
+    }
+
+    pub async fn clear_unfinished(&self, folder: &str) -> Result<()> {
+        let ((path, place), _held) = (self.locate_folder(folder)?, self.hold().await?);
+        let unfinished = self.unfinished(&path, &place).await?;
+        files::off_thread(&place, move || remove_files(unfinished)).await
     }
 
     /// The files in a directory's folder whose puts have not ended, each with its object's name.
@@ -172,4 +176,8 @@ impl Objects {
             .decode_utf8_lossy()
             .into_owned()
     }
+}
+
+fn remove_files(unfinished: Vec<(String, PathBuf)>) -> Result<()> {
+    unfinished.iter().try_for_each(|(_, file)| optional(std::fs::remove_file(file).at(file)).map(drop))
 }
