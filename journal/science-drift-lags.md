@@ -6,8 +6,8 @@
 
 **Cause.** Nothing measured the drift.
 
-**Fix.** `lag.rs` keeps a running mean of the fits' distances from the estimate, and twice what is significant of it joins the error. At first noisy fits counted too, and chance then unsolved a good gain under a faint calibrator.
+**Fix.** [The drift is now followed](regression-drift-is-flagged.md). At first `lag.rs` kept a running mean of the fits' distances from the estimate, and twice what is significant of it joined the error. Noisy fits counted too, and chance then unsolved a good gain under a faint calibrator.
 
 **Test.** `a_gain_that_drifts_is_within_its_stated_error_when_it_is_applied`.
 
-**Cost.** A gain that drifts by over about 4% an integration is unsolved; a shorter integration follows it. Fits with errors of over 8% measure no drift.
+**Cost.** That first fix flagged gains that drifted by over about 4% an integration.

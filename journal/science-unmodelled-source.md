@@ -9,7 +9,12 @@
 **Fix.** `excess.rs` averages the misfit beyond what noise leaves, and adds it to the stated error whole. The script's gains are now unsolved; with a fainter source they stay solved, with a true error.
 Taking the excess for independent noise still understated errors 2.6 times at 80 antennas, as a source in a side lobe adds up over baselines. The spread of the antennas' excesses measures that lobe.
 
-**Test.** `a_source_that_the_model_lacks_is_in_the_stated_errors`, `tests/bugs/science/unmodelled_source_leaves_errors_small.py`.
+**Test.** `solved_gains_beside_an_unlisted_source_are_within_their_errors`, `tests/bugs/science/unmodelled_source_leaves_errors_small.py`.
 
-**Limits.** True errors are 1.0 of the stated ones with 30 and 80 antennas, and 1.3 to 1.5 with eight; among only those that stay solved beside a source of a fifth of the flux, 1.9. A source that the array
+**A second fix.** The first test had been tuned until it passed, and counted unsolved gains too. Among solved ones, true errors were 1.9 of the stated ones: a source in a high lobe leaves the least misfit, so
+those that passed were the worst. The lobe's height was capped, and a median understated it. It is now a mean, and its constants were fitted to the true errors of 17,000 random nights. On other seeds, true errors
+are 0.7 to 1.1 of the stated ones from six antennas up. The loose test is gone.
+
+**Limits.** Four or five antennas often take a source up whole, and are off by 2.7 times their stated errors beside one of up to 0.3 of the flux. Seven times the excess did not change that, and only flagged more.
+`four_or_five_antennas_show_an_unlisted_source` is expected to fail. A source that the array
 cannot tell from the calibrator leaves no misfit: the visibilities are those of other gains.

@@ -133,6 +133,7 @@ def test_a_real_array_agrees(real_array):
     for sink in ("weights", "summed", "rfi_log", "verdicts", "dumps"):
         assert_array_equal(getattr(product, sink), getattr(exact, sink))
     assert 0.7 < product.summed.mean() < 0.99
+    assert product.weights[2 * real_array.manifest["integration_blocks"] :].mean() > 0.1
     # A phase that differs in its last bit moves one sample in millions by a step.
     for sink in ("visibilities", "beams"):
         assert (getattr(product, sink) == getattr(exact, sink)).mean() > 0.999
@@ -178,8 +179,9 @@ def test_the_troubled_scene_reaches_every_rule(troubled):
     assert set(candidates["confirmed"]) == {0, 1}
     assert candidates["verdict_blocks"].max() == search.LONGEST_VERDICT
     assert troubled.exact.dumps.size > 0
-    assert troubled.exact.summed[48:80, 0].mean() < 0.01
-    assert troubled.exact.summed[80:, 0].mean() > 0.9
+    for weights in (troubled.exact.weights, troubled.exact.summed):
+        assert weights[48:80, 0].mean() < 0.01
+        assert weights[80:, 0].mean() > 0.9
 
 
 def test_new_gains_make_no_pulse(turning_sky, two_stations):
@@ -271,7 +273,7 @@ def test_the_ideal_model_agrees_within_the_noise_of_fixed_point(two_stations):
 
     # A kurtosis moves by about 0.001, which flips a weight only right at a threshold. Such a channel
     # then differs for good, through its gains.
-    is_flipped = product.summed != ideal.summed
+    is_flipped = (product.weights != ideal.weights) | (product.summed != ideal.summed)
     assert is_flipped.mean() < 2e-4
     alike = ~is_flipped.any(axis=(0, 1))
 

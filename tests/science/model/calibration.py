@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .drift import DRIFT, JUMP, MEMORY, Lines
 from .sky import BLOCK_FLUX
 from .units import SPECTRA
 
@@ -14,7 +15,7 @@ QUALITY = np.dtype([("error", "<f4"), ("weight", "<u2"), ("beam_weight", "<u2")]
 UNSOLVED = np.array((np.inf, 1, 256), QUALITY)
 SATURATED = 50 * 2 * SPECTRA * (16 * 14.277) ** 2
 GOOD, RIPE, USABLE, LOOSEST = 0.1**2, 0.02, 0.25**2, 0.16
-JUMP, DRIFT, STEADY_DRIFT, MEMORY = 16, 1e-5, 1e-3, 0.8
+STEADY_DRIFT = 1e-3
 THERMAL = BLOCK_FLUX**2 / SPECTRA
 
 Complex = NDArray[np.complex128]
@@ -41,8 +42,8 @@ class Fit:
     variance: Real
     power: Real
     misfit: Real
-    excess: Real = field(default_factory=lambda: np.zeros((2, 1)))
-    """Its sizes, and their variances."""
+    excess: Real = field(default_factory=lambda: np.zeros((3, 1)))
+    """Its sizes, their variances, and how those grow with them."""
 
     @property
     def is_usable(self) -> NDArray[np.bool_]:
@@ -125,7 +126,7 @@ class Sums:
         variance = (own + common * thermal + (shared + (20 * change) ** 2) * abs(update) ** 2) * square
         leverage = ratios.clip(1) * thermal / np.maximum(abs(update) ** 2, thermal)
         noise = (1 - sky) ** 2 * leverage
-        excess = np.array([misfit * leverage - noise, noise**2 / freedom])
+        excess = np.array([misfit * leverage - noise, noise**2 / freedom, 2 * noise / freedom])
         gain = update * applied * (1 + (ratios > 2) * shared.clip(max=LOOSEST) / 2)
         return Fit(
             gain, np.where((divisor > 0) & (shared <= LOOSEST), variance, np.inf), power, misfit, excess
@@ -201,10 +202,11 @@ class Estimates:
     """What is known of one channel's gains. It leaves out the rules that take a minute or more to matter."""
 
     def __init__(self, antennas: int) -> None:
-        self.gain, self.trend, self.lag = np.zeros((3, antennas), complex)
-        self.power, self.age, self.lag_variance = np.zeros((3, antennas))
+        self.gain, self.trend = np.zeros((2, antennas), complex)
+        self.power, self.age = np.zeros((2, antennas))
+        self.lines, self.seconds = Lines.none(antennas), 0.0
         self.variance, self.misfit = np.full(antennas, np.inf), np.inf
-        self.excess = np.zeros((2, antennas))
+        self.excess = np.zeros((3, antennas))
         self.pool: Sums | None = None
         self.pooled = 0.0
 
@@ -217,9 +219,20 @@ class Estimates:
         return np.asarray(self.variance + drift * abs(self.gain) ** 2)
 
     @np.errstate(all="ignore")
+    def _follow(self, ahead: Any, unmeasured: Any) -> tuple[Complex, Real]:
+        return self.lines.follow(self.gain, self.variance / abs(self.gain) ** 2, ahead, unmeasured)
+
+    def coming(self) -> tuple[Complex, Real]:
+        """The gains two integrations on, and what their drifts add to their relative variances."""
+        return self._follow(1.5 * self.seconds, self.age)
+
+    def turn(self, turn: complex) -> None:
+        self.gain, self.trend, self.lines.gain = self.gain * turn, self.trend * turn, self.lines.gain * turn
+
+    @np.errstate(all="ignore")
     def update(self, sums: Sums, applied: Complex, seconds: float) -> Fit:
         """Takes in an integration, and gives its own fit."""
-        self.age += seconds
+        self.age, self.seconds = self.age + seconds, seconds
         self.pooled = seconds + (self.pooled if self.pool else 0)
         priors = self.variance_now() / abs(self.gain) ** 2
         own = sums.fit(applied, priors)
@@ -250,10 +263,15 @@ class Estimates:
             is_keener = np.median(excess / np.sqrt(relative)) > 2
             if misfit > 4 * max(self.misfit, 1) or (np.median(louder) > 1 and is_keener):
                 return False
-            pulls = np.sign(self.gain * new.gain.conj())[both] / relative
+            gain, more = self._follow(self.age - seconds / 2, 0)
+            expected = old + (self.variance_now(seconds) - self.variance) * (abs(gain / self.gain) ** 2 - 1)
+            expected += more * abs(gain) ** 2
+            relative = (expected / abs(gain) ** 2 + new.variance / abs(new.gain) ** 2)[both]
+            pulls = np.sign(gain * new.gain.conj())[both] / relative
             turn = np.sign(pulls.sum())
             for _ in range(3):
-                turn = np.sign((pulls / (JUMP + abs(surprise(turn)[both]) ** 2)).sum())
+                squares = abs(new.gain * turn - gain) ** 2 / (expected + new.variance)
+                turn = np.sign((pulls / (JUMP + squares[both])).sum())
         else:
             old[:] = self.variance[:] = np.inf
             turn = np.sign((self.gain * new.gain.conj())[is_usable].sum() or new.gain[is_usable].sum().conj())
@@ -264,13 +282,16 @@ class Estimates:
             np.maximum(abs(surprise(turn)) ** 2, abs(trend) ** 2 * (1 - MEMORY**2)) > JUMP
         )
         share = np.where(is_fresh, 1, old / (old + new.variance))
-        step, spread = new.gain * turn / self.gain - 1, (old + new.variance) / abs(self.gain) ** 2
-        is_sharp = self.is_good & (6 * spread <= 0.2**2)
-        is_drift = has & is_sharp & (abs(step) <= 0.2)
-        self.lag[is_drift] = (MEMORY * self.lag + (1 - MEMORY) * step)[is_drift]
-        self.lag_variance[is_drift] = (MEMORY**2 * self.lag_variance + (1 - MEMORY) ** 2 * spread)[is_drift]
-        self.lag[has & ~is_sharp] = self.lag_variance[has & ~is_sharp] = 0
-        averaged = [(1 - share) ** n * self.excess[n - 1] + share**n * new.excess[n - 1] for n in (1, 2)]
+        none = Lines.none(len(has))
+        lines = self.lines.where(self.is_known, none)
+        lines = lines.take_in(
+            new.gain * turn, new.variance, seconds, self.age, surprise(turn), old + new.variance
+        )
+        self.lines = lines.where(self.is_known | is_usable, none).where(has, self.lines)
+        averaged = [
+            (1 - share) ** n * own + share**n * more
+            for n, own, more in zip((1, 2, 2), self.excess, new.excess, strict=True)
+        ]
         self.excess[:, has] = np.array(averaged)[:, has]
         self.gain[has] += (share * (new.gain * turn - self.gain))[has]
         self.variance[has], self.trend[has] = (share * new.variance)[has], np.where(is_fresh, 0, trend)[has]
@@ -283,20 +304,25 @@ class Estimates:
 
     def _bias(self) -> Real:
         """The relative variance that does not average down."""
-        (sizes, variances), shared = self.excess[:, self.is_known], 0.0
+        (sizes, variances, growths), shared = self.excess[:, self.is_known], 0.0
         if len(sizes) and (noise := np.median(variances)):
             weights = noise / variances.clip(noise)
             mean, count = np.average(sizes, weights=weights), weights.sum()
-            spread = max(np.median((sizes - np.median(sizes)) ** 2) - noise, 0)
-            lobe = min(spread / (2 * (mean**2 + 4 * noise)), 1)
-            shared = max(mean - np.sqrt(2 * noise / count), 0) * (1 + min(8 / count, 1) + (count - 1) * lobe)
-        lag = 4 * (abs(self.lag) ** 2 - 6 * self.lag_variance).clip(0)
-        return np.asarray((self.excess[0] - 3 * np.sqrt(self.excess[1])).clip(shared) + lag)
+            size, certain = (mean - np.array([0.5, 2]) * np.sqrt(2 * noise / count)).clip(0)
+            if size:
+                chance = (noise + np.median(growths) * mean) / mean**2
+                spread = np.average(((sizes / mean - 1) ** 2).clip(max=9 + 9 * chance), weights=weights)
+                height = max(count * (spread - chance) / 2, 0)
+                lobe = 2 + (height + min(height + 3 / count, 0.6) - 2) / (1 + count * chance**2 / 2)
+                shared = lobe * (size + certain * 4 / max(count - 3, 1) ** 2)
+        sizes, variances, growths = self.excess
+        return np.asarray((sizes - 3 * np.sqrt(variances + growths * sizes.clip(0))).clip(shared))
 
     @np.errstate(all="ignore")
     def solutions(self) -> tuple[Complex, NDArray[np.void]]:
         square, distance, is_known = abs(self.gain) ** 2, abs(self.gain - 1) ** 2, self.is_known
-        is_good, variance = self.is_good, self.variance_now() + self._bias() * square
+        gain, more = self.coming()
+        is_good, variance = self.is_good, self.variance_now() + (self._bias() + more) * square
         is_applied = is_good | is_known & (distance > 4 * self.variance)
         qualities = np.full(len(self.gain), UNSOLVED)
         qualities["error"][is_known] = np.sqrt((variance + distance * ~is_applied) / square)[is_known]
@@ -307,7 +333,7 @@ class Estimates:
             qualities["beam_weight"][is_applied] = np.rint(256 * shares)
         if is_good.any():
             qualities[~is_known] = (np.inf, 0, 0)
-        return np.where(is_applied, self.gain, 1), qualities
+        return np.where(is_applied, gain, 1), qualities
 
 
 class CrossPhase:
@@ -318,22 +344,24 @@ class CrossPhase:
 
     @np.errstate(all="ignore")
     def hold(self, x: Estimates, y: Estimates) -> None:
-        variance = sum(own.variance_now() / abs(own.gain) ** 2 for own in (x, y)) / 2
-        is_good, moves = x.is_good & y.is_good, np.angle(x.gain * y.gain.conj() * self.product.conj())
+        variance = sum(own.variance_now() / abs(own.gain) ** 2 + own.coming()[1] for own in (x, y)) / 2
+        product = x.coming()[0] * y.coming()[0].conj()
+        is_good, moves = x.is_good & y.is_good, np.angle(product * self.product.conj())
         is_steady = is_good & (self.variance > 0)
         if is_steady.any():
             is_steady &= (moves - np.median(moves[is_steady])) ** 2 <= JUMP * (variance + self.variance)
         if is_steady.any():
             turn = np.exp(1j * moves[is_steady].mean())
-            y.gain, y.trend = y.gain * turn, y.trend * turn
-        self.product = np.where(is_good & ~is_steady, x.gain * y.gain.conj(), self.product)
+            y.turn(turn)
+            product /= turn
+        self.product = np.where(is_good & ~is_steady, product, self.product)
         self.variance = np.where(is_good & ~is_steady, variance, self.variance)
 
 
 def choose_phase(polarisations: list[Estimates]) -> None:
-    turn = np.sign(sum(own.gain[own.is_known].sum() for own in polarisations)).conj() or 1
+    turn = np.sign(sum(own.coming()[0][own.is_known].sum() for own in polarisations)).conj() or 1
     for own in polarisations:
-        own.gain, own.trend = own.gain * turn, own.trend * turn
+        own.turn(turn)
 
 
 def _divide(dividend: Any, divisor: NDArray[Any]) -> NDArray[Any]:

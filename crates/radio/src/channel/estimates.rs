@@ -4,13 +4,13 @@ use bytemuck::{Pod, Zeroable};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
+use super::drift::Drift;
 use super::excess::Excess;
-use super::lag::Lag;
 use super::least_squares::{FEWEST_ANTENNAS, Fit};
 use super::solution::Solution;
 use crate::elements::Quality;
 use crate::median;
-use crate::units::MOST_POWER;
+use crate::units::{MOST_POWER, SOLUTION_DELAY};
 
 /// A gain is good once its relative variance is this low: an error of 10%.
 pub const GOOD: f32 = Quality::GOOD_ERROR * Quality::GOOD_ERROR;
@@ -19,7 +19,7 @@ pub const GOOD: f32 = Quality::GOOD_ERROR * Quality::GOOD_ERROR;
 const USABLE: f32 = 0.0625;
 
 /// The relative variance that a gain's drift is taken to add in a second: 1% in 10 s.
-const DRIFT: f32 = 1e-5;
+pub const DRIFT: f32 = 1e-5;
 
 /// While nothing measures a gain, it is taken to go on drifting one way, by this share of itself in a second.
 const STEADY_DRIFT: f32 = 1e-3;
@@ -54,7 +54,7 @@ pub struct Estimate {
     absence: f32,
     age: f32,
     excess: Excess,
-    lag: Lag,
+    drift: Drift,
 }
 
 impl Element for Estimate {
@@ -70,7 +70,7 @@ impl Estimate {
         absence: 0.0,
         age: 0.0,
         excess: Excess::NONE,
-        lag: Lag::NONE,
+        drift: Drift::NONE,
     };
 
     fn is_known(&self) -> bool {
@@ -98,12 +98,24 @@ impl Estimate {
         (fit.gain - self.gain) / (self.variance_now(seconds) + fit.variance).sqrt()
     }
 
+    /// See [`Drift::follow`].
+    fn follow(&self, ahead: f32, unmeasured: f32) -> (Complex32, f32) {
+        self.drift.follow(self.gain, self.variance / self.gain.norm_sqr(), ahead, unmeasured)
+    }
+
+    /// The same, moved along its drift to the middle of a fit of the last so many seconds.
+    fn during(&self, seconds: f32) -> Self {
+        let (gain, variance) = self.follow(self.age - seconds / 2.0, 0.0);
+        Self { gain, variance: self.variance + variance * gain.norm_sqr(), ..*self }
+    }
+
     fn take_in(&mut self, fit: &Fit, seconds: f32) {
         let (variance, surprise) = (self.variance_now(seconds), self.surprise(fit, seconds));
-        if self.was_good() {
-            self.lag.take_in(fit.gain / self.gain - 1.0, (variance + fit.variance) / self.gain.norm_sqr());
-        } else {
-            self.lag = Lag::NONE;
+        if !self.is_known() {
+            self.drift = Drift::NONE;
+        }
+        if self.is_known() || is_usable(fit) {
+            self.drift.take_in(fit, seconds, self.age, surprise, variance + fit.variance);
         }
         self.trend = self.trend * MEMORY + surprise;
         let has_jumped = surprise.norm_sqr().max(self.trend.norm_sqr() * (1.0 - MEMORY * MEMORY)) > JUMP;
@@ -134,11 +146,14 @@ pub struct Estimates {
     misfit: Option<f32>,
     /// Seconds of fits in a row that have been taken for interference.
     doubt: f32,
+    /// Those of an integration.
+    seconds: f32,
 }
 
 impl Estimates {
     /// Lets the seconds of an integration go by, in which these antennas had a block.
     pub fn pass(&mut self, present: impl ExactSizeIterator<Item = bool>, seconds: f32) {
+        self.seconds = seconds;
         if self.antennas.is_empty() {
             self.antennas = Token::repeat_with(present.len(), || Estimate::UNKNOWN);
         }
@@ -149,6 +164,11 @@ impl Estimates {
                 estimate.variance = f32::INFINITY;
             }
         }
+    }
+
+    /// The gain that is to be applied, and what its drift adds to its relative variance.
+    fn coming(&self, estimate: &Estimate) -> (Complex32, f32) {
+        estimate.follow((SOLUTION_DELAY as f32 - 0.5) * self.seconds, estimate.age)
     }
 
     /// Each gain's relative variance.
@@ -191,8 +211,8 @@ impl Estimates {
     /// Visibilities cannot show a phase that all inputs share. It is chosen to make the sum of the known gains real. The
     /// polarisations turn together, which keeps the phase between them.
     pub fn choose_phase(polarisations: &mut [&mut Self]) {
-        let all = polarisations.iter().flat_map(|estimates| estimates.antennas.iter());
-        let sum = all.filter(|estimate| estimate.is_known()).map(|estimate| estimate.gain).sum();
+        let all = polarisations.iter().flat_map(|own| own.antennas.iter().map(move |it| (own, it)));
+        let sum = all.filter(|(_, it)| it.is_known()).map(|(own, it)| own.coming(it).0).sum();
         let Some(turn) = phase_of(sum).map(|phase| phase.conj()) else { return };
         polarisations.iter_mut().for_each(|estimates| estimates.turn(turn));
     }
@@ -204,13 +224,17 @@ impl Estimates {
 
     /// Each good gain, with its relative variance.
     pub fn good_gains(&self) -> impl Iterator<Item = Option<(Complex32, f32)>> {
-        let gain = |it: &Estimate| (it.gain, it.variance_now(0.0) / it.gain.norm_sqr());
+        let gain = |it: &Estimate| {
+            let (gain, of_drift) = self.coming(it);
+            (gain, it.variance_now(0.0) / it.gain.norm_sqr() + of_drift)
+        };
         self.antennas.iter().map(move |estimate| estimate.was_good().then(|| gain(estimate)))
     }
 
     pub fn turn(&mut self, turn: Complex32) {
         for estimate in self.antennas.make_mut() {
             (estimate.gain, estimate.trend) = (estimate.gain * turn, estimate.trend * turn);
+            estimate.drift.turn(turn);
         }
     }
 
@@ -239,15 +263,16 @@ impl Estimates {
 
     /// The phase that brings the fits nearest to the known gains. An antenna that has jumped has little say.
     fn turn_to_match(&self, fits: &[Option<Fit>], seconds: f32) -> Option<Complex32> {
+        let pairs = Vec::from_iter(self.pairs(fits).map(|(estimate, fit)| (estimate.during(seconds), fit)));
         let improve = |turn: Option<Complex32>| {
-            let pull = |(estimate, fit): (&Estimate, &Fit)| {
+            let pull = |&(estimate, fit): &(Estimate, &Fit)| {
                 let turned = turn.map(|turn| Fit { gain: fit.gain * turn, ..*fit });
                 let surprise = turned.map_or(0.0, |fit| estimate.surprise(&fit, seconds).norm_sqr());
                 let variance =
                     estimate.variance_now(seconds) / estimate.gain.norm_sqr() + fit.relative_variance();
                 phase_of(estimate.gain * fit.gain.conj()).unwrap_or_default() / ((JUMP + surprise) * variance)
             };
-            phase_of(self.pairs(fits).map(pull).sum())
+            phase_of(pairs.iter().map(pull).sum())
         };
         (0..4).fold(None, |turn, _| improve(turn))
     }
@@ -260,7 +285,8 @@ impl Estimates {
         let excess = Excess::shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
         let solution = |estimate: &Estimate| {
-            let bias = estimate.excess.bias(excess) + estimate.lag.bias();
+            let (gain, of_drift) = self.coming(estimate);
+            let bias = estimate.excess.bias(excess) + of_drift;
             let variance = estimate.variance_now(0.0) + bias * estimate.gain.norm_sqr();
             let distance = (estimate.gain - 1.0).norm_sqr();
             if !estimate.is_known() {
@@ -279,7 +305,7 @@ impl Estimates {
                 let beam_weight = (share * f32::from(Quality::FULL_BEAM_WEIGHT) + 0.5) as u16;
                 let error = (variance / estimate.gain.norm_sqr()).sqrt();
                 Solution {
-                    gain: estimate.gain,
+                    gain,
                     quality: Quality { error, weight: estimate.was_good().into(), beam_weight },
                     ..Solution::NONE
                 }

@@ -3,14 +3,28 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::least_squares::FEWEST_ANTENNAS;
 use crate::median;
 
-/// By how many standard errors one antenna's excess, and the array's, must show before the rest of it counts.
+/// By how many standard errors one antenna's excess must show before the rest of it counts.
 const OWN_ERRORS: f32 = 3.0;
-const SHARED_ERRORS: f32 = 1.0;
 
-/// Up to this many antennas, an excess shows only half of the variance that comes with it.
-const FEW: f32 = 8.0;
+/// The same for the array's, and for what few antennas multiply that by.
+const SHARED_ERRORS: [f32; 2] = [0.5, 2.0];
+
+/// One antenna adds at most this to the excesses' relative spread, so that a fault of its own is no side lobe.
+const FURTHEST: f32 = 9.0;
+
+// The next three are fitted to the true errors in random arrays and skies.
+
+/// The most that is added to a lobe's height, where the average is 1, because many faint sources show only half of theirs.
+const CROWD: f32 = 0.6;
+
+/// The height that is taken as far as noise hides the spread.
+const UNSEEN_LOBE: f32 = 2.0;
+
+/// What the gains of four antennas hide, for each part that shows.
+const HIDDEN: f32 = 4.0;
 
 /// That of one antenna's baselines.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -18,43 +32,56 @@ const FEW: f32 = 8.0;
 pub struct Excess {
     /// The relative variance that as much noise would give the gain.
     pub size: f32,
-    /// That of `size`.
+    /// That of `size` if it is 0, and what each unit of it adds.
     pub variance: f32,
+    pub growth: f32,
 }
 
 impl Excess {
-    pub const NONE: Self = Self { size: 0.0, variance: 0.0 };
+    pub const NONE: Self = Self { size: 0.0, variance: 0.0, growth: 0.0 };
 
     /// Averages in that of a fit, which has this share in the gain.
     pub fn take_in(&mut self, new: Self, share: f32) {
         let rest = 1.0 - share;
         self.size = rest * self.size + share * new.size;
         self.variance = rest * rest * self.variance + share * share * new.variance;
+        self.growth = rest * rest * self.growth + share * share * new.growth;
     }
 
     /// The relative variance that these antennas' excesses show in all of their gains.
     pub fn shared(all: &[Self]) -> f32 {
         let usual =
             |of: &dyn Fn(&Self) -> f32| median(&mut Vec::from_iter(all.iter().map(of))).unwrap_or(0.0);
-        let (middle, noise) = (usual(&|own| own.size), usual(&|own| own.variance));
+        let noise = usual(&|own| own.variance);
         if noise == 0.0 {
             return 0.0;
         }
         let weight = |own: &Self| noise / own.variance.max(noise);
-        let weights: f32 = all.iter().map(weight).sum();
-        let mean = all.iter().map(|own| weight(own) * own.size).sum::<f32>() / weights;
+        let count: f32 = all.iter().map(weight).sum();
+        let mean_of =
+            |of: &dyn Fn(&Self) -> f32| all.iter().map(|own| weight(own) * of(own)).sum::<f32>() / count;
+        let mean = mean_of(&|own| own.size);
         // Each baseline is in two of them.
-        let size = (mean - SHARED_ERRORS * (2.0 * noise / weights).sqrt()).max(0.0);
-        // A source in a side lobe of the model's goes into the gains by the lobe's height, however many antennas there
-        // are. Their excesses then differ by as much.
-        let spread = (usual(&|own| (own.size - middle) * (own.size - middle)) - noise).max(0.0);
-        let lobe = (spread / (2.0 * (mean * mean + 4.0 * noise))).min(1.0);
-        // A few antennas have high lobes, and the more that their gains take up, the less is left to show.
-        size * (1.0 + (FEW / weights).min(1.0) + (weights - 1.0) * lobe)
+        let [size, certain] =
+            SHARED_ERRORS.map(|errors| (mean - errors * (2.0 * noise / count).sqrt()).max(0.0));
+        if size == 0.0 {
+            return 0.0;
+        }
+        // A source goes into the gains by the height of the model's side lobe that it lies in, and the antennas' excesses
+        // then differ by as much. Between lobes it leaves the gains nearly right, however large the excess is.
+        let chance = (noise + usual(&|own| own.growth) * mean) / (mean * mean);
+        let square = |own: &Self| (own.size / mean - 1.0) * (own.size / mean - 1.0);
+        let spread = mean_of(&|own| square(own).min(FURTHEST * (1.0 + chance)));
+        let height = (count * (spread - chance) / 2.0).max(0.0);
+        let shown = height + (height + FEWEST_ANTENNAS as f32 / count).min(CROWD);
+        let lobe = UNSEEN_LOBE + (shown - UNSEEN_LOBE) / (1.0 + count * chance * chance / 2.0);
+        // The fewer the antennas, the more of it their gains take up, and the less is left to show.
+        let spare = (count - FEWEST_ANTENNAS as f32).max(1.0);
+        lobe * (size + certain * HIDDEN / (spare * spare))
     }
 
     /// What it adds to the gain's relative variance.
     pub fn bias(self, shared: f32) -> f32 {
-        shared.max(self.size - OWN_ERRORS * self.variance.sqrt())
+        shared.max(self.size - OWN_ERRORS * (self.variance + self.growth * self.size.max(0.0)).sqrt())
     }
 }

@@ -244,7 +244,11 @@ impl Sums {
             let expected = (1.0 - sky) * (1.0 - sky);
             let leverage = ratio.max(1.0) * thermal / gain.norm_sqr().max(thermal);
             let noise = expected * leverage;
-            fit.excess = Excess { size: fit.misfit * leverage - noise, variance: noise * noise / freedom };
+            fit.excess = Excess {
+                size: fit.misfit * leverage - noise,
+                variance: noise * noise / freedom,
+                growth: 2.0 * noise / freedom,
+            };
             // Phases that scatter about the true one would average to too small a gain.
             fit.gain = if ratio > 2.0 { gain * (1.0 + shared.min(LOOSEST) / 2.0) } else { gain };
             if shared <= LOOSEST {

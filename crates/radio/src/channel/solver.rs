@@ -72,7 +72,7 @@ impl Solver {
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 4;
+    const VERSION: u32 = 5;
     type State = Solving;
     type Input = (Token<Cf32>, Token<u64>);
 

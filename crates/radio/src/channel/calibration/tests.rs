@@ -10,9 +10,10 @@ use super::*;
 use crate::band::Band;
 use crate::channel::cross_phase::CrossPhase;
 use crate::channel::sky_model::sky_model;
-use crate::elements::Quality;
 use crate::sky::{Catalogue, Position, Source};
 use crate::units::BLOCK_FLUX;
+
+mod nights;
 
 struct Scene {
     model: Vec<ModelSource>,
@@ -24,6 +25,8 @@ struct Scene {
     calibration: Calibration,
     /// The solutions of the next two integrations.
     coming: VecDeque<Vec<Solution>>,
+    /// For each antenna, whether the last integration contradicted its applied gain.
+    were_wrong: Vec<bool>,
     random: Rng,
 }
 
@@ -41,6 +44,7 @@ impl Scene {
             cross_phase: CrossPhase::default(),
             calibration: Calibration::default(),
             coming: vec![vec![Solution::NONE; positions.len()]; 2].into(),
+            were_wrong: Vec::new(),
             random,
         }
     }
@@ -77,16 +81,13 @@ impl Scene {
         let model = &self.model[..self.model.len() - self.unlisted];
         let word = [(1 << self.blocks) - 1];
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
-        self.calibration.update(&Integration { measured, presence, model, applied: &applied, seconds }, true);
+        let integration = Integration { measured, presence, model, applied: &applied, seconds };
+        self.were_wrong = self.calibration.update(&integration, true).iter().map(|it| it.0).collect();
     }
 
     /// For each baseline that counts as calibrated: its flux over the true one, and its stated variance.
     fn baselines(&self) -> Vec<(Complex32, f32)> {
-        self.baselines_where(Quality::is_solved)
-    }
-
-    fn baselines_where(&self, counts: fn(Quality) -> bool) -> Vec<(Complex32, f32)> {
-        let solved = self.coming[1].iter().zip(&self.gains).filter(|(it, _)| counts(it.quality));
+        let solved = self.coming[1].iter().zip(&self.gains).filter(|(it, _)| it.quality.is_solved());
         let solved = Vec::from_iter(solved.map(|(it, gain)| (gain / it.gain, it.quality.error.powi(2))));
         let pairs = (0..solved.len()).flat_map(|i| (0..i).map(move |j| (i, j)));
         pairs.map(|(i, j)| (solved[i].0 * solved[j].0.conj(), solved[i].1 + solved[j].1)).collect()
@@ -268,12 +269,8 @@ fn antennas_that_drift_or_jump_in_turn_leave_the_others_phase_between_the_polari
     }
 }
 
-/// The true errors of baselines over the stated ones, and the share that is solved, in twenty random arrays.
+/// The true errors of solved baselines over the stated ones, and the share that is solved, in twenty random arrays.
 fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f32) {
-    true_over_stated_among(antennas, fluxes, unlisted, false)
-}
-
-fn true_over_stated_among(antennas: usize, fluxes: &[f64], unlisted: usize, only_solved: bool) -> (f32, f32) {
     let (mut squares, mut solved) = (Vec::new(), 0);
     for seed in 0..20 {
         let mut random = Rng::with_seed(seed);
@@ -283,12 +280,7 @@ fn true_over_stated_among(antennas: usize, fluxes: &[f64], unlisted: usize, only
         let mut scene = Scene { unlisted, ..Scene::new(&positions, sources, 2, random) };
         (0..30).for_each(|_| _ = scene.integrate(0.01));
         solved += scene.baselines().len();
-        let known = if only_solved {
-            scene.baselines()
-        } else {
-            scene.baselines_where(|quality| quality.error.is_finite())
-        };
-        squares.extend(known.iter().map(|(flux, variance)| (flux - 1.0).norm_sqr() / variance));
+        squares.extend(scene.baselines().iter().map(|(flux, variance)| (flux - 1.0).norm_sqr() / variance));
     }
     (mean(squares.iter().copied()).sqrt(), solved as f32 / (10 * antennas * (antennas - 1)) as f32)
 }
@@ -305,26 +297,18 @@ fn stated_errors_are_true_for_any_number_of_antennas_and_sources() {
 }
 
 #[test]
-fn a_source_that_the_model_lacks_is_in_the_stated_errors() {
-    for (antennas, flux) in [(8, 0.005), (8, 0.01), (8, 0.02), (30, 0.01), (30, 0.03), (80, 0.01)] {
+fn solved_gains_beside_an_unlisted_source_are_within_their_errors() {
+    for (antennas, flux) in [(8, 0.005), (8, 0.01), (8, 0.02), (30, 0.01), (30, 0.03), (80, 0.01), (80, 0.05)]
+    {
         let (ratio, solved) = true_over_stated(antennas, &[0.1, flux], 1);
         println!("{antennas} antennas, {flux}: {ratio}, {solved}");
-        assert!((0.6..1.5).contains(&ratio) && (solved > 0.8 || flux > 0.01));
-    }
-}
-
-#[test]
-#[should_panic(expected = "times their stated errors")]
-fn solved_gains_beside_an_unlisted_source_are_within_their_errors() {
-    for (antennas, flux) in [(8, 0.02), (80, 0.05)] {
-        let (ratio, _) = true_over_stated_among(antennas, &[0.1, flux], 1, true);
-        assert!(ratio < 1.5, "{antennas} antennas are off by {ratio} times their stated errors");
+        assert!(ratio < 1.5 && (ratio >= 0.6 || flux > 0.03) && (solved > 0.8 || flux > 0.01));
     }
 }
 
 #[test]
 fn a_gain_that_drifts_is_within_its_stated_error_when_it_is_applied() {
-    for (radians, is_solved) in [(0.0, true), (0.02, true), (0.03, true), (0.08, false)] {
+    for radians in [0.0, 0.02, 0.03, 0.08] {
         let mut random = Rng::with_seed(1);
         let mut scene =
             Scene::new(&clusters(12, 1, 0.0, &mut random), vec![source(0.3, [0.0; 2])], 32, random);
@@ -340,6 +324,6 @@ fn a_gain_that_drifts_is_within_its_stated_error_when_it_is_applied() {
         }
         let ratio = mean(squares.split_off(20)).sqrt();
         println!("{radians} radians an integration: {ratio}");
-        assert!((0.6..1.5).contains(&ratio) && scene.coming[0][0].quality.is_solved() == is_solved);
+        assert!((0.6..1.5).contains(&ratio) && scene.coming[0][0].quality.is_solved());
     }
 }
