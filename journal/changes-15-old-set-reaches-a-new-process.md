@@ -13,3 +13,8 @@ Found by an independent tester (a model).
 - **Cause:** The first fix narrowed a change through its positions, and this one had none.
 - **Fix:** Every change now lists the processes that were added since, under `except`.
 - **Test:** `tests/bugs/changes/recorded_set_overrides_a_process_added_later.py`.
+
+## After an upgrade
+
+A tester (a model) suspected that a process which an earlier release had added, and given an old change, would lose that. It does not, since old mends leave `except` empty:
+`tests/bugs/changes/set_and_mend_of_an_earlier_release_keep_their_meaning.py`.

@@ -6,3 +6,6 @@ Found by an independent tester (a model).
 - **Cause:** The logged bound was kept in the old numbering; and a new channel was numbered from 0.
 - **Fix:** A renumbered process loses its bound. In lockstep, a new branch counts on from where it leaves the rest.
 - **Test:** `tests/bugs/changes/set_after_a_mend_comes_too_late.py`.
+
+An added process therefore counts its stream's tokens, and not its own. A tester (a model) saw that the manual said otherwise, and it was the manual that was wrong:
+`tests/bugs/changes/set_of_an_added_process_is_where_it_says.py`.

@@ -17,3 +17,10 @@ Found by earlier testers (models): K16, K18 and K20.
 - **Fix:** When a permit comes that covers most of a full queue, and is less than four commits' worth of work, the queue's share is quadrupled, as slack.
 - **What failed:** At first it did so with no event, and the simulator found stated capacities that grew in silence. It is now a `grow` event, with the reason `log`.
 - **Cost:** That queue can pass its stated capacity, by up to 16 MiB of the discretionary part. There is no other way to keep K18: a token must wait somewhere between being summed and being written, and the rate is what waits there over the time of a commit.
+
+## `stop` and `set` hung after a recovery, if the sink seldom read one of its inputs
+
+- **Found by:** An independent tester (a model). The test is `tests/bugs/operator/stop_hangs_after_a_kill_with_a_sink_of_two_inputs.py`.
+- **Cause:** A permit runs ahead of what is read, and its checksum can be compared only once all its tokens have arrived again. They no longer fitted in the queue, so the replay never counted as over.
+- **Fix:** Once the sink has got past its earlier runs, such a queue is given the room. If no more of those tokens come for 5 s, the run's own permit replaces the old one in the log.
+- **Cost:** In that last case, what the sink read between its checkpoint and the failure is not compared. It takes a stage that is not deterministic as well, and the other choice is a stop that never ends.

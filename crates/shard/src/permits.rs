@@ -3,6 +3,7 @@
 //! A worker that was paused or cut off cannot know that its run has been replaced, but the log takes nothing from that
 //! run. [`Channels`](crate::channels::Channels) keeps what each sink may read; here the shard asks and is answered.
 
+use kahn_protocol::budget::Claim;
 use kahn_protocol::directive::{Notice, Permit};
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::ledger::GrowthReason;
@@ -17,6 +18,8 @@ use crate::{Phase, Shard};
 const FRESH_FOR: Time = SECOND;
 /// A sink's queues get more room until a queueful keeps it busy for this many waits for the log.
 const WAITS_OF_WORK: u64 = 4;
+/// How long tokens that no run has read may keep a replay from being over.
+const LONGEST_WAIT_TO_COMPARE: Time = 5 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -52,7 +55,12 @@ impl Shard {
         let mut sinks = vec![];
         for &index in &self.permits.sinks {
             let process = &self.processes[index];
-            if process.is_open() && self.channels.firings_permitted(process.output(0)) < u64::MAX {
+            if !process.is_open() {
+                continue;
+            } else if self.channels.wait_to_compare(self.now, process.output(0)) >= LONGEST_WAIT_TO_COMPARE {
+                // This reaches the log before any stop or change that it lets happen.
+                sinks.push((process.id, self.channels.forgo_comparison(process.output(0))));
+            } else if self.channels.firings_permitted(process.output(0)) < u64::MAX {
                 match self.channels.claim_input(process.output(0)) {
                     Ok(claim) => sinks.push((process.id, claim)),
                     Err(_) => return self.halt(Notice::Diverged(process.id)),
@@ -88,28 +96,23 @@ impl Shard {
             tokens / u64::from(self.channels[queue].footprint.read_tokens.max(1))
         };
         let work = unread.iter().map(firings).max().unwrap_or(0).saturating_mul(process.firing_time);
-        let sink = process.id;
         for (queue, tokens) in unread.into_iter().filter(|_| work < WAITS_OF_WORK * wait) {
             let from = self.channels[queue].share;
             if 2 * tokens >= self.channels.queue(queue).len()
                 && self.capacity.widen_if_full(&mut self.channels, queue)
             {
-                self.note_room(queue);
-                let (channel, to, cycle) =
-                    (self.channels[queue].channel, self.channels[queue].share, vec![sink]);
-                let grew = Grew {
-                    channel,
-                    from,
-                    to,
-                    reason: GrowthReason::Log,
-                    has_spilled: false,
-                    stalled: wait,
-                    cycle,
-                };
-                if self.capacity.is_stated(queue) {
-                    self.outbox.notify(Notice::Finding(Finding::Grew(vec![grew])));
-                }
+                self.note_growth_for_log(queue, from, wait);
             }
+        }
+    }
+
+    fn note_growth_for_log(&mut self, queue: QueueIndex, from: u64, stalled: Time) {
+        self.note_room(queue);
+        let end = &self.channels[queue];
+        let (channel, to, cycle) = (end.channel, end.share, vec![self.processes[end.owner()].id]);
+        let grew = Grew { channel, from, to, reason: GrowthReason::Log, has_spilled: false, stalled, cycle };
+        if self.capacity.is_stated(queue) {
+            self.outbox.notify(Notice::Finding(Finding::Grew(vec![grew])));
         }
     }
 
@@ -131,11 +134,34 @@ impl Shard {
     }
 
     pub(crate) fn check_permitted(&mut self) {
-        for &index in self.permits.sinks.iter().filter(|_| matches!(self.phase, Phase::Running { .. })) {
-            let process = &self.processes[index];
-            if process.is_open() && self.channels.check_permitted(process.output(0)).is_err() {
-                return self.halt(Notice::Diverged(process.id));
+        for index in self.permits.sinks.clone() {
+            let (process, is_running) = (&self.processes[index], matches!(self.phase, Phase::Running { .. }));
+            let (id, output) = (process.id, process.output(0));
+            if !is_running || !process.is_open() {
+                continue;
+            } else if self.channels.check_permitted(output).is_err() {
+                return self.halt(Notice::Diverged(id));
             }
+            for (queue, tokens) in self.channels.unread_to_compare(output) {
+                self.make_room_to_compare(queue, tokens);
+            }
+            if self.channels.wait_to_compare(self.now, output) >= LONGEST_WAIT_TO_COMPARE {
+                self.ask_for_permit();
+            }
+        }
+    }
+
+    /// The queue may be smaller than it was in the earlier run.
+    fn make_room_to_compare(&mut self, index: QueueIndex, tokens: u64) {
+        let (end, queue) = (&self.channels[index], self.channels.queue(index));
+        let (from, each) = (end.share, queue.weight().div_ceil(queue.len().max(1)));
+        let to = tokens.saturating_mul(each).max(from) + end.footprint.sizes.heaviest();
+        if end.is_channel()
+            && 2 * queue.weight() > from
+            && self.capacity.pinned(index) == 0
+            && self.capacity.raise_to(self.now, &mut self.channels, index, to, Claim::Spare)
+        {
+            self.note_growth_for_log(index, from, 0);
         }
     }
 

@@ -125,6 +125,14 @@ impl<'a> Difference<'a> {
             (old.role == Role::Sink) == (new.role == Role::Sink),
             "a sink must stay a sink; use another name"
         );
+        if self.new.submission.tails.iter().any(|&(tail, _)| tail == id) {
+            // Those bytes lie in objects that other sinks share, and that no tail has a list of.
+            let sink = job.sink(self.before[id as usize].expect("it stays"));
+            ensure!(
+                sink.is_tail() || sink.position.bytes == 0,
+                "a tail would let go of what this sink has saved, and never delete it; give the tail another name"
+            );
+        }
         let version = |side: Version, kind: &String| side.submission.kinds.get(kind).copied();
         ensure!(
             self.afresh.contains(&id)

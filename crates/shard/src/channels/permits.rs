@@ -4,6 +4,7 @@
 //! before it is stopped or changed. So a run that has been replaced can only write the same again.
 
 use kahn_protocol::ledger::Consumed;
+use kahn_protocol::time::Time;
 
 use super::Channels;
 use super::consumed::InputSum;
@@ -20,6 +21,8 @@ pub(super) struct Permitted {
     earlier: Option<Vec<u64>>,
     /// Where it stood when it last asked, and how far ahead of that it would have liked to read.
     asked: Vec<(u64, u64)>,
+    /// How many of those tokens had yet to arrive when it had got past the earlier runs, and since when.
+    awaited: (u64, Time),
 }
 
 impl Channels {
@@ -34,7 +37,7 @@ impl Channels {
             let until = Vec::from_iter(input.inputs.iter().map(|&(_, summed)| summed));
             let asked = until.iter().map(|&position| (position, 0)).collect();
             let earlier = input.logged.as_ref().map(|logged| logged.positions.clone());
-            input.permitted = Some(Permitted { until, earlier, asked });
+            input.permitted = Some(Permitted { until, earlier, asked, awaited: (0, 0) });
         }
     }
 
@@ -83,6 +86,46 @@ impl Channels {
         };
         let left = Vec::from_iter(inputs.iter().zip(&logged.positions).map(left));
         self.sum_ahead(output, |port, _| left[port]).map(drop)
+    }
+
+    /// For a sink that has got past its earlier runs: each input that lacks tokens which they were permitted and never read,
+    /// with the number that it would have to hold. The log's checksum cannot be compared without them.
+    pub fn unread_to_compare(&self, output: QueueIndex) -> Vec<(QueueIndex, u64)> {
+        let Some((InputSum { logged: Some(logged), inputs, .. }, _)) = self.permitted(output) else {
+            return vec![];
+        };
+        let lacks = |(&(index, summed), &until): (&(QueueIndex, u64), &u64)| {
+            (summed < until).then(|| (index, until - self.queues[index].head()))
+        };
+        let is_past = self.permitted_to_replay(output) == 0;
+        inputs.iter().zip(&logged.positions).filter_map(lacks).filter(|_| is_past).collect()
+    }
+
+    /// For how long none of those has arrived.
+    pub fn wait_to_compare(&mut self, now: Time, output: QueueIndex) -> Time {
+        let left = if self.unread_to_compare(output).is_empty() { 0 } else { self.input_to_replay(output) };
+        let Some(permitted) = self.input_sum(output).as_mut().and_then(|input| input.permitted.as_mut())
+        else {
+            return 0;
+        };
+        if left == 0 || left != permitted.awaited.0 {
+            permitted.awaited = (left, now);
+        }
+        now - permitted.awaited.1
+    }
+
+    /// Does without them. Returns what the log must have in place of the earlier runs' permit.
+    pub fn forgo_comparison(&mut self, output: QueueIndex) -> Consumed {
+        let input = self.input_sum(output).as_mut().expect("it is checked");
+        input.logged = None;
+        let (claim, permitted) = (input.claim(), input.permitted.as_mut().expect("it needs permits"));
+        permitted
+            .until
+            .iter_mut()
+            .zip(&claim.positions)
+            .for_each(|(until, &summed)| *until = summed.min(*until));
+        permitted.earlier = None;
+        claim
     }
 
     /// The tokens that an earlier run may have read, and this one has not. No run got past a read of any other token.
