@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod memory;
+mod packing;
 mod planner;
 mod sizing;
 #[cfg(test)]

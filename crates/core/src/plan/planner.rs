@@ -25,7 +25,7 @@ const OVERDRAWING_BUDGET: u64 = 256 << 20;
 /// How often processes are placed again, when a worker turns out to be too full.
 const MOST_PLACINGS: usize = 4;
 
-type Weights = BTreeMap<(ChannelId, ProcessId), u64>;
+pub(super) type Weights = BTreeMap<(ChannelId, ProcessId), u64>;
 
 /// Why a job cannot be placed.
 #[derive(Debug)]
@@ -49,6 +49,8 @@ pub(crate) struct Planner<'a> {
     pub pieces: &'a [PieceEntry],
     pub workers: &'a [Contact],
     pub hosts: &'a [Host],
+    /// By process: the worker that it must have, unless a wish says otherwise.
+    pub bound: &'a [Option<usize>],
     /// Whether any has a disk, and so needs a larger `--memory` for the same budget.
     pub has_disks: bool,
     pub audit: bool,
@@ -75,7 +77,8 @@ impl Planner<'_> {
     /// Takes the wished slots if they fit. Backlogs go to disks only if memory cannot hold them.
     pub fn plan(&self, wish: Option<&[Slot]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let restored = self.restored_weights();
-        self.plan_restoring(wish, &restored).or_else(|unfit| self.plan_on_disks(wish).ok_or(unfit))
+        self.plan_restoring(wish, &restored)
+            .or_else(|Unfit(why)| self.plan_on_disks(wish).ok_or_else(|| Unfit(why + &self.disk_advice())))
     }
 
     /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that doesn't fit
@@ -140,7 +143,7 @@ impl Planner<'_> {
     }
 
     /// Adds to each process's memory that of its restored tokens and promised capacities.
-    fn with_tokens(&self, mut memory: Vec<u64>, restored: &Weights) -> Vec<u64> {
+    pub(super) fn with_tokens(&self, mut memory: Vec<u64>, restored: &Weights) -> Vec<u64> {
         for (&(channel, process), &weight) in restored {
             memory[process as usize] += footprint(self.channel(channel), true, true).grant_to_hold(weight);
         }
@@ -152,7 +155,7 @@ impl Planner<'_> {
     }
 
     fn slots(&self, memory: &[u64], hosts: &[Host]) -> Result<Vec<Slot>, Unfit> {
-        placement::place(self.graph, memory, hosts).map_err(|error| {
+        placement::place_bound(self.graph, memory, hosts, self.bound).map_err(|error| {
             let advice = match &error {
                 DoesNotFit::NoWorkers => String::new(),
                 DoesNotFit::TooLarge { needed, .. } => self.advice(2 * needed.0),

@@ -57,6 +57,7 @@ fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
         pieces: &[],
         workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
         hosts: &[Host::new(2, MEMORY, 1.0)],
+        bound: &[],
         has_disks: false,
         audit: false,
         may_overdraw: false,

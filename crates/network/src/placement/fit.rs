@@ -45,6 +45,8 @@ struct Unit<'a> {
     reserved: u64,
     scratch: u64,
     cost: f64,
+    /// The only worker that it may have.
+    bound: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -83,6 +85,7 @@ pub(super) fn fit(
     memory: &[u64],
     hosts: &[Host],
     groups: &BTreeMap<&str, Vec<usize>>,
+    bound: &[Option<usize>],
     wishes: Vec<Slot>,
 ) -> Result<Vec<Slot>, DoesNotFit> {
     let ungrouped: Vec<usize> =
@@ -97,9 +100,10 @@ pub(super) fn fit(
         reserved: total(members.iter().map(|&member| memory[member])).0,
         scratch: graph.processes[members[0]].scratch_bytes,
         cost: members.iter().map(|&member| graph.processes[member].cost).sum(),
+        bound: bound[members[0]],
     });
     let mut units: Vec<_> = units.collect();
-    units.sort_by_key(|unit| Reverse(unit.reserved.saturating_add(unit.scratch)));
+    units.sort_by_key(|unit| (unit.bound.is_none(), Reverse(unit.reserved.saturating_add(unit.scratch))));
 
     let mut ledger = Ledger { graph, workers: hosts.iter().map(Worker::new).collect(), slots: wishes };
     let displaced: Vec<_> = units.iter().filter(|unit| !ledger.grant_wish(unit)).collect();
@@ -137,12 +141,14 @@ struct Ledger<'a> {
 impl Ledger<'_> {
     fn grant_wish(&mut self, unit: &Unit) -> bool {
         let worker = self.slots[unit.members[0]].worker as usize;
+        debug_assert!(unit.bound.is_none_or(|bound| bound == worker));
         self.workers[worker].has_room(unit).then(|| self.admit(unit, worker, true)).is_some()
     }
 
     /// Slots a unit on the worker with room that has the least `key`.
     fn slot_by(&mut self, unit: &Unit, key: impl Fn(&Worker) -> u64) -> bool {
-        let with_room = self.workers.iter().enumerate().filter(|(_, worker)| worker.has_room(unit));
+        let allowed = self.workers.iter().enumerate().filter(|&(at, _)| unit.bound.is_none_or(|to| to == at));
+        let with_room = allowed.filter(|(_, worker)| worker.has_room(unit));
         let chosen = with_room.min_by_key(|(_, worker)| key(worker)).map(|(index, _)| index);
         chosen.map(|worker| self.admit(unit, worker, false)).is_some()
     }

@@ -114,7 +114,17 @@ pub fn place_around(
     hosts: &[Host],
     kept: &[Option<usize>],
 ) -> Result<Vec<Slot>, DoesNotFit> {
-    place_from(graph, memory, hosts, kept, false)
+    place_from(graph, memory, hosts, kept, &[], false)
+}
+
+/// Does as [`place`] does, but puts each process that `bound` has a worker for on that one, with its group, or fails.
+pub fn place_bound(
+    graph: &Graph,
+    memory: &[u64],
+    hosts: &[Host],
+    bound: &[Option<usize>],
+) -> Result<Vec<Slot>, DoesNotFit> {
+    place_from(graph, memory, hosts, &[], bound, false)
 }
 
 /// Does as [`place_around`] does, and then moves as little as relieves the busiest workers. Nothing that is kept
@@ -125,7 +135,7 @@ pub fn rebalance(
     hosts: &[Host],
     kept: &[Option<usize>],
 ) -> Result<Vec<Slot>, DoesNotFit> {
-    place_from(graph, memory, hosts, kept, true)
+    place_from(graph, memory, hosts, kept, &[], true)
 }
 
 fn place_from(
@@ -133,6 +143,7 @@ fn place_from(
     memory: &[u64],
     hosts: &[Host],
     kept: &[Option<usize>],
+    bound: &[Option<usize>],
     may_move: bool,
 ) -> Result<Vec<Slot>, DoesNotFit> {
     assert_eq!(memory.len(), graph.processes.len(), "each process has a reservation");
@@ -147,6 +158,13 @@ fn place_from(
     }
     let speeds: Vec<f64> = hosts.iter().map(|host| host.speed * f64::from(host.threads)).collect();
     deal_groups(&groups, &mut tasks, &speeds);
+    let mut bound = bound.to_vec();
+    bound.resize(tasks.len(), None);
+    for members in groups.values() {
+        let worker = members.iter().find_map(|&member| bound[member]);
+        members.iter().for_each(|&member| bound[member] = worker);
+    }
+    tasks.iter_mut().zip(&bound).for_each(|(task, worker)| task.pinned = worker.or(task.pinned));
     let mut kept = kept.to_vec();
     kept.resize(tasks.len(), None);
     let has_antennas = holders::pin(graph, hosts, &mut tasks, &mut kept);
@@ -170,7 +188,7 @@ fn place_from(
     }
     workers.truncate(graph.processes.len());
     let wishes = choose_threads(graph, &tasks, &waking, &workers, hosts);
-    fit::fit(graph, memory, hosts, &groups, wishes)
+    fit::fit(graph, memory, hosts, &groups, &bound, wishes)
 }
 
 /// The work of the busiest thread, with what its crossings cost, over its speed. A job that is held up by

@@ -64,6 +64,13 @@ pub(super) enum Refusal {
     Unfit(String),
 }
 
+impl Refusal {
+    /// Whether only other workers could help.
+    fn is_for_size(&self) -> bool {
+        matches!(self, Self::Unfit(_) | Self::Wait(Wait::TooFewWorkers(..)))
+    }
+}
+
 struct Plans {
     layout: Layout,
     /// By worker: its link, the memory that it sets aside, and its plan.
@@ -404,12 +411,27 @@ impl Placement {
                 .map_err(|other| if matches!(refusal, Refusal::Unfit(_)) { other } else { refusal }),
             planned => planned,
         };
-        let Err(Refusal::Unfit(_) | Refusal::Wait(Wait::TooFewWorkers(..))) = planned else { return planned };
-        // Larger workers may only be busy with other jobs.
+        let Err(mut refusal) = planned else { return planned };
+        let wanted = scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize);
         let mut largest = candidates;
         largest.sort_by_key(|(_, member)| Reverse(member.profile.memory));
-        largest.truncate(scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize));
-        self.plan_on(scope, self.choose(scope, largest), pieces, is_audit)
+        // Larger workers may only be busy with other jobs.
+        if refusal.is_for_size() {
+            let largest = self.choose(scope, largest.iter().copied().take(wanted).collect());
+            match self.plan_on(scope, largest, pieces, is_audit) {
+                Err(other) => refusal = other,
+                planned => return planned,
+            }
+        }
+        let has_tokens = pieces.iter().any(|piece| piece.tokens.is_some());
+        for chosen in with_disks(&largest, wanted).filter(|_| has_tokens) {
+            match self.plan_on(scope, self.choose(scope, chosen), pieces, is_audit) {
+                Err(other) if refusal.is_for_size() && !other.is_for_size() => refusal = other,
+                Err(_) => {}
+                planned => return planned,
+            }
+        }
+        Err(refusal)
     }
 
     /// Of these, the workers that a run would get if only their memory counted.
@@ -491,11 +513,13 @@ impl Placement {
                 }
             }
             Err(Unfit(why)) if is_short_handed => wait(Wait::TooFewWorkers(chosen.len(), why)),
-            Err(Unfit(why)) => match is_shared.then(|| Self::plan_alone(scope, &chosen, planner, None)) {
+            Err(Unfit(why)) => match is_shared.then(|| Self::plan_alone(scope, &chosen, &planner, None)) {
                 Some(Ok(())) => wait(Wait::Memory(why)),
                 alone => {
                     let why = alone.and_then(Result::err).map_or(why, |Unfit(why)| why);
-                    match has_had_more(scope, &workers) {
+                    let memory = chosen.iter().map(|(_, member)| member.profile.memory);
+                    let has_had_disks = job.most_workers > 0 && planner.needs_disks(memory);
+                    match has_had_disks || has_had_more(scope, &workers) {
                         true => wait(Wait::TooFewWorkers(chosen.len(), why)),
                         false => Err(Refusal::Unfit(why)),
                     }
@@ -518,7 +542,7 @@ impl Placement {
     fn plan_alone(
         scope: &Scope,
         chosen: &Chosen,
-        planner: Planner,
+        planner: &Planner,
         wish: Option<&[Slot]>,
     ) -> Result<(), Unfit> {
         let whole = |(&(link, member), host): (&(Link, &Member), &Host)| {
@@ -530,7 +554,7 @@ impl Placement {
             }
         };
         let hosts = Vec::from_iter(chosen.iter().zip(planner.hosts).map(whole));
-        Planner { hosts: &hosts, may_overdraw: true, ..planner }.plan(wish).map(drop)
+        Planner { hosts: &hosts, may_overdraw: true, ..*planner }.plan(wish).map(drop)
     }
 
     fn planner<'a>(
@@ -549,6 +573,7 @@ impl Placement {
             pieces,
             workers,
             hosts,
+            bound: &[],
             has_disks: scope.members.iter().any(|(_, member)| member.profile.set_aside > 0),
             audit: false,
             may_overdraw: false,
@@ -602,8 +627,13 @@ impl Placement {
             places.map(|(worker, slot)| Some(Slot { worker: worker? as u32, ..*slot })).collect();
         // A restore waits for what other jobs hold, and a job that doesn't fit with no tokens gains nothing by a refusal.
         let fits = |pieces| {
-            Self::plan_alone(scope, &members, self.planner(scope, &workers, &hosts, pieces), slots.as_deref())
-                .is_ok()
+            Self::plan_alone(
+                scope,
+                &members,
+                &self.planner(scope, &workers, &hosts, pieces),
+                slots.as_deref(),
+            )
+            .is_ok()
         };
         fits(pieces)
             || !fits(&[])
@@ -656,6 +686,24 @@ pub(super) fn memory_of(scope: &Scope, workers: &[Contact]) -> u64 {
 /// Whether the job has run on more workers than these, or on more memory, since it was submitted.
 pub(super) fn has_had_more(scope: &Scope, workers: &[Contact]) -> bool {
     workers.len() < scope.job.most_workers as usize || memory_of(scope, workers) < scope.job.most_memory
+}
+
+/// Choices of so many of these, which are in order of memory. Ever more of them are taken for their disks instead.
+fn with_disks<'a>(largest: &Chosen<'a>, wanted: usize) -> impl Iterator<Item = Chosen<'a>> {
+    // One that has just joined has yet to say what room it has.
+    let unknown = |member: &Member| member.profile.set_aside > 0 && member.most_disk.unwrap_or(0) == 0;
+    let mut disks = largest.clone();
+    disks.retain(|(_, member)| largest.len() > wanted && (member.disk > 0 || unknown(member)));
+    disks.sort_by_key(|(_, member)| Reverse(member.disk));
+    let most = disks.len().min(wanted);
+    let counts = std::iter::successors((most > 0).then_some(1), move |&count| {
+        (count < most).then(|| most.min(2 * count))
+    });
+    counts.map(move |count| {
+        let taken = BTreeSet::from_iter(disks[..count].iter().map(|&(link, _)| link));
+        let others = largest.iter().filter(|(link, _)| !taken.contains(link));
+        disks[..count].iter().chain(others).take(wanted).copied().collect()
+    })
 }
 
 fn is_shared(scope: &Scope, chosen: &Chosen) -> bool {
