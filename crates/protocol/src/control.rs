@@ -116,6 +116,8 @@ pub struct Status {
     pub room: u64,
     /// The room for backlogs on its disk.
     pub disk_room: u64,
+    /// The same if it had lent none.
+    pub disk: u64,
     /// Its resident size.
     pub resident: u64,
     /// It wants no more runs, and exits once it has none.

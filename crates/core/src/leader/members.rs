@@ -201,7 +201,7 @@ impl Members {
         if let Some(last) = member.status_at.replace(now) {
             member.heartbeat_gap.note(now.saturating_sub(last));
         }
-        member.disk = status.disk_room + usages.iter().map(|(_, usage)| usage.spilled_bytes).sum::<u64>();
+        member.disk = status.disk;
         member.most_disk = member.most_disk.max(Some(member.disk));
         member.status = status;
         for (run, usage) in usages {

@@ -161,6 +161,7 @@ impl Worker {
     pub fn status(&self, now: Time) -> Status {
         Status {
             room: self.budget.room(),
+            disk: self.budget.disk.limit().max(self.budget.disk.used()),
             disk_room: self.budget.disk.room_for(Claim::Needed),
             resident: self.budget.resident(),
             store: self.access.status(now),
