@@ -1,5 +1,6 @@
 //! Seeing to it that the OS process ends when it should.
 
+use std::io::{self, Write};
 use std::{env, panic, process, thread};
 
 use anyhow::{Context, Result};
@@ -16,9 +17,15 @@ use crate::exit::Exit;
 ///
 /// A panic in a stage fails only its job. Ours all have names, so a thread without one is taken for a stage's.
 pub fn end_at_a_panic() {
+    let wants_backtrace = env::var_os("RUST_BACKTRACE").is_some_and(|style| style != "0");
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        report(panic);
+        if wants_backtrace && !kahn_runtime::can_spare_backtrace() {
+            let why = "a worker prints a backtrace only if it has a --memory of 1GiB or more, and room to spare";
+            _ = writeln!(io::stderr(), "thread '{}' {panic}\nnote: {why}", thread::current().name().unwrap_or("<unnamed>"));
+        } else {
+            report(panic);
+        }
         if !is_guarded() && thread::current().name().is_some() {
             process::exit(Exit::Failure as i32);
         }

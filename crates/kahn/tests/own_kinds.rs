@@ -135,6 +135,16 @@ fn a_panic_fails_the_job_by_name() {
     scene.expect(1, RUN).complains_of(&["`culprit`", "an unlucky number"]);
 }
 
+fn a_panics_backtrace_keeps_to_the_cap() {
+    let mut scene = scene(13, false);
+    scene.set_variable("RUST_BACKTRACE", "1".into());
+    let worker = scene.start("worker --threads 1 --memory 64MiB");
+    scene.expect(0, "submit network.toml --workers 1");
+    scene.expect(1, "wait job").complains_of(&["`culprit`", "an unlucky number"]);
+    let peak = heaps::peak_mib(&worker).expect("the worker lives on");
+    assert!(peak < 64, "it reached {peak} MiB");
+}
+
 fn a_process_that_ends_its_worker_fails_the_job_and_ends_no_other() {
     for (crash, at) in [("abort", 0), ("exit", 500), ("stack overflow", 500)] {
         let scene = scene(at, false);
@@ -358,6 +368,7 @@ fn main() -> ExitCode {
             "a_process_that_ends_its_worker_fails_the_job",
             a_process_that_ends_its_worker_fails_the_job_and_ends_no_other,
         ),
+        test("a_panics_backtrace_keeps_to_the_cap", a_panics_backtrace_keeps_to_the_cap),
         test("a_panic_fails_the_job_by_name", a_panic_fails_the_job_by_name),
         test("a_leader_needs_none_of_a_jobs_kinds", a_leader_needs_none_of_a_jobs_kinds),
         test(

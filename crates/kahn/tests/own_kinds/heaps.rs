@@ -137,7 +137,7 @@ fn start_worker(scene: &Scene) -> Running {
 }
 
 /// `None` once it has exited.
-fn peak_mib(worker: &Running) -> Option<usize> {
+pub fn peak_mib(worker: &Running) -> Option<usize> {
     Some(counter(worker, "status", "VmHWM")? >> 10)
 }
 

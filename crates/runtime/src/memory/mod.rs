@@ -38,6 +38,8 @@ const MOST_SPARE_BYTES: u64 = 16 * MIB;
 const SPARE_BYTES_MEANWHILE: usize = 64 << 10;
 /// The code and symbols that an abort brings in, to say why and where.
 const ABORT_BYTES: u64 = 5 * MIB;
+/// What naming a backtrace's functions takes and keeps, for the symbols and debug files of the system's libraries.
+const BACKTRACE_BYTES: u64 = 64 * MIB;
 /// How long threads wait for one that is in a long firing, or has many tokens to move.
 const RELIEF_PATIENCE: Duration = Duration::from_secs(2);
 /// Giving memory back costs page faults, so a worker that is short of it does that no more often.
@@ -229,6 +231,18 @@ pub(crate) fn cap() -> u64 {
     let mut memory = 0;
     with_gauge(|gauge| memory = gauge.memory);
     memory
+}
+
+/// Whether this process could print a backtrace within its `--memory`, if it has one. What that keeps must fit in the
+/// allocator's slack, and the program's own symbols may all be read besides.
+pub fn can_spare_backtrace() -> bool {
+    let program = std::fs::metadata("/proc/self/exe").map_or(0, |file| file.len());
+    let mut can = true;
+    with_gauge(|gauge| {
+        let has_room = |sizes| Gauge::warm(sizes) + BACKTRACE_BYTES + program <= gauge.ceiling;
+        can = gauge.memory / 16 >= BACKTRACE_BYTES && gauge.read().is_some_and(has_room);
+    });
+    can
 }
 
 /// Lets go of the pages that this thread has emptied. It is cheap enough to call often.
