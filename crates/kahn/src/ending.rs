@@ -21,8 +21,13 @@ pub fn end_at_a_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         if wants_backtrace && !kahn_runtime::can_spare_backtrace() {
-            let why = "a worker prints a backtrace only if it has a --memory of 1GiB or more, and room to spare";
-            _ = writeln!(io::stderr(), "thread '{}' {panic}\nnote: {why}", thread::current().name().unwrap_or("<unnamed>"));
+            let why =
+                "a worker prints a backtrace only if it has a --memory of 1GiB or more, and room to spare";
+            _ = writeln!(
+                io::stderr(),
+                "thread '{}' {panic}\nnote: {why}",
+                thread::current().name().unwrap_or("<unnamed>")
+            );
         } else {
             report(panic);
         }

@@ -319,6 +319,10 @@ fn main() -> ExitCode {
             "a_growing_state_moves_to_a_worker_with_room",
             heaps::a_growing_state_moves_to_a_worker_with_room,
         ),
+        (
+            "a_kill_pauses_a_job_whose_state_outgrows_the_worker_that_is_left",
+            heaps::a_kill_pauses_a_job_whose_state_outgrows_the_worker_that_is_left,
+        ),
         test("a_move_does_not_stop_a_job_that_fits", heaps::a_move_does_not_stop_a_job_that_fits),
         test("scratch_space_is_no_mistake", mistakes::scratch_space_is_no_mistake),
         test("a_process_is_told_how_it_starts", mistakes::a_process_is_told_how_it_starts),

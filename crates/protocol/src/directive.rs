@@ -96,6 +96,8 @@ pub enum Notice {
     Failed(ProcessId, String),
     /// A process failed with an error that it has marked as temporary.
     FailedForNow(ProcessId, String),
+    /// A process holds so many bytes, and its worker has no room for more. The error fails the job if no other has.
+    Outgrown(ProcessId, u64, String),
     /// The run overdrew its worker's memory, which has now come to its cap. The shard has stopped.
     OutOfMemory,
     /// The shard has lost the tokens that it had on its worker's disk, for this reason. It has stopped.

@@ -319,6 +319,7 @@ impl Shard {
             }
         }
         self.attend_spills();
+        self.capacity.renew_turn(self.now, &self.channels);
         self.detect(clock);
     }
 
@@ -488,8 +489,12 @@ impl Shard {
     }
 
     fn fail_outside_firing(&mut self, process: ProcessIndex, error: &anyhow::Error) {
-        let notice = if error.is::<Temporary>() { Notice::FailedForNow } else { Notice::Failed };
-        self.halt(notice(self.processes[process].id, format!("{error:#}")));
+        let (id, cause) = (self.processes[process].id, format!("{error:#}"));
+        self.halt(match error.downcast_ref::<processes::Outgrown>() {
+            Some(outgrown) => Notice::Outgrown(id, outgrown.held, cause),
+            None if error.is::<Temporary>() => Notice::FailedForNow(id, cause),
+            None => Notice::Failed(id, cause),
+        });
     }
 
     fn halt(&mut self, why: Notice) {

@@ -72,18 +72,22 @@ pub fn draw(random: &mut Rng, is_wide: bool) -> Scenario {
     for _ in 0..random.u32(..4) {
         held = draft.add("add", json!({}), &[held]);
     }
-    if random.u32(..4) == 0 {
+    let churns = random.u32(..4) == 0;
+    if churns {
         held = draft.add("churn", json!({ "reads": 1, "writes": 2, "size": 2 * size }), &[held]);
     }
     let mut streams = vec![late, held];
-    if is_wide && random.u32(..3) == 0 {
+    let is_fanned = is_wide && random.u32(..3) == 0;
+    if is_fanned {
         let fan = draft.add("fork", json!({}), &streams.split_off(1));
         streams.extend((0..branches).map(|port| format!("{fan}.{port}")));
     } else {
         streams.extend((2..=branches).map(|port| format!("{fork}.{port}")));
     }
     let gulp = pick(random, &[1, 1, 7]);
-    let workload = draft.finish(&streams, gulp, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
+    let mut workload = draft.finish(&streams, gulp, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
+    workload.needed_backlog =
+        (!churns).then_some((lag * if is_fanned { 1 } else { branches } + gulp * branches) * size);
     let disk = pick(random, &[0, memory, 8 * memory, 1 << 30, 1 << 30]);
     with_faults(random, workload, machines, (memory, disk))
 }
@@ -114,7 +118,8 @@ pub fn draw_standing(random: &mut Rng) -> Scenario {
     );
     let counts = [vec![1, 41], vec![1; branches as usize]].concat();
     let all = draft.add("gather", json!({ "counts": counts }), &inputs);
-    let workload = draft.finish(&[all], 1, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
+    let mut workload = draft.finish(&[all], 1, spread(random, MICROSECOND, 300 * MICROSECOND), machines);
+    workload.needed_backlog = Some(tokens * size * branches);
     let disk = pick(random, &[4 * memory, 8 * memory, 1 << 30]);
     let mut scenario = with_faults(random, workload, machines, (memory, disk));
     let late = Trap { occasion: Occasion::Tick, skips: random.u64(8..70), ..Trap::draw(random) };

@@ -68,6 +68,7 @@ pub fn draw(first: &Workload, random: &mut Rng) -> Vec<Workload> {
             right,
             paces: first.paces.clone(),
             options: first.options,
+            needed_backlog: first.needed_backlog,
             detour: Some(Detour { channel, has_late_initial }),
             detours: Default::default(),
         }

@@ -39,6 +39,8 @@ pub struct Workload {
     pub right: Right,
     pub paces: Vec<Pace>,
     pub options: JobOptions,
+    /// The weight that its best queues must hold at once, where that is known.
+    pub needed_backlog: Option<u64>,
     /// Set if this is not the job's first network, but one of that's `detours`, which are drawn when it is first mended.
     pub detour: Option<crate::detours::Detour>,
     pub detours: OnceLock<Vec<Workload>>,
@@ -155,7 +157,17 @@ impl Workload {
         let paces = METER.take().paces[job].iter().zip(&graph.processes).map(pace).collect();
         let options =
             JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
-        Some(Self { network, graph, feeds, right, paces, options, detour: None, detours: OnceLock::new() })
+        Some(Self {
+            network,
+            graph,
+            feeds,
+            right,
+            paces,
+            options,
+            needed_backlog: None,
+            detour: None,
+            detours: OnceLock::new(),
+        })
     }
 
     /// A job in which every firing takes the same time.
@@ -174,7 +186,17 @@ impl Workload {
         let right = Right::of(&graph, &feeds, (&BTreeMap::new(), &[]), u64::MAX).expect("it ends");
         let pace = |counted: &Pace| Pace { firing_time, needed: counted.fired, ..Pace::default() };
         let paces = METER.take().paces[job].iter().map(pace).collect();
-        Self { network, graph, feeds, right, paces, options, detour: None, detours: OnceLock::new() }
+        Self {
+            network,
+            graph,
+            feeds,
+            right,
+            paces,
+            options,
+            needed_backlog: None,
+            detour: None,
+            detours: OnceLock::new(),
+        }
     }
 
     /// What it saves if its sources end at these positions, and its settings change so. That can leave a loop running for ever.

@@ -29,14 +29,20 @@ pub(crate) fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
     memory
 }
 
-/// Guesses at [`reservations`], the safest first, if some of a checkpoint's states have outgrown their declarations.
-/// Such a process may hold a few times what it stores, and needs room to grow.
-pub(crate) fn reservations_if_grown(graph: &Graph, pieces: &[PieceEntry]) -> impl Iterator<Item = Vec<u64>> {
+/// The stored bytes of those of a checkpoint's states that have outgrown their declarations.
+pub(crate) fn grown_states(graph: &Graph, pieces: &[PieceEntry]) -> BTreeMap<ProcessId, u64> {
     let mut stored = BTreeMap::<ProcessId, u64>::new();
     for PieceEntry { process, extent, .. } in pieces.iter().filter(|piece| piece.tokens.is_none()) {
         *stored.entry(*process).or_default() += extent.range.end - extent.range.start;
     }
     stored.retain(|&id, bytes| *bytes > graph.process(id).state_bytes + (1 << 20));
+    stored
+}
+
+/// Guesses at [`reservations`], the safest first, if some of a checkpoint's states have outgrown their declarations.
+/// Such a process may hold a few times what it stores, and needs room to grow.
+pub(crate) fn reservations_if_grown(graph: &Graph, pieces: &[PieceEntry]) -> impl Iterator<Item = Vec<u64>> {
+    let stored = grown_states(graph, pieces);
     [8, 4, 2, 1].into_iter().filter_map(move |times| {
         let mut memory = (!stored.is_empty()).then(|| reservations(graph, true))?;
         stored.iter().for_each(|(&id, bytes)| memory[id as usize] += times * bytes);

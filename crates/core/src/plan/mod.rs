@@ -8,5 +8,5 @@ mod sizing;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use memory::{reservations, reservations_if_grown};
+pub(crate) use memory::{grown_states, reservations, reservations_if_grown};
 pub(crate) use planner::{Layout, Planner, Unfit};

@@ -215,14 +215,35 @@ pub fn a_state_grows_while_there_is_room_and_resumes_on_more() {
     scene.assert_right("job");
 }
 
-/// This is expected to fail: a state that outgrows its worker fails its job, though another worker has room.
 pub fn a_growing_state_moves_to_a_worker_with_room() {
-    let (scene, _worker) = submitted("tokens = 600, rate = 50", "{ Keys = 1000 }", 0);
+    let (scene, worker) = submitted("tokens = 600, rate = 50", "{ Keys = 1000 }", 0);
     scene.await_saved("job", "out", 8);
     let _spare = scene.start("worker --threads 1 --memory 1GiB");
-    let finishing = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| scene.expect(0, "wait job")));
-    assert!(finishing.is_err(), "the bug is fixed, so take it from the README's known issues");
-    scene.expect(1, "wait job").complains_of(&["`culprit`", "no room for more"]);
+    scene.expect(0, "wait job");
+    assert_under_cap(&worker);
+    scene.expect(0, "reference network.toml right");
+    scene.assert_right("job");
+}
+
+pub fn a_kill_pauses_a_job_whose_state_outgrows_the_worker_that_is_left() {
+    let (scene, first) = submitted("tokens = 600, rate = 30", "{ Keys = 1000 }", 0);
+    let start_large = || scene.start("worker --threads 1 --memory 1GiB");
+    scene.await_saved("job", "out", 8);
+    drop(first);
+    let large = start_large();
+    scene.await_saved("job", "out", scene.await_saved("job", "out", 8) + 8 * 30);
+    drop(large);
+    let small = start_worker(&scene);
+    eventually("a pause", || {
+        let status = scene.status("job");
+        assert_ne!(status["state"], "failed", "{status}");
+        status["cause"].as_str()?.contains("workers that are left: process `culprit` holds").then_some(())
+    });
+    assert_under_cap(&small);
+    let _large = start_large();
+    scene.expect(0, "wait job");
+    scene.expect(0, "reference network.toml right");
+    scene.assert_right("job");
 }
 
 pub fn a_state_being_saved_holds_up_no_other_process() {

@@ -33,10 +33,11 @@ const KEPT_SHARE: u64 = 64 << 10;
 const FACTOR_FOR_LOG: u64 = 4;
 const LARGEST_FOR_LOG: u64 = 16 << 20;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
-/// While cycles take turns, a share above this part of the budget needs the turn, which lasts so long after a growth.
+/// While cycles take turns, a share above this part of the budget needs the turn, which lasts so long after a growth,
+/// and after each write to the grown queue until that is read.
 const TURN_PART: u64 = 32;
 const TURN: Time = 300 * MILLISECOND;
-/// A deadlock is still broken in time.
+/// A deadlock is still broken in time, by the least growth that does so.
 const LONGEST_WAIT_FOR_TURN: Time = 3 * SECOND;
 
 /// The memory behind one queue's share, and the share's history.
@@ -89,6 +90,8 @@ pub(crate) struct Capacity {
     /// The job has run out of memory, and tries another order. Cycles then take turns to grow, and queues don't start
     /// with what they had grown to, as they would only fill up again.
     is_retrying: bool,
+    /// The queue for which a cycle last took the turn, that cycle, and the weight that had been written to it.
+    filling: Option<(QueueIndex, ProcessId, u64)>,
     reclaimed_at: Time,
     /// The time of the last review, and for how long the shard had been idle by then.
     reviewed: Option<(Time, Time)>,
@@ -104,6 +107,7 @@ impl Capacity {
             account,
             for_restored: plan.restored,
             is_retrying: plan.grows_largest,
+            filling: None,
             reclaimed_at: 0,
             reviewed: None,
         }
@@ -219,6 +223,7 @@ impl Capacity {
             return None;
         }
         let Grant { granted, pinned, remembered, stated, contest, .. } = *grant;
+        let (step, remembered) = if lacks_turn { (0, 0) } else { (step, remembered) };
         let (least, left) =
             (least + pinned, budget.room().saturating_sub(budget.limit() / spilling::SPILLING_PART));
         let (footprint, alike, refused_for) = (end.footprint, end.alike.into(), now - refused_at);
@@ -232,10 +237,23 @@ impl Capacity {
             },
         )? - pinned;
         self.raise_to(now, channels, index, share, claim).then_some(())?;
-        if self.needs_turn(share) {
+        if self.needs_turn(share) && !lacks_turn {
             self.account.give_turn(cycle, now + TURN);
+            self.filling = Some((index, cycle, channels.queue(index).written_weight()));
         }
         Some(share)
+    }
+
+    /// Lets a cycle keep the turn while its backlog is still being written, as by a paced source.
+    #[inline]
+    pub fn renew_turn(&mut self, now: Time, channels: &Channels) {
+        let Some((index, cycle, written)) = self.filling else { return };
+        let queue = channels.queue(index);
+        let keeps = self.account.turn(now) == Some(cycle) && self.grants[index].contest.is_unread(queue);
+        self.filling = keeps.then(|| (index, cycle, queue.written_weight()));
+        if keeps && queue.written_weight() > written {
+            self.account.give_turn(cycle, now + TURN);
+        }
     }
 
     fn needs_turn(&self, share: u64) -> bool {

@@ -21,6 +21,7 @@ use kahn_protocol::usage::StageId;
 pub use self::saving::Saving;
 pub(crate) use self::sources::Limit;
 pub use self::stage::Firing;
+pub(crate) use self::stage::Outgrown;
 use crate::index::{ProcessIndex, QueueIndex};
 
 /// What a process is doing. A blocked process waits on exactly one thing.

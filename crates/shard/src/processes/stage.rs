@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use kahn_process::engine::heap::Heap;
 use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
 use kahn_process::{Registry, Start, is_defined};
@@ -17,6 +17,26 @@ use crate::index::ProcessIndex;
 
 /// A source's gaps are told again when they have grown by this.
 const DAMAGE_FACTOR: u64 = 10;
+
+/// The error of a process that holds more than it declared, when its worker has no room for that.
+#[derive(Debug)]
+pub(crate) struct Outgrown {
+    pub held: u64,
+    declared: u64,
+}
+
+impl std::error::Error for Outgrown {}
+
+impl std::fmt::Display for Outgrown {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [held, declared] = [self.held, self.declared].map(|bytes| bytes as f64 / f64::from(1 << 20));
+        write!(
+            f,
+            "it holds {held:.1} MiB of memory, but declared {declared:.1} MiB, and its worker has no room for more. Give \
+             the workers more `--memory`, and submit it again. A larger `state_bytes` or `table_bytes` also helps"
+        )
+    }
+}
 
 /// A fire phase, with all that it needs from the shard.
 pub struct Firing {
@@ -87,15 +107,7 @@ impl Processes {
         if only_if_grown && !excess.has_grown(count) {
             return Ok(());
         }
-        let mib = |bytes: u64| bytes as f64 / f64::from(1 << 20);
-        excess.review(count).map_err(|held| {
-            anyhow!(
-                "it holds {:.1} MiB of memory, but declared {:.1} MiB, and its worker has no room for more. Give \
-                 the workers more `--memory`, and submit it again. A larger `state_bytes` or `table_bytes` also helps",
-                mib(held),
-                mib(excess.declared())
-            )
-        })
+        excess.review(count).map_err(|held| Outgrown { held, declared: excess.declared() }.into())
     }
 
     pub fn restore(&mut self, index: ProcessIndex, state: &[u8]) -> Result<()> {

@@ -1,6 +1,6 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
-use kahn_network::GraphChannel;
+use kahn_network::{ChannelId, Graph, GraphChannel};
 use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::ledger::{GrowthReason, RunId};
@@ -26,7 +26,7 @@ impl Checker<'_> {
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
                     self.tally.add("spills", u64::from(grew.has_spilled));
-                    self.tally.add(judge_growth(picture, grew, index > 0), 1);
+                    self.tally.add(judge_growth(picture, grew, &growths[..index]), 1);
                 }
             }
             Finding::Deadlock(cycle) => {
@@ -60,12 +60,13 @@ impl Checker<'_> {
             self.least_memory,
             workloads.iter().map(|workload| enough_memory(workload, machines.len())).sum(),
         );
-        assert!(least < enough, "out of memory with {least} bytes, though {enough} hold every token");
+        assert!(least < enough, "out of memory with {least} bytes, though {enough} hold its backlog twice");
     }
 }
 
-/// Twice what would hold every token that the reference wrote, all on one worker, and the rest of the job.
-fn enough_memory(Workload { graph, paces, feeds, .. }: &Workload, machines: usize) -> u64 {
+/// Twice the backlog that it needs, or else what would hold every token that the reference wrote, all on one worker,
+/// and the rest of the job.
+fn enough_memory(Workload { graph, paces, feeds, needed_backlog, .. }: &Workload, machines: usize) -> u64 {
     let backlog = |channel: &GraphChannel| {
         let firings = paces[channel.writer as usize].needed + 2;
         let tokens = firings * u64::from(channel.write_tokens) + u64::from(channel.read_tokens);
@@ -75,7 +76,8 @@ fn enough_memory(Workload { graph, paces, feeds, .. }: &Workload, machines: usiz
     let fixed = graph.processes.len() as u64 * ITEM_BYTES
         + graph.sinks().count() as u64 * SINK_BYTES
         + (machines - 1 + feeds.len()) as u64 * PEER_BYTES;
-    2 * graph.channels.iter().map(backlog).sum::<u64>() + fixed
+    let needed = needed_backlog.map(|weight| weight + graph.channels.len() as u64 * ITEM_BYTES);
+    2 * needed.unwrap_or_else(|| graph.channels.iter().map(backlog).sum()) + fixed
 }
 
 /// A job in which queues take each other's growth back moves a few tokens a round, and never stands still for long.
@@ -92,8 +94,14 @@ fn judge_headway(picture: &mut Picture, &Grew { channel: id, from, to, .. }: &Gr
     );
 }
 
-/// Returns what to count it as.
-fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'static str {
+/// Whether two channels join processes of the same kinds.
+fn are_alike(graph: &Graph, channels: [ChannelId; 2]) -> bool {
+    let kinds = |id| [graph.channel(id).writer, graph.channel(id).reader].map(|end| &graph.process(end).kind);
+    kinds(channels[0]) == kinds(channels[1])
+}
+
+/// `earlier` are the growths before it in the same report. Returns what to count it as.
+fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> &'static str {
     let Grew { channel, from, to, reason, .. } = *grew;
     picture.channels[channel as usize].unreported_since = None;
     let still_rises = &mut picture.channels[channel as usize].still_rises;
@@ -110,7 +118,8 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             // deadlock too within the same call, unseen.
             let slot = |&process: &u32| picture.processes[process as usize].host.as_ref().map(|host| host.0);
             let is_local = cycle.iter().all(|process| slot(process) == slot(&cycle[0]));
-            let may_be_unseen = follows_another && is_local;
+            let writer = |grew: &Grew| picture.graph.channel(grew.channel).writer;
+            let may_be_unseen = is_local && earlier.iter().any(|earlier| cycle.contains(&writer(earlier)));
             // So can slack, which is not reported. Both queues are then seen to rise together.
             let follows_slack = |episode: &Episode| {
                 is_local
@@ -128,7 +137,7 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
                 Some(episode) => episode.is_spent = true,
                 None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
             }
-            picture.deadlock_growths += 1;
+            picture.proved.insert(channel);
             "growths: deadlock"
         }
         GrowthReason::Starvation => {
@@ -137,8 +146,9 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, follows_another: bool) -> &'
             "growths: starvation"
         }
         GrowthReason::Predicted => {
-            let proofs = picture.deadlock_growths;
-            assert!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} deadlocks");
+            let proofs =
+                picture.proved.iter().filter(|&&other| are_alike(picture.graph, [channel, other])).count();
+            assert!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} like it");
             "growths: predicted"
         }
         GrowthReason::Log => {

@@ -351,6 +351,19 @@ impl Checker<'_> {
             );
         }
 
+        let (lengths, dropped) = self.read_history(objects);
+        assert!(
+            lengths.into_iter().eq(self.right.outputs.iter().map(|bytes| bytes.len() as u64)),
+            "output is lost"
+        );
+        self.tally.add("objects of tails deleted", dropped);
+        self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
+        self.tally
+    }
+
+    /// Reads back all that the job has saved so far. Returns each process's length, and how many objects of tails are gone.
+    pub fn read_history(&self, objects: &Objects) -> (Vec<u64>, u64) {
+        let job = self.job();
         let earlier = |chapter: &Chapter| {
             Some(ledger::decode(&read(objects, chapter.previous.as_ref()?)).expect("a chapter can be read"))
         };
@@ -368,12 +381,6 @@ impl Checker<'_> {
                 assert_eq!(length, segment.from.bytes, "sink {} has a gap or an overlap", segment.sink);
             }
         }
-        assert!(
-            lengths.into_iter().eq(self.right.outputs.iter().map(|bytes| bytes.len() as u64)),
-            "output is lost"
-        );
-        self.tally.add("objects of tails deleted", dropped);
-        self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
-        self.tally
+        (lengths, dropped)
     }
 }

@@ -1,5 +1,6 @@
 //! One run as it really is: both ends of every channel at the same instant.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -84,7 +85,8 @@ pub struct Picture<'a> {
     pub processes: Vec<Process>,
     pub channels: Vec<Channel>,
     pub episodes: Vec<Episode>,
-    pub deadlock_growths: u64,
+    /// The channels that have grown for a deadlock.
+    pub proved: BTreeSet<ChannelId>,
     pub is_whole: bool,
     pub changed_at: Time,
     /// Since when probes have been counted, and how many.
@@ -113,7 +115,7 @@ impl<'a> Picture<'a> {
             processes: vec![process; graph.processes.len()],
             channels: vec![Channel::default(); graph.channels.len()],
             episodes: vec![],
-            deadlock_growths: 0,
+            proved: BTreeSet::new(),
             is_whole: true,
             changed_at: 0,
             idle_probes: (0, 0),

@@ -22,8 +22,10 @@ const FOLD: Time = SECOND;
 
 /// Memory comes and goes, so a starved queue must have had room for this much of its limit.
 const ROOM_FOR: Time = SECOND * 3 / 2;
+/// A reader that is busy elsewhere for this long is not coming back, so its queue may have all of the memory.
+const ABANDONED_LIMIT: Time = 33 * SECOND;
 /// By then a user has read the stall's report, and acts on it.
-const USER_PATIENCE: Time = 15 * SECOND;
+const USER_PATIENCE: Time = 45 * SECOND;
 
 impl Checker<'_> {
     pub fn note_firing(&mut self, span: Range<Time>) {
@@ -134,7 +136,12 @@ fn check_starvation(
         || is_store_awaited
         || is_sending_held
         || last.held_at.is_some_and(|at| now < at + SECOND / 10);
-    let is_starved = !is_held && stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow);
+    // A quiet source ends the wait by itself, so the last quarter stays for deadlocks.
+    let end = chain[chain.len() - 1];
+    let is_quiet = picture.graph.process(end).inputs.is_empty() && picture.awaited(end).is_none();
+    let must_grow = || stopped_for(ABANDONED_LIMIT).iter().any(|(bytes, budget)| *bytes <= budget.room());
+    let is_starved = !is_held
+        && (stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow) || !is_quiet && must_grow());
     let since = picture.processes[chain[0] as usize].starved_since.unwrap_or(now);
     assert!(!is_starved || now < since + ROOM_FOR, "a sink is left to starve: {chain:?} in {picture}");
     let is_hopeless = !is_held
@@ -158,7 +165,7 @@ fn check_deadlocks(
             chain.contains(&episode.cycle[0])
                 && picture.processes[chain[0] as usize].moved_at <= episode.due_since.unwrap_or(now)
         });
-        // A cycle that no sink waits on is promised only a tenth of the memory.
+        // A cycle that no sink waits on delays no output, and may be endless. It is promised only a tenth of the memory.
         let is_affordable = |&(bytes, budget): &(u64, &Budget)| {
             bytes + if is_awaited { 0 } else { budget.limit() - budget.limit() / 10 } <= budget.room()
         };

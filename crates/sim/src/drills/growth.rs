@@ -101,7 +101,6 @@ fn pipelines_whose_backlogs_fit_only_in_turn_take_turns() {
 }
 
 #[test]
-#[should_panic(expected = "took no turns")]
 fn paced_pipelines_whose_backlogs_fit_only_in_turn_take_turns() {
     fit_in_turn(4, 45, Some(50));
 }
@@ -165,4 +164,23 @@ fn in_turn(counts: &[u64], size: u64) -> Workload {
     let inputs = [ports(&deal, last..last + 1), ports(&deal, 0..last)].concat();
     let all = draft.add("gather", json!({ "counts": ([&[1], counts].concat()) }), &inputs);
     draft.finish(&[all], 1, MICROSECOND, 1)
+}
+
+/// The fork's other reader waits for ever for a token that an endless source never gives.
+#[test]
+fn a_sink_that_is_starved_for_good_gets_the_last_quarter_of_the_memory() {
+    let (mut draft, tokens) = (Draft::new(vec![]), MEMORY * 8 / 10 / 2048);
+    let source = draft.add("count", json!({ "tokens": tokens, "size": 2048 }), &[]);
+    let fork = draft.add("fork", json!({}), &[source]);
+    let endless = draft.add("count", json!({}), &[]);
+    let never = draft.add("filter", json!({ "modulus": 2, "low": 0, "high": 0 }), &[endless]);
+    let busy = draft.add("zip", json!({}), &[never, format!("{fork}.1")]);
+    let small = draft.add("map", json!({}), &ports(&fork, 0..1));
+    let all = draft.add("gather", json!({ "counts": [tokens, 1] }), &[small, busy]);
+    let first = draft.add("slice", json!({ "take": tokens }), &[all]);
+    let tally = run(1, 1, MEMORY, vec![draft.finish(&[first], 1, MICROSECOND, 1)], &[]);
+    assert!(
+        tally.count("growths: starvation") > 0 && tally.count("submitted again with more memory") == 0,
+        "{tally}"
+    );
 }

@@ -168,6 +168,7 @@ impl<'a> World<'a> {
             let is_tick = matches!(event, Event::Tick);
             self.step(event);
             if self.checkers.iter().any(|checker| checker.is_endless) {
+                self.checkers.iter().for_each(|checker| drop(checker.read_history(&self.storage.objects)));
                 self.tally.add("stops that leave a loop running", 1);
                 return Summary { digest: self.digest, tally: self.tally };
             }

@@ -31,6 +31,7 @@ mod run;
 mod settings;
 mod speeds;
 mod spreading;
+mod states;
 mod store_waits;
 mod trial;
 mod unlike;
@@ -38,6 +39,7 @@ mod warm_up;
 
 use std::collections::BTreeSet;
 
+use bytesize::ByteSize;
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::control::{Control, News, RunReport};
@@ -359,6 +361,7 @@ impl Job {
                     .note_committed(scope.io.now, scope.health.store_latency.max(self.cleanup.duration));
                 self.manifests.note_committed(scope, &run.roster.layout);
                 let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
+                placement.note_checkpoint(pieces);
                 self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, objects);
                 // A restart loses least now.
                 run.checkpoints.urged_at = None;
@@ -547,13 +550,14 @@ impl Job {
             }
             run.checkpoints.urge(scope.io.now);
         }
-        let parked = self.spreads.allowed(scope.io.now, run.findings.exhaustion.take_lasting(scope.io.now));
+        let mut parked = run.findings.exhaustion.take_lasting(scope.io.now);
+        parked.retain(|cycle| self.spreads.allows(scope.io.now, cycle.processes[0]));
         if !parked.is_empty() && !is_audit {
             let pieces = self.manifests.pieces().unwrap_or_default();
             if let Some(planned) =
                 spreading::for_backlogs(scope, &run.roster.layout, placement, pieces, &parked)
             {
-                self.spreads.note(scope.io.now, &parked);
+                parked.iter().for_each(|cycle| self.spreads.note(scope.io.now, cycle.processes[0]));
                 return self.make_move(scope, Some(planned));
             }
         }
@@ -631,13 +635,8 @@ impl Job {
                 let cause = "its queues do not fit with every branch grown alike, so it tries another order";
                 self.restart(scope, Interruption::Failure(cause.into()));
             }
-            // It ran on more or larger workers before a failure, so it waits for them instead of giving up.
             Outcome::OutOfMemory(_) if placement::has_had_more(scope, &run.roster.layout.workers) => {
-                let workers = run.roster.layout.workers.len();
-                placement.shortage =
-                    Shortage::Workers(workers, placement::memory_of(scope, &run.roster.layout.workers));
-                let cause = format!("its queues do not fit on the {workers} workers that are left");
-                self.restart(scope, Interruption::Failure(cause));
+                self.await_workers(scope, "its queues do not fit", "its queues need more memory".into())
             }
             Outcome::OutOfMemory(_) => {
                 let advice = findings::memory_to_try(scope, run.roster.layout.workers.iter().copied());
@@ -653,6 +652,27 @@ impl Job {
                 self.retries.note_error(now, cause.clone());
                 self.restart(scope, Interruption::Failure(cause));
             }
+            Outcome::Outgrown { process, held, cause } => {
+                placement.states.note_outgrown(process, held);
+                let (layout, pieces) = (&run.roster.layout, self.manifests.pieces().unwrap_or_default());
+                let may_go_on = self.audit.is_none() && self.rescue.is_none();
+                if may_go_on
+                    && self.spreads.allows(now, process)
+                    && let Some(planned) = states::for_outgrown(scope, layout, placement, pieces, process)
+                {
+                    self.spreads.note(now, process);
+                    self.make_move(scope, Some(planned));
+                } else if may_go_on && placement::has_had_more(scope, &layout.workers) {
+                    let (name, held) = (&placement.graph().process(process).name, ByteSize(held));
+                    let lack = format!("process `{name}` holds {held}, and needs more memory");
+                    self.await_workers(scope, "its states do not fit", lack);
+                } else {
+                    self.take_outcome(
+                        scope,
+                        Some(Outcome::Failed { cause, is_temporary: false, is_sink: false }),
+                    );
+                }
+            }
             Outcome::Failed { cause, .. } => {
                 let found =
                     self.audit.as_ref().map_or(String::new(), |audit| format!("{}; ", audit.divergence));
@@ -666,6 +686,15 @@ impl Job {
                 self.restart(scope, Interruption::Failure(divergence));
             }
         }
+    }
+
+    /// It ran on more or larger workers before a failure, so it waits for them instead of giving up.
+    fn await_workers(&mut self, scope: &mut Scope, what: &str, lack: String) {
+        let (State::Placed(run), Some(placement)) = (&self.state, &mut self.placement) else { return };
+        let workers = &run.roster.layout.workers;
+        placement.shortage = Shortage::Workers(workers.len(), placement::memory_of(scope, workers), lack);
+        let cause = format!("{what} on the {} workers that are left", workers.len());
+        self.restart(scope, Interruption::Failure(cause));
     }
 
     fn make_move(&mut self, scope: &mut Scope, planned: Option<Move>) {

@@ -24,6 +24,7 @@ use super::queued::Queued;
 use super::room::{self, Promised};
 use super::roster::{Layout, Roster};
 use super::speeds;
+use super::states::States;
 use crate::io::Link;
 use crate::leader::members::{Member, Share};
 use crate::leader::scope::Scope;
@@ -47,8 +48,8 @@ pub(super) type Chosen<'a> = Vec<(Link, &'a Member)>;
 pub(super) enum Shortage {
     #[default]
     None,
-    /// It ran out of memory on this many workers with this budget together, after losing some.
-    Workers(usize, u64),
+    /// It ran out of memory on this many workers with this budget together, after losing some, in this way.
+    Workers(usize, u64, String),
     /// It ran out of memory on these workers, because other jobs held it. It waits for its turn on them.
     Turn(Vec<Contact>),
     /// Other jobs have taken more of these workers' memory than was set aside for them.
@@ -83,6 +84,7 @@ pub(super) struct Placement {
     has_antennas: bool,
     pub costs: Costs,
     pub queued: Queued,
+    pub states: States,
     /// Where the last run's processes were, and where a move means to put them.
     pub last: Option<Layout>,
     pub wish: Option<Layout>,
@@ -95,8 +97,8 @@ impl Placement {
     pub fn new(loaded: Loaded) -> Self {
         let costs = Costs::new(&loaded.graph);
         let has_antennas = loaded.graph.processes.iter().any(|process| station_of(process).is_some());
-        let (last, wish, shortage, order, tried_at) = Default::default();
-        Self { loaded, has_antennas, costs, queued: Queued::default(), last, wish, shortage, order, tried_at }
+        let (queued, states, last, wish, shortage, order, tried_at) = Default::default();
+        Self { loaded, has_antennas, costs, queued, states, last, wish, shortage, order, tried_at }
     }
 
     pub fn graph(&self) -> &Graph {
@@ -105,6 +107,10 @@ impl Placement {
 
     pub fn classes(&self) -> &[u32] {
         &self.loaded.classes
+    }
+
+    pub fn note_checkpoint(&mut self, pieces: &[PieceEntry]) {
+        self.states.note_checkpoint(&self.loaded.graph, pieces);
     }
 
     /// From now on, only the room that this worker reports counts while it has other runs.
@@ -352,6 +358,7 @@ impl Placement {
             return Err(Refusal::NotYet);
         }
         self.tried_at = Some(now);
+        self.note_checkpoint(pieces);
         // It has been submitted again, perhaps to larger workers.
         if matches!(self.shortage, Shortage::Workers(..)) && scope.job.most_workers == 0 {
             self.shortage = Shortage::None;
@@ -451,10 +458,10 @@ impl Placement {
         self.choose(scope, larger)
     }
 
-    /// Whether these have no more to offer than the workers on which the job ran out of memory.
-    pub fn is_known_short(&self, scope: &Scope, chosen: &Chosen) -> bool {
-        matches!(self.shortage, Shortage::Workers(workers, memory)
-            if chosen.len() <= workers && memory_of(scope, &contacts(chosen)) <= memory)
+    /// Says what it lacked, if these have no more to offer than the workers on which the job ran out of memory.
+    pub fn known_lack(&self, scope: &Scope, chosen: &Chosen) -> Option<String> {
+        let Shortage::Workers(workers, memory, why) = &self.shortage else { return None };
+        (chosen.len() <= *workers && memory_of(scope, &contacts(chosen)) <= *memory).then(|| why.clone())
     }
 
     fn plan_on(
@@ -467,8 +474,8 @@ impl Placement {
         let wait = |wait| Err(Refusal::Wait(wait));
         match &self.shortage {
             _ if chosen.is_empty() => return wait(Wait::NoWorker),
-            _ if self.is_known_short(scope, &chosen) => {
-                return wait(Wait::TooFewWorkers(chosen.len(), "its queues need more memory".into()));
+            _ if let Some(why) = self.known_lack(scope, &chosen) => {
+                return wait(Wait::TooFewWorkers(chosen.len(), why));
             }
             Shortage::Turn(workers) => {
                 let mut members = workers.iter().filter_map(|worker| scope.members.find(worker.id));

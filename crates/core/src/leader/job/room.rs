@@ -14,10 +14,16 @@ use crate::plan::reservations;
 /// By worker: the memory that jobs which are about to move will take beyond what they have there.
 pub(in crate::leader) type Promised = BTreeMap<Link, u64>;
 
+/// By process, without its backlogs.
+fn needs_of_memory(placement: &Placement) -> Vec<u64> {
+    let reserved = reservations(placement.graph(), false).into_iter().zip(0..);
+    reserved.map(|(bytes, process)| bytes + placement.states.undeclared(process)).collect()
+}
+
 /// By process.
 fn needs(placement: &Placement) -> Vec<u64> {
-    let reserved = reservations(placement.graph(), false).into_iter().enumerate();
-    reserved.map(|(process, bytes)| bytes + placement.queued.of(process)).collect()
+    let own = needs_of_memory(placement).into_iter().enumerate();
+    own.map(|(process, bytes)| bytes + placement.queued.of(process)).collect()
 }
 
 /// What each of the job's workers has set aside beyond its processes' own, such as for the tokens of a firing.
@@ -49,8 +55,8 @@ pub(super) fn try_on(
     chosen: &Chosen,
     promised: &Promised,
 ) -> Result<Promised, String> {
-    if placement.is_known_short(scope, chosen) {
-        return Err("its queues need more memory".into());
+    if let Some(why) = placement.known_lack(scope, chosen) {
+        return Err(why);
     }
     let (needs, mut hosts) = (needs(placement), placement.hosts(scope, chosen));
     let overhead = overhead(scope, placement);
@@ -66,8 +72,7 @@ pub(super) fn try_on(
     }
     // Only backlogs can go to a disk.
     if chosen.iter().any(|(_, member)| member.status.disk_room > 0) {
-        place(placement.graph(), &reservations(placement.graph(), false), &hosts)
-            .map_err(|why| why.to_string())?;
+        place(placement.graph(), &needs_of_memory(placement), &hosts).map_err(|why| why.to_string())?;
         hosts.iter_mut().zip(chosen).for_each(|(host, (_, member))| host.memory += member.status.disk_room);
     }
     let slots = place(placement.graph(), &needs, &hosts).map_err(|why| why.to_string())?;
@@ -83,7 +88,9 @@ pub(super) fn try_on(
 /// Whether each worker to which a move brings processes has room for all of its share, in memory or on its disk.
 pub(super) fn has_room(scope: &Scope, placement: &Placement, present: &Layout, next: &Layout) -> bool {
     let mut shares = vec![(0, false); next.workers.len()];
-    for ((slot, before), bytes) in next.slots.iter().zip(&present.slots).zip(needs(placement)) {
+    let needs =
+        needs(placement).into_iter().zip(0..).map(|(bytes, id)| bytes.max(placement.states.room_for(id)));
+    for ((slot, before), bytes) in next.slots.iter().zip(&present.slots).zip(needs) {
         let (share, gains) = &mut shares[slot.worker as usize];
         *share += bytes;
         *gains |= next.workers[slot.worker as usize] != present.workers[before.worker as usize];

@@ -60,6 +60,12 @@ pub(super) enum Outcome {
         is_temporary: bool,
         is_sink: bool,
     },
+    /// A process holds so much that its worker has no room for more. Unless another has, it fails for this cause.
+    Outgrown {
+        process: ProcessId,
+        held: u64,
+        cause: String,
+    },
     Diverged(String),
 }
 
@@ -255,10 +261,14 @@ impl Run {
     ) -> Option<Outcome> {
         let (now, graph) = (scope.io.now, placement.graph());
         let name = |process: ProcessId| graph.process(process).name.clone();
+        let failure = |process, error: &str| format!("process `{}` failed: {error}", name(process));
         match notice {
+            Notice::Outgrown(process, held, error) => {
+                return Some(Outcome::Outgrown { process, held, cause: failure(process, &error) });
+            }
             Notice::Failed(process, ref error) | Notice::FailedForNow(process, ref error) => {
                 return Some(Outcome::Failed {
-                    cause: format!("process `{}` failed: {error}", name(process)),
+                    cause: failure(process, error),
                     is_temporary: matches!(notice, Notice::FailedForNow(..)),
                     is_sink: graph.process(process).role == kahn_process::Role::Sink,
                 });

@@ -27,27 +27,20 @@ const CALM: Time = 600 * SECOND;
 /// A worker with this part of its budget free, in memory or on its disk, is worth a move.
 const ROOMY_PART: u64 = 4;
 
-/// By a cycle's least member: how often it has been spread in a row, and when last.
+/// By a cycle's least member, or a process that has outgrown its worker: how often it has been moved in a row, and when last.
 #[derive(Default)]
 pub(super) struct Spreads(BTreeMap<ProcessId, (u32, Time)>);
 
 impl Spreads {
-    /// Those of these cycles that may be spread again.
-    pub fn allowed(&mut self, now: Time, mut cycles: Vec<Arc<Cycle>>) -> Vec<Arc<Cycle>> {
-        if !cycles.is_empty() {
-            self.0.retain(|_, (_, at)| now < *at + CALM);
-            cycles.retain(|cycle| {
-                self.0.get(&cycle.processes[0]).is_none_or(|(count, _)| *count < MOST_SPREADS)
-            });
-        }
-        cycles
+    /// Whether it may be moved again.
+    pub fn allows(&mut self, now: Time, process: ProcessId) -> bool {
+        self.0.retain(|_, (_, at)| now < *at + CALM);
+        self.0.get(&process).is_none_or(|(count, _)| *count < MOST_SPREADS)
     }
 
-    pub fn note(&mut self, now: Time, cycles: &[Arc<Cycle>]) {
-        for cycle in cycles {
-            let (count, at) = self.0.entry(cycle.processes[0]).or_default();
-            (*count, *at) = (*count + 1, now);
-        }
+    pub fn note(&mut self, now: Time, process: ProcessId) {
+        let (count, at) = self.0.entry(process).or_default();
+        (*count, *at) = (*count + 1, now);
     }
 }
 
@@ -111,16 +104,26 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
     let is_larger =
         |member: &&Member| member.status.room > size || room(member) > size.max(cycle.backlog / 2 * 3);
     let larger = others.filter(is_larger).max_by_key(room)?;
+    Some(handing_over(present, graph, &ends, from, larger))
+}
 
+/// Takes some processes, with their groups, from the worker with this index to another. A spare takes its place.
+pub(super) fn handing_over(
+    present: &Layout,
+    graph: &Graph,
+    leaving: &BTreeSet<ProcessId>,
+    from: u32,
+    larger: &Member,
+) -> Layout {
     let mut layout = present.clone();
     let to = present.workers.iter().position(|&worker| worker == larger.contact());
     if to.is_none() {
         layout.workers[from as usize] = larger.contact();
     }
-    let groups = BTreeSet::from_iter(ends.iter().filter_map(|&end| graph.process(end).group.as_ref()));
+    let groups = BTreeSet::from_iter(leaving.iter().filter_map(|&id| graph.process(id).group.as_ref()));
     let goes = |process: ProcessId| {
         to.is_none()
-            || ends.contains(&process)
+            || leaving.contains(&process)
             || graph.process(process).group.as_ref().is_some_and(|group| groups.contains(group))
     };
     for (_, slot) in
@@ -129,7 +132,7 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
         *slot =
             Slot { worker: to.map_or(from, |to| to as u32), thread: slot.thread % larger.profile.threads };
     }
-    Some(layout)
+    layout
 }
 
 /// The workers that a cycle's full queues touch, and the processes without which they would still touch them all.
