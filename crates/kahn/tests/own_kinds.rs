@@ -319,7 +319,7 @@ fn main() -> ExitCode {
             "a_growing_state_moves_to_a_worker_with_room",
             heaps::a_growing_state_moves_to_a_worker_with_room,
         ),
-        (
+        test(
             "a_kill_pauses_a_job_whose_state_outgrows_the_worker_that_is_left",
             heaps::a_kill_pauses_a_job_whose_state_outgrows_the_worker_that_is_left,
         ),

@@ -212,14 +212,8 @@ impl Sinks {
             }
             let youngest = chain.hops[..way].iter().map(|hop| hop.age).min().unwrap_or(0);
             let timing = Timing { lap_time: 0, youngest: (0, youngest) };
-            Growth::request(
-                cx,
-                Requester::Sink(process, number),
-                candidates,
-                Claim::Spare,
-                processes,
-                timing,
-            );
+            let claim = sink.starvation.claim(chain.end, &candidates);
+            Growth::request(cx, Requester::Sink(process, number), candidates, claim, processes, timing);
             sink.step = Step::Growing(began);
         }
         sink.stall.confirm(cx, process, since, chain);

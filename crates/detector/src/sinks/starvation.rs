@@ -1,6 +1,7 @@
 //! When a full queue that is on no cycle must grow, because a sink waits on its writer.
 
 use kahn_network::ProcessId;
+use kahn_protocol::budget::Claim;
 use kahn_protocol::finding::{Activity, Chain, ChainEnd, Full};
 use kahn_protocol::time::Time;
 
@@ -112,6 +113,14 @@ impl Starvation {
             (None, _) => None,
         };
         Some((candidates, way.iter().map(|hop| hop.process).chain(last).collect()))
+    }
+
+    /// A starved queue leaves memory for deadlocks, unless that has not been enough and its reader will not come back.
+    pub fn claim(&self, end: ChainEnd, candidates: &[Candidate]) -> Claim {
+        let is_abandoned = |candidate: &Candidate| candidate.full.unmoved >= ABANDONED_AFTER;
+        let is_quiet = matches!(end, ChainEnd::Process(_, Activity::Quiet, _));
+        let is_for_good = !is_quiet && candidates.iter().all(is_abandoned);
+        if self.lacks_memory() && is_for_good { Claim::Needed } else { Claim::Spare }
     }
 
     pub fn take_outcome(&mut self, outcome: Outcome) {
