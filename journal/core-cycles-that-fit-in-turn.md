@@ -14,5 +14,8 @@ gave the turn to a queue, and a fork's branches then waited for each other.
 
 **Cost:** Such a job that cannot fit at all is reported after one more run.
 
-**Notes:** It doesn't help if paced sources fill the queues slowly, or a checkpoint has saved them. The drill
-`paced_pipelines_whose_backlogs_fit_only_in_turn_take_turns` is expected to fail.
+**Paced sources:** They took no turns, since a queue that fills slowly grows too seldom to keep one. A turn is now renewed by each write to its queue, until that is read.
+A cycle that has waited 3 s gains only the token that frees it. A longer turn was not tried: cycles that share a source would crawl at that token's pace. The drill is
+`paced_pipelines_whose_backlogs_fit_only_in_turn_take_turns`.
+
+**Notes:** It doesn't help if a queue gets under three tokens a second, or a checkpoint has saved the backlogs.

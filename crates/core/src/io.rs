@@ -200,6 +200,17 @@ pub enum Action {
     Exit,
 }
 
+/// How a link came to its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closing {
+    /// Nothing listens at the address, so the worker is surely gone.
+    Refused,
+    /// The other machine closed it, as it does when its worker dies.
+    Ended,
+    /// The other machine stopped answering, which says nothing of its worker.
+    TimedOut,
+}
+
 /// Something that has happened.
 #[derive(Debug)]
 pub enum Input {
@@ -211,8 +222,8 @@ pub enum Input {
     Closed {
         /// Which.
         link: Link,
-        /// Nothing listens at the address, so the worker is surely gone.
-        refused: bool,
+        /// How.
+        how: Closing,
     },
     /// A run's shard on this thread has reported.
     Report(RunId, u32, Report),

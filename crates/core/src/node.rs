@@ -12,7 +12,7 @@ use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, Time};
 
 use crate::election::{Election, Victory};
-use crate::io::{Action, Input, Io, Link};
+use crate::io::{Action, Closing, Input, Io, Link};
 use crate::leader::Leader;
 use crate::worker::Worker;
 
@@ -134,10 +134,10 @@ impl Node {
                 io.send(link, Control::NotLeader(self.profile.contact.id));
                 io.act(Action::HangUp(link));
             }
-            (Input::Closed { link, .. }, Role::Leader(leader)) => leader.closed(io, link),
-            (Input::Closed { link, refused }, Role::Follower(election)) => {
+            (Input::Closed { link, how }, Role::Leader(leader)) => leader.closed(io, link, how),
+            (Input::Closed { link, how }, Role::Follower(election)) => {
                 self.standby_links.remove(&link);
-                election.closed(io, link, refused);
+                election.closed(io, link, how == Closing::Refused);
             }
             (Input::Report(run, thread, report), _) => self.worker.take_report(io, run, thread, report),
             (Input::Split(run, split), _) => self.worker.take_split(run, *split),

@@ -158,7 +158,7 @@ fn a_leader_keeps_its_own_worker_when_its_greeting_comes_back() {
     assert!(node.is_leader());
 
     node.handle(moment, Input::Received(Link::Accepted(1), Control::Hello(profile().into(), vec![], vec![])));
-    node.handle(moment, Input::Closed { link: Link::Accepted(1), refused: false });
+    node.handle(moment, Input::Closed { link: Link::Accepted(1), how: kahn_core::io::Closing::Ended });
     node.handle(moment, Input::Received(Link::Accepted(2), Control::Ask(Question::Overview)));
     node.advance(moment);
     let workers = std::iter::from_fn(|| node.action()).find_map(|action| match action {

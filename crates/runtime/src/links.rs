@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use kahn_core::io::{Input, Link};
+use kahn_core::io::{Closing, Input, Link};
 use kahn_protocol::control::Control;
 use kahn_protocol::plan::Contact;
 use kahn_transport::{Credentials, Stream};
@@ -30,9 +30,7 @@ pub(crate) async fn dial(
 ) {
     match wire::connect(to, &credentials, Greeting::Control).await {
         Ok(stream) => serve(link, stream, outgoing, inputs).await,
-        Err(error) => {
-            inputs.give(Input::Closed { link, refused: error.kind() == io::ErrorKind::ConnectionRefused })
-        }
+        Err(error) => inputs.give(Input::Closed { link, how: closing(&error) }),
     }
 }
 
@@ -40,7 +38,7 @@ pub(crate) async fn dial(
 pub(crate) async fn accept(link: Link, stream: Stream, outgoing: UnboundedReceiver<Control>, inputs: Inputs) {
     match stream.into_this_runtime() {
         Ok(stream) => serve(link, stream, outgoing, inputs).await,
-        Err(_) => inputs.give(Input::Closed { link, refused: false }),
+        Err(error) => inputs.give(Input::Closed { link, how: closing(&error) }),
     }
 }
 
@@ -59,8 +57,19 @@ async fn serve(link: Link, stream: Stream, mut outgoing: UnboundedReceiver<Contr
         writer.shutdown().await
     };
     let ended: io::Result<()> = tokio::select! { ended = receive => ended, ended = send => ended };
+    let how = ended.as_ref().err().map_or(Closing::Ended, closing);
     if let Some(error) = ended.err().filter(|error| error.kind() != io::ErrorKind::UnexpectedEof) {
         tracing::info!("a link between the leader and a worker or client failed: {error}");
     }
-    inputs.give(Input::Closed { link, refused: false });
+    inputs.give(Input::Closed { link, how });
+}
+
+fn closing(error: &io::Error) -> Closing {
+    use io::ErrorKind::*;
+    match error.kind() {
+        ConnectionRefused => Closing::Refused,
+        // A timeout is given as the last error that came from the network, if any did.
+        TimedOut | HostUnreachable | NetworkUnreachable | NetworkDown => Closing::TimedOut,
+        _ => Closing::Ended,
+    }
 }

@@ -14,7 +14,7 @@ use crate::scenario::{Hardware, Scenario, Workload};
 use crate::{pick, spread};
 
 pub struct Draft {
-    network: Network,
+    pub network: Network,
     groups: Vec<Option<String>>,
     pub feeds: BTreeMap<String, Feed>,
 }
@@ -129,8 +129,14 @@ pub fn draw_standing(random: &mut Rng) -> Scenario {
 }
 
 fn with_faults(random: &mut Rng, workload: Workload, machines: u32, (memory, disk): (u64, u64)) -> Scenario {
-    let machine =
-        |_| Hardware { threads: pick(random, &[1, 2]), memory, staging: 20_000, disk, is_as_timed: false };
+    let quarters: &[u64] = if machines > 1 && random.u32(..3) == 0 { &[0, 1, 2, 4] } else { &[4] };
+    let machine = |_| Hardware {
+        threads: pick(random, &[1, 2]),
+        memory,
+        staging: 20_000,
+        disk: disk / 4 * pick(random, quarters),
+        is_as_timed: false,
+    };
     let machines = (0..machines).map(machine).collect();
     let trap = |random: &mut Rng| {
         if disk > 0 && random.bool() { Trap::draw_for_spill(random) } else { Trap::draw(random) }

@@ -59,13 +59,11 @@ pub fn draw(first: &Workload, random: &mut Rng) -> Vec<Workload> {
             |(old, new): (&kahn_network::GraphChannel, &kahn_network::GraphChannel)| old.reader != new.reader;
         let channel =
             first.graph.channels.iter().zip(&graph.channels).position(is_led_off).unwrap_or(0) as ChannelId;
-        let mut right = first.right.clone();
-        right.meaning.firings *= 3;
         Workload {
             network,
             graph,
             feeds: first.feeds.clone(),
-            right,
+            right: first.right.clone(),
             paces: first.paces.clone(),
             options: first.options,
             needed_backlog: first.needed_backlog,

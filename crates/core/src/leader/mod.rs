@@ -34,7 +34,7 @@ use self::members::Members;
 use self::output_gap::OutputGap;
 use self::scope::{OwnWorker, Scope};
 use crate::election::{Loss, Victory};
-use crate::io::{Action, Io, Link, Reply, Ticket};
+use crate::io::{Action, Closing, Io, Link, Reply, Ticket};
 
 /// Jobs' timers are looked at this often.
 const TICK: Time = 25 * MILLISECOND;
@@ -169,8 +169,8 @@ impl Leader {
         self.stop_ended_runs(io);
     }
 
-    pub fn closed(&mut self, io: &mut Io, link: Link) {
-        self.lose(io, link, Loss::Died);
+    pub fn closed(&mut self, io: &mut Io, link: Link, how: Closing) {
+        self.lose(io, link, if how == Closing::TimedOut { Loss::Silent } else { Loss::Died });
     }
 
     fn lose(&mut self, io: &mut Io, link: Link, loss: Loss) {

@@ -39,7 +39,8 @@ impl<'a> Checker<'a> {
         settings.sort_by_key(|change| change.position(&change.processes));
         let stops = stops.into_iter().flatten().map(|(name, position)| (name, position.tokens)).collect();
         self.right_tokens = RightTokens::new(self.first, &stops, &settings);
-        let Some(right) = self.workload.right_if_changed(&stops, &settings) else {
+        // A source's position goes on counting the initial tokens that it began with, wherever a mend has put them since.
+        let Some(right) = self.first.right_if_changed(&stops, &settings) else {
             return self.is_endless = true;
         };
         for (&id, sink) in &self.job().sinks {

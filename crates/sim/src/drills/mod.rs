@@ -5,6 +5,7 @@ mod growth;
 mod mends;
 mod recovery;
 mod rescues;
+mod stops;
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;

@@ -12,7 +12,7 @@ mod worker;
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use kahn_core::io::{Input, Request, Ticket};
+use kahn_core::io::{Closing, Input, Request, Ticket};
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
@@ -53,7 +53,7 @@ enum Event {
     Broken {
         connection: usize,
         side: usize,
-        refused: bool,
+        how: Closing,
     },
     /// A request reaches the store. Without a ticket, its sender has been told that it failed.
     Perform {
@@ -213,7 +213,7 @@ impl<'a> World<'a> {
             Event::Node { worker } => self.step_node(worker),
             Event::Lane { worker, thread } => self.step_lane(worker, thread),
             Event::Arrive { connection, side } => self.arrive(connection, side),
-            Event::Broken { connection, side, refused } => self.notice_break(connection, side, refused),
+            Event::Broken { connection, side, how } => self.notice_break(connection, side, how),
             Event::Perform { worker, ticket, request } => self.perform(worker, ticket, request),
             Event::Give { worker, input } => self.give(worker, *input),
             Event::Post { worker, thread, mail } if self.workers[worker].is_some() => {

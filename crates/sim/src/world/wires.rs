@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
-use kahn_core::io::{Input, Link};
+use kahn_core::io::{Closing, Input, Link};
 use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunId;
@@ -128,7 +128,7 @@ impl World<'_> {
                 let (_, packet) = self.connections[index].packets[side].pop_front().expect("one is due");
                 self.deliver(index, 1 - side, packet);
             } else if self.now > due + if is_opening { CONNECT_TIMEOUT } else { DEAD_PATH_TIMEOUT } {
-                return self.break_connection(index, false);
+                return self.break_connection(index, Closing::TimedOut);
             } else {
                 let retransmission = self.random.u64(50 * MILLISECOND..200 * MILLISECOND);
                 return self.schedule(self.now + retransmission, again);
@@ -146,11 +146,11 @@ impl World<'_> {
                 .is_some_and(|worker| !is_opening || worker.contact.address == to.address)
         };
         let Some(receiver) = receiver.filter(is_listening) else {
-            return self.break_connection(index, is_opening);
+            return self.break_connection(index, if is_opening { Closing::Refused } else { Closing::Ended });
         };
         match (packet, links.map(|links| links[side])) {
             (Packet::Open, None) if self.worker(receiver).contact != to => {
-                self.break_connection(index, false)
+                self.break_connection(index, Closing::Ended)
             }
             (Packet::Open, link) => {
                 self.connections[index].workers[1] = Some(receiver);
@@ -161,10 +161,10 @@ impl World<'_> {
                 self.post(receiver, thread, Mail::Message(run, message))
             }
             (Packet::Close, Some(link)) => {
-                self.give(receiver, Input::Closed { link, refused: false });
-                self.break_connection(index, false);
+                self.give(receiver, Input::Closed { link, how: Closing::Ended });
+                self.break_connection(index, Closing::Ended);
             }
-            (_, None) => self.break_connection(index, false),
+            (_, None) => self.break_connection(index, Closing::Ended),
         }
     }
 
@@ -183,22 +183,22 @@ impl World<'_> {
     pub(super) fn break_any_connection(&mut self) {
         let open: Vec<usize> =
             (0..self.connections.len()).filter(|&index| !self.connections[index].is_broken).collect();
-        self.random.choice(open).into_iter().for_each(|index| self.break_connection(index, false));
+        self.random.choice(open).into_iter().for_each(|index| self.break_connection(index, Closing::Ended));
     }
 
-    fn break_connection(&mut self, index: usize, refused: bool) {
+    fn break_connection(&mut self, index: usize, how: Closing) {
         let connection = &mut self.connections[index];
         (connection.is_broken, connection.packets) = (true, Default::default());
         for side in 0..2 {
             let time = self.now + self.message_delay();
-            self.schedule(time, Event::Broken { connection: index, side, refused });
+            self.schedule(time, Event::Broken { connection: index, side, how });
         }
     }
 
-    pub(super) fn notice_break(&mut self, index: usize, side: usize, refused: bool) {
+    pub(super) fn notice_break(&mut self, index: usize, side: usize, how: Closing) {
         let connection = &mut self.connections[index];
         match (connection.workers[side], connection.links) {
-            (Some(worker), Some(links)) => self.give(worker, Input::Closed { link: links[side], refused }),
+            (Some(worker), Some(links)) => self.give(worker, Input::Closed { link: links[side], how }),
             (Some(worker), None) if side == 0 => {
                 connection.is_known_broken = true;
                 for (run, peer) in std::mem::take(&mut connection.users) {
