@@ -50,7 +50,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K41 | A job is paused for too long in the simulator | Fixed in one seed; in two [the check was wrong](core-paused-for-nothing.md) | `crates/sim/src/drills/rescues.rs` |
 | K42 | One starved machine puts a night behind | Open: a miss of speed, in the README | |
 | K43 | Outside kills fail a healthy job | Fixed | `known/outside_kills_fail_a_healthy_job` |
-| K44 | A job with large states fails for memory after a kill | Open | `a_growing_state_moves_to_a_worker_with_room`\* |
+| K44 | A job with large states fails for memory after a kill | [Fixed](core-state-outgrows-its-worker.md) | `a_growing_state_moves_to_a_worker_with_room` |
 | K45 | A stage that overruns aborts its worker | No bug: the stage is named, and other jobs recover | `one_firing_cannot_pass_the_cap` |
 | K46 | A worker whose large puts fail is kept | Fixed | `known/worker_that_cannot_put_is_never_moved_off` |
 | K47 | A distant client never gets to append | Fixed | `known/distant_client_cannot_stop_or_cancel` |
@@ -64,7 +64,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K55 | `--no-detection` can hang | No bug: a flag asks for it | |
 | K56 | Two unexplained failures of older builds | Open: neither was kept, or has been seen again | |
 | K57 | The full array cannot be carried through a night | Open: a miss of speed, in the README | |
-| K58 | A worker passes `--memory` | Fixed for a runaway firing and long parameters. Open, in the README but with no test, for a race of up to 2% and for a panic's backtrace | `one_firing_cannot_pass_the_cap`, `core/long_parameter_passes_the_cap` |
+| K58 | A worker passes `--memory` | Fixed for a runaway firing and long parameters. Open, in the README but with no test, for a race of up to 2% only; the [backtrace](core-backtrace-passes-the-cap.md) is fixed | `one_firing_cannot_pass_the_cap`, `core/long_parameter_passes_the_cap` |
 | K59 | Shared rings lie outside the budget | No bug that [could be shown](core-still-open.md): the rings fit in the allocator's slack | `core/shared_rings_pass_the_cap` |
 | K60 | Out of memory has no cycle | Fixed | `known/overdrawn_job_is_out_of_memory_with_no_cycle` |
 | K61 | A job that only just fits is out of memory | Open | `core/observation_needs_more_than_an_eighth_of_room`\* |
