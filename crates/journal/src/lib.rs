@@ -16,6 +16,7 @@
 #![forbid(unsafe_code)]
 
 pub mod assembler;
+mod backlog;
 mod block;
 mod epoch;
 mod give_up;
@@ -30,6 +31,7 @@ mod tail;
 mod world;
 
 pub use block::{BLOCK_TIME, Block, Content, Digest, blocks};
+pub use backlog::backlog;
 pub use epoch::{Doubt, Epoch, Member, decided_end, keepers};
 pub use give_up::{find_lost, give_up_absent, give_up_lost};
 pub use holder::{Holder, Label, Plan};

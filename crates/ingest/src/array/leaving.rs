@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Block, Epoch, Reply, Request, Station};
+use kahn_journal::{Block, Epoch, Reply, Request, Station, backlog};
 use tokio::time::{Instant, sleep};
 
 use super::Array;
@@ -44,21 +44,25 @@ impl Array {
 
     async fn scarce_blocks(&self, worker: SocketAddr, going: &[SocketAddr]) -> Result<usize> {
         let Some(map) = self.map().await? else { return Ok(0) };
-        let mut kept = BTreeMap::<Station, Block>::new();
+        let mut kept = BTreeMap::<Station, Range<Block>>::new();
         for job in self.log().await?.view().state.jobs.values() {
             let Some(needed) = job.needed else { continue };
             let from = job.binding.rate().block(job.binding.origin() + needed);
+            let end = job.binding.blocks(u64::MAX).end;
             for &station in job.binding.stations.values() {
-                kept.entry(station).and_modify(|it| *it = from.min(*it)).or_insert(from);
+                let kept = kept.entry(station).or_insert(from..end);
+                *kept = from.min(kept.start)..end.max(kept.end);
             }
         }
         // A worker that is slow to answer may still keep samples, so the stations' logs say whether it can.
         let mut histories = self.histories(kept.keys().copied().collect()).await?;
-        histories.retain(|_, history| kahn_journal::keepers(history, 0).contains(&worker));
         let asked = map.machines().into_iter().chain([worker]).filter(|_| !kept.is_empty());
         let mut others = self.ask_holders(BTreeSet::from_iter(asked), 0..0).await;
         let stations = by_station(&others);
-        let has_disk = others.remove(&worker).is_some() || !histories.is_empty();
+        let own = others.remove(&worker);
+        let has_heard = |station: &Station| own.as_ref().is_some_and(|it| it.stations.contains_key(station));
+        histories.retain(|it, history| kahn_journal::keepers(history, 0).contains(&worker) || has_heard(it));
+        let has_disk = own.is_some() || !histories.is_empty();
         others.retain(|other, _| !going.contains(other));
         if has_disk && map.machines().contains(&worker) {
             ensure!(
@@ -76,7 +80,9 @@ impl Array {
         }
         let counts = histories.iter().map(async |(station, history)| match stations.get(station) {
             Some(known) => {
-                self.scarce_of((worker, going), *station, history, kept[station]..known.released).await
+                let (kept, released) = (kept[station].clone(), known.released);
+                self.scarce_of((worker, going), *station, history, kept.start..released).await
+                    + backlog(&self.0.links, (worker, *station), history, (kept, released)).await as usize
             }
             // Nobody says how far it has come.
             None => 1,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kahn_journal::assembler::Rate;
-use kahn_journal::{Block, Plan, Station};
+use kahn_journal::{Block, Plan, Station, blocks};
 use kahn_protocol::control::Listening;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,8 @@ use crate::replica::State;
 /// A window of blocks must fit in a message.
 const HIGHEST_SAMPLE_RATE: u32 = 40_000_000;
 const LONGEST_LATENESS: Duration = Duration::from_secs(2);
+/// A listener that a map has dropped is remembered for this long, and while a job keeps what it may have heard.
+const DROPPED_FOR: Duration = Duration::from_secs(86_400);
 
 /// Where the antennas send. It belongs to the cluster, and outlives jobs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -188,10 +190,14 @@ pub struct Array {
     /// The folders of the jobs that [`Change::Release`] has named. Older snapshots end before this field too.
     #[serde(deserialize_with = "unless_absent")]
     released: BTreeSet<String>,
+    /// See [`Plan::dropped`]. Older snapshots end before this field too.
+    #[serde(deserialize_with = "unless_absent")]
+    dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Change {
+    /// Earlier builds' [`Change::MapAt`].
     Map(AntennaMap),
     Bind(String, Binding),
     Need(String, Option<u64>),
@@ -202,6 +208,8 @@ pub enum Change {
     Cut(String, BTreeMap<Station, Cut>),
     /// The job needs no more samples, but its gaps are still logged. Earlier builds said `Need`, and logged no more.
     Release(String),
+    /// With its date.
+    MapAt(AntennaMap, Block),
 }
 
 impl State for Array {
@@ -210,6 +218,10 @@ impl State for Array {
     fn apply(&mut self, change: Change) {
         match change {
             Change::Map(map) => self.map = Some(map.into()),
+            Change::MapAt(map, date) => {
+                self.note_dropped(&map, date);
+                self.apply(Change::Map(map));
+            }
             Change::Bind(folder, binding) => {
                 self.jobs.insert(
                     folder,
@@ -255,6 +267,18 @@ impl Array {
         self.jobs.get(folder).is_some_and(is_open_ended) && !self.released.contains(folder)
     }
 
+    fn note_dropped(&mut self, next: &AntennaMap, date: Block) {
+        for (&station, route) in self.map.iter().flat_map(|map| &map.routes) {
+            self.dropped.entry(station).or_default().extend(route.listeners.iter().map(|&it| (it, date)));
+        }
+        let oldest = self.keep().min(date.saturating_sub(blocks(DROPPED_FOR)));
+        self.dropped.retain(|station, dropped| {
+            let listens = |it| next.routes.get(station).is_some_and(|route| route.listeners.contains(&it));
+            dropped.retain(|&listener, &mut date| date >= oldest && !listens(listener));
+            !dropped.is_empty()
+        });
+    }
+
     /// The first block that any job keeps.
     pub fn keep(&self) -> Block {
         let first = |job: &Bound| Some(job.binding.rate().block(job.kept_from()?));
@@ -270,6 +294,7 @@ impl Array {
         Plan {
             rate: Rate(self.map.as_ref().map_or(kahn_vdif::SAMPLE_RATE, |map| map.sample_rate)),
             listeners: routes.map(|(&station, route)| (station, route.listeners.clone())).collect(),
+            dropped: self.dropped.clone(),
             machines: self.map.iter().flat_map(|map| map.machines()).collect(),
             keep: self.keep(),
         }

@@ -29,7 +29,7 @@ pub struct Hearing {
     pub voices: Vec<Voice>,
     /// The listeners that did not answer.
     pub absent: Vec<SocketAddr>,
-    /// Those of them that are not lost.
+    /// Those of them, and the former listeners that did not answer, that are not lost.
     alive: Vec<SocketAddr>,
     /// Whether the absent are most of the listeners.
     pub is_outnumbered: bool,
@@ -198,23 +198,31 @@ fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
 impl<W: World> Holder<W> {
     /// Those of the map, and those that were out of reach when it dropped them, if they may have heard this block.
     fn listeners_of(&self, station: Station, history: &[Epoch], block: Block) -> BTreeSet<SocketAddr> {
-        let (mut listeners, state) = (BTreeSet::from_iter(self.listeners(station)), self.lock());
+        let (mut listeners, former) =
+            (BTreeSet::from_iter(self.listeners(station)), self.former_listeners(station, block));
         for epoch in history {
-            let dropped = |listener| state.dropped.get(&(station, listener)).copied().unwrap_or(0);
-            let listened_until =
-                |listener| (epoch.began.max(epoch.first_sealed) + BRIEF).max(dropped(listener));
-            listeners.extend(epoch.absent.iter().filter(|&&listener| block < listened_until(listener)));
+            let is_early = block < epoch.began.max(epoch.first_sealed) + BRIEF;
+            listeners.extend(epoch.absent.iter().filter(|listener| is_early || former.contains(listener)));
         }
         listeners
     }
 
-    /// Adds the answers of all who may have frames and have not been heard: listeners, and lately replaced holders.
+    /// Those that a map has dropped since this block.
+    fn former_listeners(&self, station: Station, block: Block) -> BTreeSet<SocketAddr> {
+        let state = self.lock();
+        let dropped = state.plan.dropped.get(&station).into_iter().flatten();
+        dropped.filter(|&(_, &date)| block < date).map(|(&listener, _)| listener).collect()
+    }
+
+    /// Adds the answers of all who may have frames and have not been heard: present and former listeners, and lately
+    /// replaced holders.
     /// A listener that knew no time is asked again, since it answered without waiting.
     pub(super) async fn hear_all(&self, station: Station, history: &[Epoch], hearing: &mut Hearing) {
         let (from, listeners) = (hearing.from, self.listeners_of(station, history, hearing.from));
         let lately = history.windows(2).rev().take_while(|pair| from < pair[1].began + FAR);
+        let (former, mut missed) = (self.former_listeners(station, from), Vec::new());
         let mut asked =
-            BTreeSet::from_iter(lately.flat_map(|pair| pair[0].addresses()).chain(listeners.clone()));
+            BTreeSet::from_iter(lately.flat_map(|pair| pair[0].addresses()).chain(&listeners | &former));
         for Voice { address, drafts } in &hearing.voices {
             if drafts.over.is_some() || !listeners.contains(address) {
                 asked.remove(address);
@@ -229,14 +237,16 @@ impl<W: World> Holder<W> {
             match (reply, hearing.voices.iter_mut().find(|voice| voice.address == address)) {
                 (Some(Reply::Drafts(drafts)), Some(voice)) => voice.drafts = drafts,
                 (Some(Reply::Drafts(drafts)), None) => hearing.voices.push(Voice { address, drafts }),
-                _ => hearing.absent.extend(listeners.contains(&address).then_some(address)),
+                _ => missed.push(address),
             }
         }
         hearing.drop_outvoted();
         let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
         hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
         hearing.borrowed_time = self.lock().borrowed_time;
-        hearing.alive = hearing.absent.iter().copied().filter(|&it| !self.is_lost(it)).collect();
+        hearing.absent = missed.iter().copied().filter(|it| listeners.contains(it)).collect();
+        missed.retain(|it| (listeners.contains(it) || former.contains(it)) && !self.is_lost(*it));
+        hearing.alive = missed;
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();
     }
 }

@@ -44,6 +44,8 @@ pub struct Plan {
     pub rate: Rate,
     /// Where each antenna sends: one to three machines, of which the first that is up owns it.
     pub listeners: BTreeMap<Station, Vec<SocketAddr>>,
+    /// The date at which a new map took each former listener from a station.
+    pub dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
     /// Every machine that may stand in for a holder.
     pub machines: Vec<SocketAddr>,
     /// Jobs keep the blocks from this one on.
@@ -60,8 +62,6 @@ struct State {
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
-    /// The date at which a new plan took each listener from a station.
-    dropped: BTreeMap<(Station, SocketAddr), Block>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
 }
@@ -113,7 +113,6 @@ impl<W: World> Holder<W> {
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
-            dropped: BTreeMap::new(),
             borrowed_time: None,
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
@@ -144,11 +143,7 @@ impl<W: World> Holder<W> {
         {
             state.shelf(station);
         }
-        for (station, listeners) in std::mem::replace(&mut state.plan, plan).listeners {
-            let now = state.plan.listeners.get(&station).cloned().unwrap_or_default();
-            let dropped = listeners.into_iter().filter(|listener| !now.contains(listener));
-            state.dropped.extend(dropped.map(|listener| ((station, listener), self.world.date())));
-        }
+        state.plan = plan;
         state.shelves.values().for_each(|shelf| shelf.changed.notify_waiters());
         self.has_new_station.notify_one();
     }

@@ -55,7 +55,8 @@ pub enum Round {
     /// Nobody heard the blocks before this one, which are too many to seal.
     Silent { until: Block },
     /// The next block waits for a listener that is out of reach, and later ones may have been heard.
-    Awaits { listener: SocketAddr, resumes: bool },
+    /// That `may_pass` by itself, if the listener turns out to be lost.
+    Awaits { listener: SocketAddr, resumes: bool, may_pass: bool },
     /// The next block may still be heard. It `is_sure` that no frames of long ago wait behind that.
     Open { is_sure: bool },
 }
@@ -98,10 +99,13 @@ impl<W: World> Owner<'_, W> {
                 Round::Awaits { resumes: true, .. } if since.elapsed() > DOUBT_AFTER => {
                     return Err(Ending::Change(None));
                 }
-                Round::Awaits { listener, .. } => {
-                    let why = format!(
-                        "only {listener} may have heard it, and that is out of reach; if it is gone for good, run `kahn give-up`"
-                    );
+                Round::Awaits { listener, may_pass, .. } => {
+                    let advice = match may_pass {
+                        true if since.elapsed() < DOUBT_AFTER => "if it is dead, the others go on in a moment",
+                        true => "it is paused or cut off, so repair it, end it, or run `kahn give-up`",
+                        false => "if it is gone for good, run `kahn give-up`",
+                    };
+                    let why = format!("only {listener} may have heard it, and that is out of reach; {advice}");
                     self.publish(false, Some((since, why.clone())));
                     self.holder.world.notice(self.station, Notice::Stalled(why));
                     awaited_since = Some(since);
@@ -139,7 +143,9 @@ impl<W: World> Owner<'_, W> {
         let in_step = hearing.drafts().map(|drafts| drafts.heard).filter(|&it| it >= self.round_end(from));
         let mut limit = in_step.chain(self.until).fold(from + WINDOW, Block::min);
         let first_broken = (from..limit).find(|&block| hearing.whole(block).is_none()).unwrap_or(limit);
-        if first_broken < hearing.over().min(limit) || self.until.is_some() || !self.epoch.absent.is_empty() {
+        // Holders that know no time cannot tell whether others have heard what they lack.
+        let is_missed = first_broken < hearing.over().min(limit) || hearing.present().is_none();
+        if is_missed || self.until.is_some() || !self.epoch.absent.is_empty() {
             self.holder.hear_all(self.station, history, &mut hearing).await;
             self.record_absence(&hearing)?;
         } else {
@@ -158,9 +164,8 @@ impl<W: World> Owner<'_, W> {
             // Each lost packet would otherwise need an epoch of its own.
             let resumes = awaited.is_some() && hearing.resumes_after(from).is_some();
             let is_sure = expected.is_none() && (hearing.over() > 0 || hearing.drafted().next().is_none());
-            return Ok(
-                listener.map_or(Round::Open { is_sure }, |listener| Round::Awaits { listener, resumes })
-            );
+            let awaits = |listener| Round::Awaits { listener, resumes, may_pass: awaited.is_none() };
+            return Ok(listener.map_or(Round::Open { is_sure }, awaits));
         }
         let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
         if silent_until > from + LONGEST_SEALED_SILENCE {

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep_until};
 
 use super::job::Job;
-use super::world::{APART, Node, Sim};
+use super::world::{APART, Node, Sim, address};
 use super::{FIRST_BLOCK, STATIONS, milliseconds, set_up};
 use crate::planted::{Bug, PLANTED};
 use crate::{Doubt, Reader};
@@ -65,8 +65,24 @@ impl Drill {
         }
     }
 
+    /// Gives every antenna these listeners. Those that are new begin to hear it at their next start.
+    fn remap(&self, listeners: &[usize]) {
+        let state = &mut *self.sim.lock();
+        let date = state.date();
+        for (&station, all) in &mut state.listeners {
+            let dropped = std::mem::replace(all, listeners.into()).into_iter().filter(|it| !all.contains(it));
+            state.dropped.entry(station).or_default().extend(dropped.map(|it| (address(it), date)));
+        }
+    }
+
     fn cut_from_the_log(&self, machine: usize, second: u64) {
         self.sim.lock().cuts.insert((machine, APART), self.dusk + Duration::from_secs(second));
+    }
+
+    fn pause(&self, machine: usize, second: u64) {
+        self.cut(&[machine], second, false);
+        self.cut_from_the_log(machine, second);
+        self.sim.lock().machines[machine].paused_until = Some(self.dusk + Duration::from_secs(second));
     }
 
     /// The other listeners miss a third of the frames from now on, and this one none.
@@ -314,8 +330,7 @@ async fn frames_that_only_a_cut_off_or_paused_listener_hears_wait_for_it() {
         drill.leave_frames_to(listener);
         drill.cut(&[listener], 60, false);
         if is_paused {
-            drill.cut_from_the_log(listener, 60);
-            drill.sim.lock().machines[listener].paused_until = Some(drill.dusk + Duration::from_secs(60));
+            drill.pause(listener, 60);
         }
         drill.at(62).await;
         drill.assert_whole(0..62).await;
@@ -347,6 +362,51 @@ async fn a_listener_that_dies_behind_a_cut_is_not_waited_for() {
     drill.at(30).await;
     drill.stop(&[2]);
     drill.job.catch_up().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_is_released_by_new_listeners_that_hear_nothing() {
+    for is_paused in [false, true] {
+        let drill = Drill::new(1, 6, &[0, 1, 2]);
+        drill.at(4).await;
+        drill.stop(&[0, 3, 4, 5]);
+        drill.at(10).await;
+        drill.leave_frames_to(2);
+        drill.at(16).await;
+        drill.sim.lock().ahead = [None; STATIONS];
+        drill.at(17).await;
+        drill.remap(&[3, 4, 5]);
+        drill.at(19).await;
+        drill.start(&[3, 4, 5]);
+        if is_paused {
+            while drill.sim.lock().read[0] < FIRST_BLOCK + 45 && drill.dusk.elapsed().as_secs() < 30 {
+                tokio::time::sleep(milliseconds(10)).await;
+            }
+            drill.pause(2, 40);
+        }
+        drill.at(50).await;
+        assert_eq!([0, 1].map(|station| drill.job.flaws(station, 0..16)), [0, 0], "{is_paused}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_restart_still_wait_for_a_paused_listener_that_was_dropped() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.pause(2, 60);
+    drill.at(15).await;
+    drill.leave_frames_to(2);
+    drill.at(20).await;
+    drill.end_losses();
+    drill.remap(&[0, 1, 3]);
+    drill.at(25).await;
+    for machine in [0, 1, 3, 4] {
+        drill.stop(&[machine]);
+        drill.start(&[machine]);
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    }
+    drill.at(62).await;
+    drill.assert_whole(0..62).await;
 }
 
 /// A known issue.

@@ -133,12 +133,13 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         (station, machines)
     };
     let listeners = (0..STATIONS as Station).map(listeners).collect();
-    let (logs, cuts, drafted, heard, closed) = Default::default();
+    let (dropped, logs, cuts, drafted, heard, closed) = Default::default();
     let (dusk, silent_from) = (Instant::now(), FIRST_BLOCK + random.u64(60..800));
     let sim = Sim(Arc::new(Mutex::new(State {
         random: random.fork(),
         machines,
         listeners,
+        dropped,
         logs,
         cuts,
         straggling: 0.0,

@@ -91,6 +91,7 @@ pub struct State {
     pub random: Rng,
     pub machines: Vec<Machine>,
     pub listeners: BTreeMap<Station, Vec<usize>>,
+    pub dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
     pub logs: BTreeMap<Station, Vec<Epoch>>,
     /// Until when a pair cannot talk.
     pub cuts: BTreeMap<(usize, usize), Instant>,
@@ -186,6 +187,7 @@ impl State {
         Plan {
             rate: RATE,
             listeners,
+            dropped: self.dropped.clone(),
             machines: (0..self.machines.len()).map(address).collect(),
             keep: self.keep,
         }
