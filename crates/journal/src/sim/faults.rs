@@ -31,7 +31,7 @@ impl Sim {
                 machine.is_gone |= kind == 3;
             }
         }
-        state.forget_lost_drafts(index, id);
+        state.note_lost_drafts(index, id, true);
     }
 
     /// Stops a machine, and perhaps harms it.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::world::{Drafted, Life, Node, Sim};
+use super::drafts::Drafted;
+use super::world::{Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
 use crate::{
@@ -56,8 +57,6 @@ impl Broken {
 #[derive(Default)]
 struct Seen {
     blocks: [Vec<Bytes>; STATIONS],
-    /// When each was read.
-    times: [Vec<Block>; STATIONS],
     paused_until: Option<Instant>,
 }
 
@@ -91,7 +90,6 @@ impl Job {
             sleep_until(paused_until.unwrap_or(self.dusk)).await;
             if let Ok(Some(samples)) = reader.read(&node, next).await {
                 self.seen().blocks[station].push(samples);
-                self.seen().times[station].push(node.date());
                 self.sim.lock().read[station] = next + 1;
             }
         }
@@ -310,13 +308,14 @@ impl Job {
         for (station, blocks) in seen.blocks.iter().enumerate() {
             let key = station as Station;
             for (index, (block, samples)) in (FIRST_BLOCK..).zip(blocks).enumerate() {
+                let decided_at = state.decided_at(key, block).expect("it was read");
                 // A listener that shows no life cannot be told from a dead one. So it is done without if another
                 // went on hearing the antenna, or if that was silent for all when it was lost.
                 let is_done_without = |machine: usize| {
-                    let (silence, read_at) = (&state.silence, seen.times[station][index]);
+                    let silence = &state.silence;
                     let was_silent = (silence.end..silence.end + 400).contains(&block)
                         && state.was_lost(machine, silence.start..silence.end + 40);
-                    state.was_lost(machine, block - 20..read_at + 1)
+                    state.was_lost(machine, block - 20..state.date_at(decided_at).max(block) + 1)
                         && (was_silent
                             || state
                                 .heard
@@ -324,7 +323,7 @@ impl Job {
                                 .any(|it| it.2 != machine))
                 };
                 for (at, position) in (0..).step_by(8).zip(RATE.positions(block).step_by(8)) {
-                    let has_it = |draft: &&Drafted| !draft.digest.gaps.iter().any(|gap| gap.contains(&at));
+                    let has_it = |draft: &&Drafted| draft.had(at, decided_at);
                     let was_drafted =
                         state.drafted.get(&(key, block)).into_iter().flatten().filter(has_it).any(|it| {
                             it.is_a_holders(&state.logs[&key], block) || !is_done_without(it.machine)

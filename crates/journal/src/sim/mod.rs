@@ -2,6 +2,7 @@
 //!
 //! `KAHN_SEEDS=N` runs more seeds, and `KAHN_SEED=N` runs one and prints its holders' notices, and what it broke.
 
+mod drafts;
 mod drills;
 mod excuses;
 mod faults;
@@ -15,8 +16,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use tokio::time::{Instant, sleep};
 
+use self::drafts::Drafted;
 use self::job::{Broken, Job};
-use self::world::{Drafted, Machine, Sim, State, address};
+use self::world::{Machine, Sim, State, address};
 use crate::assembler::{Frame, Moment, Rate};
 use crate::planted::{Bug, PLANTED};
 use crate::{Block, Heard, Station};
@@ -109,6 +111,8 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
                 process,
                 disk,
                 digest,
+                at: Instant::now(),
+                lost_at: BTreeMap::new(),
             });
         }
     }
@@ -133,7 +137,7 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         (station, machines)
     };
     let listeners = (0..STATIONS as Station).map(listeners).collect();
-    let (dropped, logs, cuts, drafted, heard, closed) = Default::default();
+    let (dropped, logs, cuts, drafted, decisions, heard, closed) = Default::default();
     let (dusk, silent_from) = (Instant::now(), FIRST_BLOCK + random.u64(60..800));
     let sim = Sim(Arc::new(Mutex::new(State {
         random: random.fork(),
@@ -153,6 +157,7 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         dusk,
         read: [FIRST_BLOCK; STATIONS],
         drafted,
+        decisions,
         heard,
         closed,
         silence: silent_from..silent_from + 160,

@@ -12,13 +12,13 @@ use fastrand::Rng;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::drafts::{Decisions, Drafted};
 use super::{FIRST_BLOCK, RATE, STATIONS, milliseconds};
 use crate::block::blocks;
-use crate::holder::Entry;
 use crate::message::Purpose;
 use crate::planted::{Bug, PLANTED, planted};
 use crate::{
-    Block, Cluster, Digest, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request,
+    Block, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request,
     Station, World,
 };
 
@@ -28,7 +28,7 @@ const BATCHES_PER_SEGMENT: u32 = 16;
 
 #[derive(Clone)]
 pub struct Stored {
-    label: Label,
+    pub label: Label,
     place: Place,
     pub bytes: Bytes,
     synced_at: Instant,
@@ -52,6 +52,10 @@ pub struct Machine {
     /// While it is down, calls get no answer, and not even a refusal.
     pub is_silent: bool,
     pub sync_time: Duration,
+    /// When the last write that is done began.
+    pub synced_from: Option<Instant>,
+    /// When the last write that has begun is done.
+    pub busy_until: Option<Instant>,
     /// What its messages to and from others take beyond the usual.
     pub delay: Duration,
     pub lateness: Duration,
@@ -68,24 +72,6 @@ pub struct Machine {
 
 /// May strike a machine, at these odds, at a moment at which a fault does the most harm.
 pub type Trigger = fn(&Sim, usize, u16);
-
-#[derive(Debug)]
-pub struct Drafted {
-    pub machine: usize,
-    pub process: u64,
-    pub disk: u64,
-    pub digest: Digest,
-}
-
-impl Drafted {
-    /// Whether it is by a holder of the epoch that seals its block, whose drafts nothing excuses.
-    pub fn is_a_holders(&self, history: &[Epoch], block: Block) -> bool {
-        let epoch = crate::epoch::epoch_of(history, block).map(|index| &history[index]);
-        epoch.is_some_and(|it| {
-            block >= it.first_sealed && it.holders.iter().any(|it| it.process == self.process)
-        })
-    }
-}
 
 pub struct State {
     pub random: Rng,
@@ -115,8 +101,9 @@ pub struct State {
     pub dusk: Instant,
     /// How far the job has read.
     pub read: [Block; STATIONS],
-    /// Each draft that a machine took, unless its disk lost that before the job had read the block.
+    /// Each draft that a machine took.
     pub drafted: BTreeMap<(Station, Block), Vec<Drafted>>,
+    pub decisions: Decisions,
     /// Which machines heard something of a block, whether or not they could keep it.
     pub heard: BTreeSet<(Station, Block, usize)>,
     /// How far each machine, in any of its lives, has refused frames as too late.
@@ -138,7 +125,11 @@ pub fn machine_at(address: SocketAddr) -> usize {
 
 impl State {
     pub fn date(&self) -> Block {
-        FIRST_BLOCK + blocks(self.dusk.elapsed())
+        self.date_at(Instant::now())
+    }
+
+    pub fn date_at(&self, at: Instant) -> Block {
+        FIRST_BLOCK + blocks(at - self.dusk)
     }
 
     pub fn note_the_lifeless(&mut self) {
@@ -160,24 +151,10 @@ impl State {
                 machine.disk_id, machine.lateness, machine.loss
             );
         }
+        println!("decided at {:?}", self.decided_at(station, block).map(|at| self.date_at(at)));
         self.drafted
             .range((station, block - 2)..(station, block + 3))
             .for_each(|drafts| println!("{drafts:?}"));
-    }
-
-    /// Forgets the drafts of unread blocks that a machine has just lost, with its power or its disk.
-    pub fn forget_lost_drafts(&mut self, index: usize, disk: u64) {
-        let labels = self.machines[index].disk.values().map(|stored| &stored.label);
-        let left = BTreeSet::from_iter(labels.filter_map(|label| match &label.entry {
-            Entry::Version(digest) => Some((label.station, label.block, digest.checksum)),
-            Entry::Seal { .. } | Entry::Sender(_) => None,
-        }));
-        for (&(station, block), drafts) in &mut self.drafted {
-            let is_read = block < self.read[usize::from(station)];
-            drafts.retain(|it| {
-                is_read || it.disk != disk || left.contains(&(station, block, it.digest.checksum))
-            });
-        }
     }
 
     pub fn plan(&self) -> Plan {
@@ -239,7 +216,7 @@ impl Sim {
         machine.is_silent = random.u8(..4) == 0;
         let disk = machine.disk_id;
         state.note_the_lifeless();
-        state.forget_lost_drafts(index, disk);
+        state.note_lost_drafts(index, disk, false);
     }
 
     fn pull_trigger(&self, machine: usize, odds: u16) {
@@ -262,6 +239,7 @@ impl Sim {
     }
 
     async fn deliver(self, from: usize, to: usize, request: Request) -> Result<Reply> {
+        self.lock().decisions.note_request(&request);
         self.travel(from, to).await;
         // A change that is held up here loses its race, and its copies land among the winner's blocks.
         if matches!(request, Request::Seal { purpose: Purpose::Tail, .. }) && self.lock().trigger.is_some() {
@@ -325,10 +303,11 @@ impl Cluster for Node {
     ) -> Result<Vec<Epoch>> {
         self.sim.travel(self.index, APART).await;
         let (history, is_changed) = {
-            let State { logs, machines, .. } = &mut *self.sim.lock();
+            let State { logs, machines, decisions, .. } = &mut *self.sim.lock();
             let log = logs.entry(station).or_default();
             let before = log.clone();
             change(log);
+            decisions.note_log(station, &before, log);
             let stays = |it: &SocketAddr| log.last().is_some_and(|last| last.addresses().contains(it));
             let left = before.last().into_iter().flat_map(Epoch::addresses).filter(|it| !stays(it));
             for machine in left.filter(|_| planted(Bug::KeepOnLeaving)).map(machine_at) {
@@ -384,10 +363,12 @@ impl World for Node {
     }
 
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
+        let began = Instant::now();
         let (done_at, places) = {
             let machine = &mut self.sim.lock().machines[self.index];
             let done_at = Instant::now() + machine.sync_time;
             machine.batches += 1;
+            machine.busy_until = Some(done_at);
             let store = |(number, (label, bytes)): (u32, (Label, Bytes))| {
                 let (segment, offset) =
                     (machine.batches / BATCHES_PER_SEGMENT, machine.batches << 12 | number);
@@ -401,6 +382,7 @@ impl World for Node {
             (done_at, (0..).zip(entries).map(store).collect())
         };
         sleep_until(done_at).await;
+        self.sim.lock().machines[self.index].synced_from = Some(began);
         Ok(places)
     }
 
