@@ -99,3 +99,26 @@ def test_a_candidate_in_uncalibrated_beams_is_marked(night, tmp_path):
     with next(write_all(observation, tmp_path)).open() as file:
         marks = [(int(row["peak_block"]), row["calibrated"]) for row in csv.DictReader(file)]
     assert marks and all(mark == str(int(block >= 24)) for block, mark in marks)
+
+
+def test_the_products_of_a_backlog_need_room_too(empty, tmp_path, monkeypatch):
+    (array := tmp_path / "array.toml").write_text(
+        "latitude = 0\nlongitude = 0\nsample_rate = 50000\ncentre_frequency = 150e6\nbeams = [{ ra = 0, dec = 0 }]\n"
+        'antennas = [{ position = [0, 0, 0], input = { kind = "live" } }, { position = [9, 0, 0], input = { kind = "live" } }]'
+    )
+    job = empty.submit(observation_network(empty, array=array, integration=20, start="2026-01-01T00:00:00Z"))
+    with empty.local_workers(1):
+        wait_until(lambda: job.status().sinks["manifest"].saved_bytes)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+    for source in "antenna_0", "antenna_1":
+        with job.feed(source, keep_open=True) as feeder:
+            feeder.write(np.ones(40_000_000, np.int8))
+    with pytest.raises(kahn.KahnError, match="left running") as refusal:
+        end_night(job, tmp_path / "out")
+    room = int(str(refusal.value).split()[4])
+    with empty.local_workers(1):
+        job.stop()
+    monkeypatch.undo()
+    dawn(job, tmp_path / "out")
+    taken = sum(file.stat().st_size for file in (tmp_path / "out").rglob("*"))
+    assert taken <= room < 3 * taken

@@ -4,6 +4,7 @@ import csv
 import importlib
 import itertools
 import json
+import math
 import shutil
 import sys
 import tempfile
@@ -32,6 +33,11 @@ UNSAVED_INTEGRATIONS = 2
 """The one that is being summed, and the one before, which may be on its way to the store."""
 
 BEAM_VALUE_BYTES = 4
+
+SAMPLE_BYTES = 2
+
+GAIN_BYTES = 16
+"""With its quality."""
 
 SMALL_FILES_BYTES = 2 << 20
 """For the picture, and files' headers."""
@@ -91,14 +97,22 @@ def _check_folder(folder: Path, status: Status, manifest: Manifest | None) -> No
 
 
 def _room(status: Status, manifest: Manifest) -> int:
-    """The bytes that the products take, with the integrations that a stop may yet finish."""
+    """The bytes that the products take, with the integrations that a stop may yet finish, a backlog's too."""
     left = {name: sink.saved_bytes - sink.freed_bytes for name, sink in status.sinks.items()}
     visibilities = max(left.pop(f"visibilities_{channel}", 0) for channel in range(manifest.channels))
     integrations = visibilities // (manifest.input_pairs * VISIBILITY.itemsize)
+    heard = max(
+        (source["durable"] or 0 for source in status.json.get("live_sources", {}).values()), default=0
+    )
+    seconds = heard / SAMPLE_BYTES / manifest.sample_rate
+    due = math.ceil(seconds / (manifest.integration_blocks * manifest.block_seconds))
+    unsaved = max(UNSAVED_INTEGRATIONS, due - integrations)
     beam_values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
-    beams = UNSAVED_INTEGRATIONS * beam_values * len(manifest.beams) * manifest.channels * BEAM_VALUE_BYTES
-    uvh5 = room_for_uvh5(manifest, integrations + UNSAVED_INTEGRATIONS)
-    return sum(left.values()) + beams + uvh5 + SMALL_FILES_BYTES
+    beams = unsaved * beam_values * len(manifest.beams) * manifest.channels * BEAM_VALUE_BYTES
+    # Weights and gains, for each input and channel.
+    rest = unsaved * (2 * manifest.integration_blocks + GAIN_BYTES) * manifest.inputs * manifest.channels
+    uvh5 = room_for_uvh5(manifest, integrations + unsaved)
+    return sum(left.values()) + beams + rest + uvh5 + SMALL_FILES_BYTES
 
 
 def _night(status: Status) -> str:
