@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kahn_core::io::{Action, Input};
 use kahn_core::{Node, NodeConfig};
 use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
@@ -69,9 +69,6 @@ pub fn memory_for_antennas(view: &WorkerView) -> u64 {
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
 /// should then exit.
 pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
-    let set_aside = config.disk.as_ref().map_or(0, |_| Service::memory(config.memory));
-    let budget = Arc::new(Budget::setting_aside(set_aside, config.memory, config.threads));
-    memory::configure(config.memory, budget.clone());
     crate::crash::install();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     runtime
@@ -88,7 +85,26 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
         .thread_keep_alive(memory::BLOCKING_THREAD_LIFE)
         .enable_all()
         .build()?;
-    ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), budget, bulk.handle()))
+    ManuallyDrop::new(control).block_on(serve(config, Arc::new(registry), bulk.handle()))
+}
+
+/// A listener cannot choose what it is sent, so its antennas come before any job.
+async fn budget(config: &WorkerConfig, journal: &Journal, address: SocketAddr) -> Result<Budget> {
+    let (memory, threads) = (config.memory, config.threads);
+    if config.disk.is_none() {
+        return Ok(Budget::for_worker(memory, threads));
+    }
+    let (usual, needed) = (Service::memory(memory), Service::needed_memory(journal, address).await?);
+    let budget = Budget::setting_aside(needed.clamp(usual, memory), memory, threads);
+    if needed > usual {
+        let why = format!("the antennas that the map gives {address} need {} MiB", needed.div_ceil(1 << 20));
+        ensure!(
+            budget.limit() > 0,
+            "{why}, which its --memory cannot hold; give it more, or map them to others"
+        );
+        tracing::warn!("{why}, which is more than an eighth of its --memory, so jobs get less");
+    }
+    Ok(budget)
 }
 
 /// A worker that starts before its store is mounted makes one beneath. Its disk must not stay that one's.
@@ -101,12 +117,7 @@ async fn release_disk_if_hidden(config: &WorkerConfig, store: &Store) {
     }
 }
 
-async fn serve(
-    config: WorkerConfig,
-    registry: Arc<Registry>,
-    budget: Arc<Budget>,
-    bulk: &Handle,
-) -> Result<()> {
+async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
     let store = tokio::select! {
         // A worker may be started before its store, or while that is down.
@@ -122,8 +133,10 @@ async fn serve(
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
     let (journal, addresses) = (Journal::new(store.clone()), (listener.local_addr(), contact.address));
+    let budget = Arc::new(budget(&config, &journal, contact.address).await?);
+    memory::configure(config.memory, budget.clone());
     let holder = match config.disk.clone() {
-        Some(disk) => Some(Service::start(&journal, disk, addresses, Service::memory(config.memory)).await?),
+        Some(disk) => Some(Service::start(&journal, disk, addresses, budget.set_aside()).await?),
         None => None,
     };
 

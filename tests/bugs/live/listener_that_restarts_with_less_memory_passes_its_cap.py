@@ -18,11 +18,14 @@ with Cluster(3, start=False) as c:
     large = start("4GiB")
     c.await_workers(3)
     c.map(dict.fromkeys(range(6)), "--lateness", 2)
+    assert comes_true(lambda: all("listen to 6" in c.log(f"worker{port}") for port in c.ports), 40)
     for worker in large:
         worker.kill()
         worker.wait()
     small = start(CAP)
-    comes_true(lambda: all(c.log(f"worker{port}").count("listen to 6") == 2 for port in c.ports), 20)
+    refuses = lambda port: "which its --memory cannot hold" in c.log(f"worker{port}")
+    listens = lambda port: c.log(f"worker{port}").count("listen to 6") == 2
+    assert comes_true(lambda: all(refuses(port) or listens(port) for port in c.ports), 40)
     to = ",".join(f"127.0.0.1:{port}" for port in c.ports)
     c.kahn("antenna-sim", "--to", to, "--stations", "0-5", "--seconds", 6, "--loss", 0.01)
     statuses = [Path(f"/proc/{it.pid}/status").read_text() for it in small if it.poll() is None]

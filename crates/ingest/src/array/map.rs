@@ -20,6 +20,8 @@ use crate::replica::State;
 /// A window of blocks must fit in a message.
 const HIGHEST_SAMPLE_RATE: u32 = 40_000_000;
 const LONGEST_LATENESS: Duration = Duration::from_secs(2);
+/// How long a listener has a sample in memory, after it could last have come.
+const IN_MEMORY: Duration = Duration::from_millis(1700);
 /// A listener that a map has dropped is remembered for this long, and while a job keeps what it may have heard.
 const DROPPED_FOR: Duration = Duration::from_secs(86_400);
 
@@ -82,6 +84,11 @@ impl AntennaMap {
         let ranked = self.routes.iter().filter_map(|(&station, route)| Some((station, rank(route)? as u8)));
         let (stations, each) = (Vec::from_iter(ranked), Rate(self.sample_rate).bytes(Duration::from_secs(1)));
         Listening { bytes_per_second: each * stations.len() as u64, stations }
+    }
+
+    /// The memory that a worker needs for the samples that it listens to.
+    pub fn memory_of(&self, worker: SocketAddr) -> u64 {
+        self.listening(worker).stations.len() as u64 * Rate(self.sample_rate).bytes(self.lateness + IN_MEMORY)
     }
 
     /// Every worker that it names.

@@ -20,7 +20,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use kahn_journal::{Reader, Station};
+use kahn_journal::{Cluster, Reader, Station};
 use kahn_store::Store;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -86,7 +86,7 @@ impl Array {
                 fits(&job.binding, &map)
                     .with_context(|| Refused(format!("the job in {folder} reads the array")))?;
             }
-            Ok((array.map.as_deref() != Some(&map)).then(|| Change::Map(map.clone())))
+            Ok((array.map.as_deref() != Some(&map)).then(|| Change::MapAt(map.clone(), self.0.links.date())))
         };
         self.log().await?.change(decide).await
     }

@@ -50,9 +50,15 @@ pub struct Service {
 }
 
 impl Service {
-    /// What a worker with this much memory sets aside for its holder.
+    /// What a worker with this much memory sets aside for its holder, at least.
     pub fn memory(worker_memory: u64) -> u64 {
         worker_memory / 8
+    }
+
+    /// What the map needs the worker at an address to set aside.
+    pub async fn needed_memory(journal: &Journal, address: SocketAddr) -> Result<u64> {
+        let map = journal.troubles.persist(|| journal.array().map()).await?;
+        Ok(map.map_or(0, |map| map.memory_of(address)))
     }
 
     /// Opens the disk, and takes packets at `listen`. The map knows this worker by its `address`. From then on,

@@ -14,6 +14,7 @@ use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
 use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
 use kahn_recordings::vdif::station_name;
 use kahn_runtime::{WorkerView, memory_for_antennas};
+use tokio::time::timeout;
 
 use super::{blame, parse_seconds};
 use crate::address;
@@ -22,8 +23,7 @@ use crate::commands::ask::ask_leader;
 use crate::terminal::{counted, note, print, print_json, table};
 
 const USUAL_LATENESS: Duration = Duration::from_millis(300);
-/// How long a listener has a sample in memory, after it could last have come.
-const IN_MEMORY: Duration = Duration::from_millis(1700);
+const VIEWS_WITHIN: Duration = Duration::from_secs(3);
 const WORKERS_FOR_SPARE: usize = 26;
 /// Workers follow a new map, and tell the leader, within this time.
 const FOLLOWED_WITHIN: Duration = Duration::from_millis(1500);
@@ -132,7 +132,7 @@ impl Map {
             (BTreeSet::from_iter(workers.into_iter().map(|(address, _)| address)), map.machines());
         map.spares = up.difference(&listening).copied().collect();
 
-        views.iter().try_for_each(|view| check_memory(&map, view))?;
+        views.iter().try_for_each(|view| check_memory(&map, present, view))?;
         for absent in listening.difference(&up) {
             note(format!("{absent} is to listen, but no worker with a disk is up there"));
         }
@@ -149,13 +149,11 @@ impl Map {
     }
 }
 
-/// Refuses a map that gives a worker more samples than it has set memory aside for.
-fn check_memory(map: &AntennaMap, view: &WorkerView) -> Result<()> {
+/// Refuses a map that gives a worker more samples than it has set memory aside for. It has for the `present` one.
+fn check_memory(map: &AntennaMap, present: Option<&AntennaMap>, view: &WorkerView) -> Result<()> {
     let address: SocketAddr = view.address.parse()?;
-    let antennas = map.routes.values().filter(|route| route.listeners.contains(&address)).count() as u64;
-    let each = 2.0 * f64::from(map.sample_rate) * (map.lateness + IN_MEMORY).as_secs_f64();
-    let needed = antennas * each as u64;
-    let set_aside = memory_for_antennas(view);
+    let (antennas, needed) = (map.listening(address).stations.len() as u64, map.memory_of(address));
+    let set_aside = memory_for_antennas(view).max(present.map_or(0, |present| present.memory_of(address)));
     if needed <= set_aside {
         return Ok(());
     }
@@ -262,6 +260,12 @@ pub async fn follow_array_file(
     }
     if let Some(present) = &present {
         check_other_nights(client, journal, &observation.name, [present, &map]).await?;
+    }
+    // A worker that is not up sets aside what it needs when it starts.
+    if let Some(leader) = client.leader()
+        && let Ok(Ok(overview)) = timeout(VIEWS_WITHIN, kahn_runtime::overview(client.store(), leader)).await
+    {
+        overview.workers.iter().try_for_each(|view| check_memory(&map, present.as_deref(), view))?;
     }
     let follow = async {
         apply(journal, &map).await?;
