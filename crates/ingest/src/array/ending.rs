@@ -48,7 +48,7 @@ impl Array {
             lengths.retain(|source, _| progress.get(source).is_some_and(|progress| !progress.ended));
             if let Some(source) = lengths.keys().find(|source| progress[*source].is_unknown) {
                 complaints
-                    .make(format_args!("`{source}` cannot end until three workers with a disk hold it, and have released what its listeners heard"));
+                    .make(format_args!("`{source}` cannot end until three workers with a disk hold it, and have released what its listeners heard. If one is paused, cut off or gone, the job's events name it: bring it back, or run `kahn give-up`"));
                 sleep(LEASE).await;
                 continue;
             }

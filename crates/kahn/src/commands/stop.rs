@@ -42,7 +42,10 @@ impl Stop {
         }
         let job = client.job(name)?;
         if job.awaits_fed() {
-            note("the workers that hold its antennas don't answer, so it ends where those are when they do");
+            note(format!(
+                "it ends after all that its antennas' listeners have heard, and some workers don't answer or have yet to release that. \
+                 If this lasts, `kahn events {name}` names them: bring them back, or run `kahn give-up {name}`"
+            ));
         }
         let shortfalls = client.end_live_streams(name).await?;
         self.end_silent_streams(&client, &shortfalls).await?;

@@ -389,7 +389,7 @@ fn a_stop_with_no_holder_up_keeps_what_was_released() {
     night.workers.fill_with(|| None);
     assert!(night.scene.status("night")["live_sources"]["antenna_0"]["durable"].is_null());
     night.scene.expect(1, "export night input --input").complains_of(&["unknown"]);
-    night.scene.expect(0, "stop night").complains_of(&["don't answer"]);
+    night.scene.expect(0, "stop night").complains_of(&["don't answer", "kahn give-up night"]);
     night.start_all();
     night.scene.expect(0, "submit network.toml");
     night.scene.expect(0, "stop night --fill-gaps");
