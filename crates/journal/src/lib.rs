@@ -30,8 +30,8 @@ mod sim;
 mod tail;
 mod world;
 
-pub use block::{BLOCK_TIME, Block, Content, Digest, blocks};
 pub use backlog::backlog;
+pub use block::{BLOCK_TIME, Block, Content, Digest, blocks};
 pub use epoch::{Doubt, Epoch, Member, decided_end, keepers};
 pub use give_up::{find_lost, give_up_absent, give_up_lost};
 pub use holder::{Holder, Label, Plan};

@@ -9,6 +9,8 @@ use crate::{Block, Content, Station};
 
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
 const REORDERING: Duration = Duration::from_millis(30);
+/// The frames of a lone antenna that disagrees with the date wait this long for other machines to say which is right.
+const DATE_CHECKED_WITHIN: Duration = Duration::from_secs(1);
 
 /// What a listener tells its holder of a station.
 #[derive(Debug)]
@@ -29,12 +31,19 @@ pub enum Heard {
     Doubted,
     /// Frames have come for this block that disagree with the time that it believes.
     Refused(Block),
+    /// Only one antenna tells the time, and the machine's date disagrees.
+    Astray,
 }
 
 /// A machine's assembler, and how far each station has been drafted.
 pub struct Listener {
     /// Takes the frames.
     pub assembler: Assembler,
+    /// See [`Holder::is_date_right`](crate::Holder::is_date_right).
+    pub is_date_right: bool,
+    /// Whether packets wait to be read, so that those which it is given only look late.
+    pub is_behind: bool,
+    astray_since: Option<Duration>,
     rate: Rate,
     ticked_at: Duration,
     /// What all stations were last told.
@@ -46,6 +55,9 @@ impl Listener {
     pub fn new(rate: Rate, lateness: Duration, memory: u64) -> Self {
         Self {
             assembler: Assembler::of_blocks(rate, lateness, memory),
+            is_date_right: false,
+            is_behind: false,
+            astray_since: None,
             rate,
             ticked_at: Duration::ZERO,
             is_confirmed: None,
@@ -76,7 +88,7 @@ impl Listener {
     /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second, with a moment
     /// before which it has been given every frame that came.
     pub fn tick(&mut self, moment: Moment, mut tell: impl FnMut(Station, Heard)) -> Vec<Dropped> {
-        let dropped = self.assembler.tick(moment);
+        let mut dropped = self.assembler.tick(moment);
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
         let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))
         else {
@@ -84,6 +96,24 @@ impl Listener {
             self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         };
+        let is_astray = self.assembler.is_astray(moment) && !self.is_behind;
+        self.astray_since = is_astray.then(|| self.astray_since.unwrap_or(moment.now));
+        if let Some(since) = self.astray_since {
+            self.assembler.stations().for_each(|station| tell(station, Heard::Astray));
+            if moment.now < since + DATE_CHECKED_WITHIN {
+                self.assembler.stations().for_each(|station| tell(station, Heard::Doubted));
+                return dropped;
+            } else if self.is_date_right {
+                for station in Vec::from_iter(self.assembler.stations()) {
+                    let held = self.assembler.stream_mut(station);
+                    let over =
+                        draft_blocks(held, self.rate, overdue, |_| dropped.push(Dropped::Mistimed(station)));
+                    held.release(self.rate.positions(over).start);
+                    tell(station, Heard::NoTime);
+                }
+                return dropped;
+            }
+        }
         let (rate, is_confirmed) = (self.rate, self.assembler.is_confirmed(moment));
         if self.is_confirmed.replace(is_confirmed) != Some(is_confirmed) {
             self.assembler.stations().for_each(|station| tell(station, Heard::Confirmed(is_confirmed)));

@@ -276,6 +276,14 @@ impl Clock {
         })
     }
 
+    /// Whether the time is that of one antenna alone, and is too far from the date for both to be right.
+    pub fn is_astray(&self, Moment { now, date }: Moment, lateness: Duration) -> bool {
+        let allowed =
+            self.rate.bytes(date.saturating_sub(SPREAD.max(lateness)))..self.rate.bytes(date + SPREAD);
+        let is_off = |believed: &Timeline| !allowed.contains(&believed.running(self.rate, now));
+        self.believed.as_ref().is_some_and(|believed| believed.stations.len() == 1 && is_off(believed))
+    }
+
     pub fn stands(&self, now: Duration) -> bool {
         self.believed.as_ref().is_some_and(|believed| now > believed.heard_at + COAST_AFTER + COAST_FOR)
     }

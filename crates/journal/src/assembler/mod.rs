@@ -190,6 +190,11 @@ impl Assembler {
         self.clock.is_confirmed(moment)
     }
 
+    /// Whether only one antenna tells the time, and the machine's date disagrees.
+    pub(crate) fn is_astray(&self, moment: Moment) -> bool {
+        self.clock.is_astray(moment, self.lateness)
+    }
+
     /// Whether all have been silent for so long that the clock has stopped.
     pub(crate) fn stands(&self, now: Duration) -> bool {
         self.clock.stands(now)

@@ -3,6 +3,7 @@
 mod answers;
 mod borrowing;
 mod change;
+mod dating;
 mod duty;
 mod gaps;
 mod hearing;
@@ -64,6 +65,10 @@ struct State {
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
+    /// When its listener last said [`Heard::Astray`].
+    astray_at: Option<Instant>,
+    /// When other machines' antennas last agreed with its date, unless they have disagreed since.
+    date_checked_at: Option<Instant>,
 }
 
 impl State {
@@ -114,6 +119,8 @@ impl<W: World> Holder<W> {
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
             borrowed_time: None,
+            astray_at: None,
+            date_checked_at: None,
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
@@ -179,6 +186,7 @@ impl<W: World> Holder<W> {
                 }
             }
             Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
+            Heard::Astray => state.astray_at = Some(Instant::now()),
             Heard::NoTime => shelf.note_over(None, date),
             Heard::Doubted => {
                 let (now, spell) = (Instant::now(), shelf.doubt.take());
@@ -230,7 +238,7 @@ impl<W: World> Holder<W> {
             serve,
             self.watch_for_hold_ups(),
             futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
-            self.borrow_time(),
+            futures_util::future::join(self.borrow_time(), self.check_date()),
         )
         .await
         .0

@@ -101,11 +101,14 @@ impl<W: World> Owner<'_, W> {
                 }
                 Round::Awaits { listener, may_pass, .. } => {
                     let advice = match may_pass {
-                        true if since.elapsed() < DOUBT_AFTER => "if it is dead, the others go on in a moment",
+                        true if since.elapsed() < DOUBT_AFTER => {
+                            "if it is dead, the others go on in a moment"
+                        }
                         true => "it is paused or cut off, so repair it, end it, or run `kahn give-up`",
                         false => "if it is gone for good, run `kahn give-up`",
                     };
-                    let why = format!("only {listener} may have heard it, and that is out of reach; {advice}");
+                    let why =
+                        format!("only {listener} may have heard it, and that is out of reach; {advice}");
                     self.publish(false, Some((since, why.clone())));
                     self.holder.world.notice(self.station, Notice::Stalled(why));
                     awaited_since = Some(since);

@@ -22,6 +22,8 @@ pub struct Drafted {
     pub disk: u64,
     pub digest: Digest,
     pub at: Instant,
+    /// Whether there was time to sync it, once its process has ended.
+    pub was_due: Option<bool>,
     /// When a fault left its disk without each frame, by the frame's offset.
     pub lost_at: BTreeMap<u32, Instant>,
 }
@@ -86,12 +88,15 @@ impl State {
                 left.entry((label.station, label.block)).or_default().push(digest);
             }
         }
-        let was_due = |draft: &Drafted| {
-            Some(draft.at) < machine.synced_from
-                || machine.busy_until.map_or(draft.at, |until| until.max(draft.at)) + WRITTEN_WITHIN < now
+        let was_due = |at: Instant| {
+            Some(at) < machine.synced_from
+                || machine.busy_until.map_or(at, |until| until.max(at)) + WRITTEN_WITHIN < now
         };
         for (key, drafts) in &mut self.drafted {
-            for draft in drafts.iter_mut().filter(|it| it.disk == disk && (is_harmed || !was_due(it))) {
+            for draft in drafts.iter_mut().filter(|it| it.disk == disk) {
+                if *draft.was_due.get_or_insert(was_due(draft.at)) && !is_harmed {
+                    continue;
+                }
                 let is_left = |&offset: &u32| left.get(key).into_iter().flatten().any(|it| has(it, offset));
                 for offset in (0..draft.digest.length).step_by(8).filter(|offset| !is_left(offset)) {
                     draft.lost_at.entry(offset).or_insert(now);

@@ -9,7 +9,7 @@ use super::job::Job;
 use super::world::{APART, Node, Sim, address};
 use super::{FIRST_BLOCK, STATIONS, milliseconds, set_up};
 use crate::planted::{Bug, PLANTED};
-use crate::{Doubt, Reader};
+use crate::{Block, Doubt, Reader, backlog};
 
 /// The job reads one block at a time, at about ten times the pace of the sky.
 const READING_700_SECONDS: u64 = 80;
@@ -94,6 +94,13 @@ impl Drill {
 
     fn end_losses(&self) {
         self.sim.lock().machines.iter_mut().for_each(|machine| machine.loss = 0.0);
+    }
+
+    /// What `drain` would wait for of the first antenna.
+    async fn backlog(&self, machine: usize) -> u64 {
+        let history = self.sim.lock().logs[&0].clone();
+        let read = self.sim.lock().read[0];
+        backlog(&Node::apart(&self.sim), (address(machine), 0), &history, (0..Block::MAX, read)).await
     }
 
     /// Checks that these seconds were read whole, and can be read again.
@@ -369,6 +376,7 @@ async fn a_backlog_is_released_by_new_listeners_that_hear_nothing() {
     for is_paused in [false, true] {
         let drill = Drill::new(1, 6, &[0, 1, 2]);
         drill.at(4).await;
+        assert_eq!(drill.backlog(2).await, 0);
         drill.stop(&[0, 3, 4, 5]);
         drill.at(10).await;
         drill.leave_frames_to(2);
@@ -377,6 +385,7 @@ async fn a_backlog_is_released_by_new_listeners_that_hear_nothing() {
         drill.at(17).await;
         drill.remap(&[3, 4, 5]);
         drill.at(19).await;
+        assert!(drill.backlog(2).await >= 120);
         drill.start(&[3, 4, 5]);
         if is_paused {
             while drill.sim.lock().read[0] < FIRST_BLOCK + 45 && drill.dusk.elapsed().as_secs() < 30 {
@@ -386,6 +395,7 @@ async fn a_backlog_is_released_by_new_listeners_that_hear_nothing() {
         }
         drill.at(50).await;
         assert_eq!([0, 1].map(|station| drill.job.flaws(station, 0..16)), [0, 0], "{is_paused}");
+        assert_eq!(drill.backlog(2).await, 0);
     }
 }
 
@@ -512,9 +522,7 @@ async fn disks_that_an_earlier_version_did_not_name_are_found_at_other_addresses
     }
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was believed")]
 async fn a_wrong_clock_is_noticed_where_no_listener_hears_another() {
     let drill = Drill::new(1, 6, &[0, 1, 2]);
     drill.sim.lock().listeners.insert(1, vec![3, 4, 5]);
@@ -523,7 +531,47 @@ async fn a_wrong_clock_is_noticed_where_no_listener_hears_another() {
     drill.start(&[0, 1, 2, 3, 4, 5]);
     drill.at(20).await;
     drill.job.catch_up().await.unwrap();
-    assert_eq!(drill.job.flaws(1, 3..20), 17 * 50, "it was believed");
+    assert_eq!(drill.job.flaws(1, 0..20), 20 * 50, "it was believed");
+    drill.sim.lock().ahead[1] = Some(Duration::ZERO);
+    drill.at(40).await;
+    drill.assert_whole(24..40).await;
+    assert_eq!(drill.job.flaws(0, 1..40), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_date_makes_no_gap_where_no_listener_hears_another() {
+    for other in [Some(Duration::from_secs(1)), None] {
+        let drill = Drill::new(1, 6, &[0, 1, 2]);
+        drill.sim.lock().listeners.insert(1, vec![3, 4, 5]);
+        drill.sim.lock().ahead = [Some(Duration::from_secs(1)), other];
+        drill.stop(&[0, 1, 2, 3, 4, 5]);
+        drill.start(&[0, 1, 2, 3, 4, 5]);
+        drill.at(20).await;
+        assert_eq!(drill.job.flaws(0, 1..19), 0);
+    }
+}
+
+/// The check of gaps must not excuse one by what befalls a disk after it was sealed.
+#[tokio::test(start_paused = true)]
+async fn a_false_gap_is_found_though_its_frames_are_lost_before_it_is_read() {
+    for bug in [Some(Bug::AskAll), None] {
+        PLANTED.set(bug);
+        let drill = Drill::new(1, 3, &[0, 1, 2]);
+        let lose_frames = async {
+            drill.at(5).await;
+            drill.leave_frames_to(2);
+            drill.sim.lock().machines[1].loss = 1.0;
+            drill.at(6).await;
+            drill.end_losses();
+        };
+        tokio::join!(drill.job.pause(Duration::from_secs(20)), lose_frames);
+        drill.stop(&[2]);
+        drill.wipe(&[2]);
+        drill.sim.lock().note_lost_drafts(2, 2, true);
+        drill.start(&[2]);
+        drill.job.catch_up().await.unwrap();
+        assert_eq!(drill.job.check_gaps().is_err(), bug.is_some());
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -581,6 +629,18 @@ async fn a_reader_is_told_which_listener_it_waits_for() {
     let (reader, next) = (Reader::new(0, None), drill.sim.lock().read[0]);
     let error = reader.read(&Node::apart(&drill.sim), next).await.unwrap_err();
     assert!(error.to_string().contains("only 10.0.0.2:1 may have heard it"), "{error}");
+    assert!(error.to_string().contains("give-up"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_plain_kill_is_no_reason_to_give_up() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.leave_frames_to(2);
+    drill.stop(&[2]);
+    drill.at(20).await;
+    let stalls = drill.sim.lock().stalls.clone();
+    assert!(!stalls.is_empty() && !stalls.iter().any(|why| why.contains("give-up")), "{stalls:?}");
 }
 
 /// A listener that restarts three times a second comes back into each epoch.

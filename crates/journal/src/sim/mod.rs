@@ -81,6 +81,7 @@ async fn shine(sim: Sim, dusk: Instant) {
 fn draft(sim: &Sim, machine: usize, moment: Moment) {
     let mut news = Vec::new();
     let Some(holder) = sim.lock().machines[machine].life.as_mut().map(|life| {
+        life.listener.is_date_right = life.holder.is_date_right();
         life.listener.tick(moment, |station, heard| news.push((station, heard)));
         life.holder.clone()
     }) else {
@@ -112,6 +113,7 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
                 disk,
                 digest,
                 at: Instant::now(),
+                was_due: None,
                 lost_at: BTreeMap::new(),
             });
         }
@@ -162,6 +164,7 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         closed,
         silence: silent_from..silent_from + 160,
         ahead: [Some(Duration::ZERO); STATIONS],
+        stalls: Default::default(),
         supplied_bytes: 0,
     })));
     (0..count).for_each(|machine| sim.start(machine));

@@ -18,8 +18,8 @@ use crate::block::blocks;
 use crate::message::Purpose;
 use crate::planted::{Bug, PLANTED, planted};
 use crate::{
-    Block, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request,
-    Station, World,
+    Block, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station,
+    World,
 };
 
 /// Where the job runs and the log is. No fault strikes it.
@@ -108,6 +108,8 @@ pub struct State {
     pub heard: BTreeSet<(Station, Block, usize)>,
     /// How far each machine, in any of its lives, has refused frames as too late.
     pub closed: BTreeMap<(usize, Station), Block>,
+    /// Why holders have said that nothing is released.
+    pub stalls: BTreeSet<String>,
     /// The samples that have been sent along with seals.
     pub supplied_bytes: u64,
 }
@@ -150,6 +152,8 @@ impl State {
                 "machine {index}, with disk {}, lateness {:?} and loss {}, was lifeless at {lifeless:?}",
                 machine.disk_id, machine.lateness, machine.loss
             );
+            let labels = machine.disk.values().map(|stored| &stored.label);
+            labels.filter(|it| (it.station, it.block) == (station, block)).for_each(|it| println!("{it:?}"));
         }
         println!("decided at {:?}", self.decided_at(station, block).map(|at| self.date_at(at)));
         self.drafted
@@ -415,8 +419,12 @@ impl World for Node {
         if std::env::var_os("KAHN_SEED").is_some() {
             println!("{} machine {} station {station}: {notice:?}", self.date(), self.index);
         }
-        if matches!(notice, Notice::DiskFull | Notice::DiskFailing(_)) {
-            self.sim.lock().machines[self.index].dropped_draft = true;
+        match notice {
+            Notice::DiskFull | Notice::DiskFailing(_) => {
+                self.sim.lock().machines[self.index].dropped_draft = true
+            }
+            Notice::Stalled(why) => _ = self.sim.lock().stalls.insert(why),
+            Notice::Changed(_) => {}
         }
     }
 }

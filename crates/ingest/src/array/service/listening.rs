@@ -131,11 +131,11 @@ impl Listening {
             (Vec::from_iter(routes().map(|(&it, _)| it)), rate.bytes(map.lateness + FRAMES_WAIT));
         let tell = |station, heard| self.holder.hear(station, heard);
         let overruns = self.tuning.as_mut().map(|old| std::mem::take(&mut old.overruns)).unwrap_or_default();
-        let mut listener = match self.tuning.take() {
-            Some(old) if old.map.sample_rate == map.sample_rate => old.listener,
+        let (mut listener, room) = match self.tuning.take() {
+            Some(old) if old.map.sample_rate == map.sample_rate => (old.listener, old.room),
             old => {
                 old.into_iter().for_each(|mut old| old.listener.listen_to(&[], tell));
-                Listener::new(rate, map.lateness, memory)
+                (Listener::new(rate, map.lateness, memory), packets::Room::default())
             }
         };
         listener.assembler.set_lateness(map.lateness, memory);
@@ -147,14 +147,7 @@ impl Listening {
         if !is_retry {
             tracing::info!("the map has this worker listen to {} antennas", senders.len());
         }
-        self.tuning = (!senders.is_empty()).then_some(Tuning {
-            map,
-            listener,
-            senders,
-            nap,
-            room: packets::Room::default(),
-            overruns,
-        });
+        self.tuning = (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap, room, overruns });
     }
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
@@ -196,8 +189,10 @@ impl Listening {
             }
             self.holder.hear(station, heard);
         };
+        (tuning.listener.is_behind, tuning.listener.is_date_right) = (is_behind, self.holder.is_date_right());
         for why in tuning.listener.tick(moment, hear) {
-            news.drop_packet(None, format!("dropped a packet: {why}"), false);
+            let station = if let Dropped::Mistimed(station) = why { Some(station) } else { None };
+            news.drop_packet(station, format!("dropped a packet: {why}"), false);
         }
         if moment.now.checked_sub(self.heard_at) >= Some(SILENCE) {
             tracing::warn!(
