@@ -9,7 +9,7 @@ _live.RATE = 2_500_000
 with Cluster(3) as cluster:
 
     def observe(antennas):
-        file = cluster.array_file(dict.fromkeys(range(antennas), [0, 1, 2]))
+        file = cluster.array_file({station: [0, 1, 2] for station in range(antennas)})
         return cluster.kahn("observe", "--array", file, "--name", f"n{antennas}", "--submit", check=False)
 
     said, has_map = observe(20).stderr.decode(), cluster.kahn("map", check=False).returncode == 0
