@@ -14,7 +14,7 @@ use super::map::{Bound, Change, Logged};
 use super::survey::CALLS_AT_ONCE;
 use crate::Refused;
 
-const CAUSE: &str = "its disks were given up";
+const CAUSE: &str = "its disks were given up; output that the job had made of it before stays as it is";
 
 impl Array {
     /// A station of the job that waits for the workers' date, which no giving up changes.

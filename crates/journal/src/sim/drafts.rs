@@ -38,6 +38,11 @@ impl Drafted {
         has(&self.digest, offset) && self.lost_at.get(&offset).is_none_or(|&lost_at| lost_at > then)
     }
 
+    /// Whether faults have left any of its frames.
+    pub fn is_left(&self) -> bool {
+        (0..self.digest.length).step_by(8).any(|offset| self.had(offset, Instant::now()))
+    }
+
     /// Whether it is by a holder of the epoch that seals its block, which is never done without.
     pub fn is_a_holders(&self, history: &[Epoch], block: Block) -> bool {
         let epoch = epoch_of(history, block).map(|index| &history[index]);

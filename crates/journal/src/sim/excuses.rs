@@ -33,7 +33,7 @@ impl State {
         let has_restarted = |&it: &usize| self.machines[it].lifeless.range(block - 1..).next().is_some();
         let is_silent = |from: Block| {
             let mut drafts = self.drafted.range((station, from)..(station, from + 9)).flat_map(|it| it.1);
-            !drafts.any(|it| left.contains(&it.machine))
+            !drafts.any(|it| left.contains(&it.machine) && it.is_left())
         };
         has_no_witness(ended.unwrap_or(&history[index]))
             || left.len() < listeners.len()
