@@ -21,6 +21,7 @@ A listener's death costs such a job 4 s more.
 **Rejected.** Waiting for every listener until the operator gives it up: one dead machine would stop an unattended night at the next lost packet, until the disks were full.
 Setting each hole aside as a stretch in doubt: that takes an epoch for each lost packet.
 
-**Left.** A listener that is cut off from the workers and the store, but not from the antenna, gives the others just what a dead one does. So any rule that lets a night
-outlast a death loses what only that one heard. So it is with the last moments of one that stays down for over 4 s.
+**Left, and no fix is possible.** Take a frame that two listeners miss, while the third gives no sign to them or the store. In one run it is dead for good; in another it is only cut off, and has the frame. Until it returns, the others
+see the same in both, and so act alike. In the first the job must save again within 15 s, which needs the block released with a gap. So it is in the second, and a released block never changes, since the job has saved output from it.
+Using the frame after the return would give a replay, or a later job, other bytes. So it is with the last moments of a listener that stays down for over 4 s. The gap has its event, and the frame stays on that disk until its room is needed.
 `frames_of_a_listener_that_shows_no_life_are_kept` is expected to fail.

@@ -20,7 +20,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K11 | Kept samples fill the disks, and pass `--disk-size` | No bug that disks fill. Open that a small one passes its size | `a_small_disk_keeps_to_its_size`\* |
 | K12 | One rehearsal had a gap with no fault | Open: [not reproduced](live-gap-with-no-fault.md) | |
 | K13 | A capture loses sky once its memory is full, or with no peer | No bug: nothing is left to hold it, and the gap is reported | `a_capture_reports_gaps_and_ends_when_its_job_is_removed` |
-| K14 | Wrong clocks of antennas cost good samples | Fixed, but open where no listener hears another antenna | `live/one_wrong_clock_zeroes_every_later_night`, `holders/past_clock_jump_outvotes_right_frames`, `a_wrong_clock_is_noticed_where_no_listener_hears_another`\* |
+| K14 | Wrong clocks of antennas cost good samples | Fixed | `live/one_wrong_clock_zeroes_every_later_night`, `holders/past_clock_jump_outvotes_right_frames`, `a_wrong_clock_is_noticed_where_no_listener_hears_another` |
 | K15 | `rm` deletes a bucket's old versions | Fixed | `objects_take_two_requests_a_thousand` |
 | K16 | Freed output makes no products, and `write_file` deletes its file again | Fixed for the file. The rest is no bug: freeing is asked for | `clients/move_replaces_a_followed_file` |
 | K17 | A field outside a stage's state gives wrong totals | Fixed for Python's globals and containers. Open, with no test, for a field that no trial reaches; such a stage breaks the manual's rules | `clients/global_total_in_python_is_lost_at_a_kill` |

@@ -15,4 +15,5 @@ Found by an independent tester (a model). After a power cut one holder came back
 **Left.** An old disk that is newer than the jobs' logs, beside two replaced ones, passes for good. That is three bad disks.
 No fix is possible short of a write to the log for each release: every disk and the log are then just as after a power cut at the moment of the copy, with two disks
 replaced, from which a night must go on by itself. While a job reads, its log is about a second behind, or up to 30 s while an antenna is dead. The lost blocks get `gap` events.
+Noticing would save none of them, since all three copies are gone. Telling a copied disk by its files' inodes would miss a snapshot of a device, and would stop a night whose disks were moved with `cp`.
 `an_old_disk_beside_two_new_ones_is_noticed` is expected to fail.
