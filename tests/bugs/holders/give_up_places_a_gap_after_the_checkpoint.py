@@ -10,7 +10,10 @@ with Cluster(3, ["--disk-size", "512MiB", "--allow-programs"]) as cluster:
     start = int(time.time()) + 3
     antenna = {"station": 0, "sample_rate": RATE, "start": start}
     processes = {"antenna_0": {"kind": "live", "size": 10 * FRAME, "antenna": antenna}}
-    processes |= {"one": {"kind": "count", "tokens": 1}, "slow": {"kind": "command", "command": ["sleep", "200"]}}
+    processes |= {
+        "one": {"kind": "count", "tokens": 1},
+        "slow": {"kind": "command", "command": ["sleep", "200"]},
+    }
     processes |= {name: {"kind": "sink"} for name in ("out_0", "out_1")}
     channels = [{"from": a, "to": b} for a, b in [("antenna_0", "out_0"), ("one", "slow"), ("slow", "out_1")]]
     cluster.submit_network({"name": "night", "lockstep": True, "processes": processes, "channels": channels})
