@@ -69,12 +69,15 @@ class Job:
         self,
         *,
         point: Mapping[int, tuple[float, float]] | None = None,
-        flag: Iterable[int | str] = (),
-        unflag: Iterable[int | str] = (),
+        flag: Iterable[int | str] | str = (),
+        unflag: Iterable[int | str] | str = (),
         threshold: float | None = None,
     ) -> None:
         """Changes an observation: points beams at `(ra, dec)` in degrees, flags antennas, or sets the threshold."""
-        flagged, unflagged = (",".join(map(str, antennas)) or None for antennas in (flag, unflag))
+        flagged, unflagged = (
+            (antennas if isinstance(antennas, str) else ",".join(map(str, antennas))) or None
+            for antennas in (flag, unflag)
+        )
         places = " ".join(f"{beam}={float(ra)},{float(dec)}" for beam, (ra, dec) in (point or {}).items())
         self._call("set", point=places or None, flag=flagged, unflag=unflagged, threshold=threshold)
 

@@ -43,7 +43,9 @@ class Arrays:
         owner, buffer = (value, None) if type(value) is np.ndarray and value.base is None else _owner_of(view)
         if id(owner) in self._shared or buffer is not None:
             return self._as_view(value, owner, buffer)
-        # A masked array's own pickle has only a copy of its mask.
+        # A masked array's own pickle has only a soft copy of its mask.
+        if isinstance(value, np.ma.MaskedArray) and value.hardmask:
+            return np.ma.MaskedArray.harden_mask, (value.view().soften_mask(),)  # type: ignore[no-untyped-call]
         if isinstance(mask := getattr(value, "_mask", None), np.ndarray) and isinstance(
             value, np.ma.MaskedArray
         ):
@@ -72,7 +74,7 @@ class Arrays:
         is_whole = (
             value is owner and type(value) is np.ndarray and owner.flags.c_contiguous and buffer is None
         )
-        memory = self._memories.setdefault(id(owner), owner if is_whole else _Blank(owner))
+        memory = self._memories.setdefault(id(owner), owner if is_whole else _Blank(*byte_bounds(owner)))
         if memory is value:
             return _alone(view)
         values = _bytes_of(view) if buffer is None and isinstance(memory, _Blank) else None
@@ -93,16 +95,32 @@ def _overlap(spans: list[tuple[int, int]]) -> bool:
 
 
 def _alone(view: Array) -> tuple[Any, ...]:
-    """Without its gaps, but with its axes in the same order in memory."""
+    """The order in which NumPy adds values up depends on their layout, so all of that is kept but the gaps' widths."""
     axes = sorted(range(view.ndim), key=lambda axis: -abs(view.strides[axis]) * (not view.flags.c_contiguous))
+    if not view.transpose(axes).flags.c_contiguous:
+        strides = _narrowed(view, axes)
+        reaches = [stride * (length - 1) for stride, length in zip(strides, view.shape, strict=True)]
+        start, end = sum(min(it, 0) for it in reaches), sum(max(it, 0) for it in reaches) + view.itemsize
+        place = _Blank(start, end), -start, view.shape, strides
+        return _view, (*place, view.dtype, _bytes_of(view), view.flags.writeable, np.ndarray)
     return _whole, (_bytes_of(view.transpose(axes)), view.dtype, view.shape, axes, view.flags.writeable)
+
+
+def _narrowed(view: Array, axes: list[int]) -> tuple[int, ...]:
+    """Its strides, with room for about one value in each gap."""
+    strides, old_extent, extent = [0] * view.ndim, view.itemsize, view.itemsize
+    for axis in reversed(axes):
+        if (old := abs(view.strides[axis])) and view.shape[axis] > 1:
+            new = extent if old == old_extent else extent + view.itemsize + (old - extent) % view.itemsize
+            strides[axis] = new if view.strides[axis] > 0 else -new
+            old_extent, extent = old * view.shape[axis], new * view.shape[axis]
+    return tuple(strides)
 
 
 class _Blank:
     """Memory of which only the views' values are kept."""
 
-    def __init__(self, owner: Array) -> None:
-        start, end = byte_bounds(owner)
+    def __init__(self, start: int, end: int) -> None:
         self._size = end - start
 
     def __reduce__(self) -> tuple[Any, ...]:

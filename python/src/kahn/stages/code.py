@@ -2,25 +2,17 @@
 
 import base64
 import collections
-import functools
 import hashlib
-import io
-import pickle
 import zlib
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-import cloudpickle
-
 from .reflection import mark_unsent, with_inner
-from .stage import Stage
+from .unpacking import unpack
 
 Name = tuple[Any, ...]
 """What sort of part it is and what it is called, and then whatever tells it from others of that name."""
-
-CLASS_MAKERS = {"_make_skeleton_class", "_make_skeleton_enum"}
-"""cloudpickle's. The last argument but one is an id under which it shares the class within an interpreter."""
 
 
 class Code:
@@ -28,8 +20,8 @@ class Code:
 
     def __init__(self, text: str) -> None:
         self.identity = hashlib.sha256(text.encode()).digest()[:8]
-        unpacker = _Unpacker(io.BytesIO(zlib.decompress(base64.b64decode(text))))
-        self.stage: Stage = unpacker.load()
+        unpacker = unpack(zlib.decompress(base64.b64decode(text)))
+        self.stage, self.settings = unpacker.stage, unpacker.settings
         self.imports = unpacker.imports
         """The installed modules that it takes something from."""
         self.classes = unpacker.classes
@@ -116,56 +108,3 @@ def _has_no_data(function: FunctionType) -> bool:
     defaults = [*(function.__defaults__ or ()), *(function.__kwdefaults__ or {}).values()]
     has_cells = set(function.__code__.co_freevars) - {"__class__"}
     return not (has_cells or vars(function)) and all(isinstance(it, Hashable) for it in defaults)
-
-
-class _Unpacker(pickle.Unpickler):
-    def __init__(self, file: io.BytesIO) -> None:
-        super().__init__(file)
-        self.made: list[Any] = []
-        self.classes: dict[object, type] = {}
-        self.imports: set[str] = set()
-        self._modules: dict[tuple[object, object], ModuleType] = {}
-        self._first_globals: dict[ModuleType, dict[str, Any]] = {}
-
-    def persistent_load(self, built: object) -> object:
-        return built
-
-    def find_class(self, module: str, name: str) -> Any:
-        found = super().find_class(module, name)
-        self.imports.add(module.partition(".")[0])
-        makers: dict[str, Callable[..., object]] = dict.fromkeys(CLASS_MAKERS, self._class)
-        makers |= {"_make_function": self._function, "dynamic_subimport": self._whole_module}
-        if module.startswith("cloudpickle") and name in makers:
-            return functools.partial(self._note, makers[name], found)
-        return found
-
-    def _note(self, make: Callable[..., object], *arguments: object) -> object:
-        self.made.append(make(*arguments))
-        return self.made[-1]
-
-    def _class(self, make: Callable[..., type], *arguments: object) -> type:
-        made = self.classes[arguments[-2]] = make(*arguments[:-2], None, arguments[-1])
-        cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS[made] = arguments[-2]
-        return made
-
-    def _function(
-        self, make: Callable[..., object], code: CodeType, names: dict[str, Any], *rest: object
-    ) -> object:
-        """cloudpickle would give a module and its functions two copies of their globals."""
-        module = self._module(names)
-        if "__file__" in names and self._first_globals.setdefault(module, names) is names:
-            vars(module).update(names)
-            names = vars(module)
-        return make(code, names, *rest)
-
-    def _whole_module(self, make: Callable[..., ModuleType], name: str, names: dict[str, Any]) -> ModuleType:
-        copy = make(name, names)
-        if "__file__" not in names:
-            return copy
-        module = self._module(names)
-        vars(module).update(vars(copy))
-        return module
-
-    def _module(self, names: dict[str, Any]) -> ModuleType:
-        key = names.get("__name__"), names.get("__file__")
-        return self._modules.setdefault(key, ModuleType(str(key[0])))

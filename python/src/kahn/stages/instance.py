@@ -1,5 +1,6 @@
 """A stage that runs: its state, its firings, and the checks of what it declared."""
 
+import contextvars
 import copy
 import functools
 import inspect
@@ -11,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import StageError
-from . import saving
+from . import saving, settings
 from .code import Code
 from .constants import Constants
 from .ports import Bytes, In, Out, Port
@@ -32,6 +33,9 @@ class Instance:
         self.code = Code(code)
         stage, self.imports = self.code.stage, self.code.imports
         self.stage, self.name = stage, type(stage).__name__
+        # Its settings are no other stage's.
+        self._call = contextvars.Context().run
+        self._call(settings.adopt, self.code.settings)
         self.inputs: list[In] = []
         self.outputs: list[Out] = []
         # For each argument of `fire`, the number of its input, or those of a list of them.
@@ -45,7 +49,7 @@ class Instance:
         self._allocate: Allocate | None = None
         self._constants = Constants()
         self.state, self._longest_read = State(), 0
-        if stage.start(self.state) is not None:  # type: ignore[func-returns-value]
+        if self._call(stage.start, self.state) is not None:
             raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
         self.reads = self._next_reads()
         """The inputs of the next firing, or None once the stage has ended."""
@@ -103,14 +107,14 @@ class Instance:
                 raise self.mistake(f"its parameter `{parameter}` would get the input `{name}`; {fix}", "fire")
 
     def open(self) -> None:
-        self.stage.open()
+        self._call(self.stage.open)
         self.stage._is_running = True
         self._constants = Constants(self.code)
 
     def _next_reads(self) -> list[int] | None:
         if not self._chooses:
             return self._every_input
-        chosen = self.stage.reads(self.state)
+        chosen = self._call(self.stage.reads, self.state)
         ports: list[Any] = (
             list(chosen) if isinstance(chosen, list | tuple) or inspect.isgenerator(chosen) else [None]
         )
@@ -139,7 +143,7 @@ class Instance:
         try:
             is_usual = self._is_plain and len(tokens) == len(self.reads)
             arguments = tokens if is_usual else self._arrange(self.reads, numbers, tokens)
-            if self.stage.fire(self.state, *arguments) is not None:
+            if self._call(self.stage.fire, self.state, *arguments) is not None:
                 fix = f"call `self.{self.outputs[0].name}.write(...)` instead"
                 raise self.mistake(f"`fire` returned or yielded something; {fix}", "fire")
             if self._chooses:
@@ -156,7 +160,7 @@ class Instance:
             arrays[number].append(token)
         short = [port for number, port in enumerate(self.inputs) if len(arrays[number]) < reads.count(number)]
         if short and not (all(port.may_end for port in short) and (self._chooses or tokens)):
-            self.stage.finish(self.state)
+            self._call(self.stage.finish, self.state)
             raise End
         each = [
             own if port.tokens > 1 else own[0] if own else None

@@ -62,10 +62,14 @@ class Port:
         """Numbers and lists are converted if nothing is lost. An array never is."""
         if isinstance(token, bytes | bytearray | memoryview):
             return self.view(np.frombuffer(token, np.uint8))
+        if isinstance(token, np.ma.MaskedArray) and _is_masked(token):
+            raise StageError(
+                f"`{self.name}` was given masked values; say what stands for them, with `.filled(...)`"
+            )
         array = np.asarray(token, None if isinstance(token, np.ndarray | np.generic) else self.dtype)
         if array is not token and (value := _changed(token, array)) is not None:
             raise StageError(
-                f"`{self.name}` is declared as {self.dtype}, which cannot hold {value!r}; convert it yourself, or "
+                f"`{self.name}` is declared as {self.dtype}, which cannot hold {value}; convert it yourself, or "
                 "change the declaration"
             )
         if array.dtype != self.dtype:
@@ -130,8 +134,14 @@ class Out(Port):
         self.send(token)
 
 
-def _changed(given: Any, made: Any) -> object:
+def _is_masked(array: Any) -> bool:
+    return bool(np.frombuffer(np.ma.getmask(array).tobytes(), np.uint8).any())
+
+
+def _changed(given: Any, made: Any) -> str | None:
     """The first value that a conversion has changed, if any. Python's floats, of which `np.float64` is one, may be rounded to narrower ones."""
+    if given is None or isinstance(given, np.ma.MaskedArray) and _is_masked(given):
+        return "None" if given is None else "a masked value"
     is_array_like = hasattr(given, "__array__") or hasattr(given, "__array_interface__")
     if is_array_like and not isinstance(given, np.generic):
         given = np.asarray(given)
@@ -160,7 +170,7 @@ def _changed(given: Any, made: Any) -> object:
         is_kept = made.item() == exact or (exact != exact and np.isnan(made))  # noqa: PLR0124
     else:
         is_kept = True
-    return None if is_kept else given
+    return None if is_kept else repr(given)
 
 
 def _element(dtype: np.dtype[Any]) -> str:

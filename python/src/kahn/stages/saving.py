@@ -2,6 +2,7 @@
 
 import enum
 import functools
+import gc
 import io
 import operator
 import pickle
@@ -14,12 +15,14 @@ import numpy as np
 
 from . import tables
 from .arrays import Arrays, owning
-from .code import CLASS_MAKERS, Code, Name
+from .code import Code, Name
 from .constants import Constants, Place
 from .sets import Ordered, needs_layout
 from .stage import State
+from .unpacking import CLASS_MAKERS
 
 FUNCTION_ATTRIBUTES = ["__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__"]
+DICT_VIEWS = tuple(map(type, [{}.keys(), {}.values(), {}.items()]))
 
 
 class Gone(Exception):
@@ -77,6 +80,11 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
                 return functools.reduce, (operator.or_, list(value))
         if isinstance(value, np.ndarray | np.void):
             return self._arrays.reduce(value)
+        if isinstance(value, DICT_VIEWS):
+            # cloudpickle would part it from its dict.
+            return operator.methodcaller(type(value).__name__.partition("_")[2]), (
+                gc.get_referents(value)[0],
+            )
         if tables.is_table(value):
             return tables.reduce(value)
         if isinstance(value, CellType):

@@ -2,6 +2,7 @@
 
 import base64
 import dis
+import enum
 import functools
 import hashlib
 import importlib.machinery
@@ -23,7 +24,7 @@ import cloudpickle
 import numpy as np
 
 from ..errors import StageError
-from . import environment
+from . import environment, settings
 from .arrays import Arrays
 from .instance import Instance
 from .ports import In, Out
@@ -43,7 +44,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
         raise StageError(f"{stage!r} is no instance of a stage; {fix}")
     code, modules = pack(stage)
     instance = Instance(code)
-    needs, settings = environment.needed(modules | instance.imports, stage.avx512)
+    needs, variables = environment.needed(modules | instance.imports, stage.avx512)
     usual_state_bytes = 2 * instance.first_bytes() + SPARE_STATE_BYTES
     program = {
         "code": code,
@@ -62,7 +63,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
         "table_bytes": stage.table_bytes,
         "cost": stage.cost,
         "needs": needs,
-        "settings": settings,
+        "settings": variables,
     }
     return {"kind": "python", "program": program}
 
@@ -97,6 +98,7 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
         if _is_own(name, _place_of(module)):
             del sys.modules[name]
     sys.path[:] = [str(Path(file).parent), *_FIRST_PATH]
+    settings.adopt({})
     names = runpy.run_path(file, run_name="__stage__")
     classes = {name: value for name, value in names.items() if inspect.isclass(value)}
     return {name: it for name, it in classes.items() if issubclass(it, Stage) and hasattr(it, "fire")}
@@ -104,8 +106,11 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
 
 def pack(stage: Stage) -> tuple[str, set[str]]:
     """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
-    first, _ = _Packer("", arrays := Arrays()).pack(stage)
-    pickled, modules = _Packer(hashlib.sha256(first).hexdigest(), arrays.again() or Arrays()).pack(stage)
+    survey = _Packer("", arrays := Arrays(), set())
+    identity = hashlib.sha256(survey.pack(stage)[0]).hexdigest()
+    pickled, modules = _Packer(identity, arrays.again() or Arrays(), survey.words).pack(stage)
+    if changed := settings.changed():
+        pickled += pickle.dumps(changed)
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
@@ -148,7 +153,7 @@ def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles the user's own code by value, and notes the packages that it refers to."""
 
-    def __init__(self, identity: str, arrays: Arrays) -> None:
+    def __init__(self, identity: str, arrays: Arrays, words: set[str]) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._identity, self._classes = identity, 0
@@ -156,7 +161,11 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         self._modules: set[str] = set()
         self._own: list[ModuleType] = []
         self._sent: dict[type, None] = {}
-        self._lists_subclasses = False
+        self.words: set[str] = set()
+        """The globals and attributes that its code names."""
+        # Other code cannot tell the order of a class's attributes, and is packed as earlier releases did.
+        self._keeps_order = bool(words & {"vars", "__dict__"})
+        self._compiled: dict[int, int] = {}
         self._sets: dict[int, _SortedSet] = {}
         self._texts: set[str] = set()
 
@@ -175,7 +184,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _check_subclasses(self) -> None:
         """On a worker, `__subclasses__` lists the classes that were sent, in the order that they were."""
-        for base in self._sent if self._lists_subclasses else []:
+        for base in self._sent if "__subclasses__" in self.words else []:
             if type.__subclasses__(base) != [it for it in self._sent if base in it.__bases__]:
                 raise StageError(
                     f"`{base.__name__}.__subclasses__()` would differ on workers, which get only the classes "
@@ -199,7 +208,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return make, arguments if make is getattr else (*arguments[:-1], None)
         if isinstance(value, CodeType):
             self._note_imports(value)
-            self._lists_subclasses |= "__subclasses__" in value.co_names
+            self.words.update(value.co_names)
             return self._with_file_name(value)
         if isinstance(value, ModuleType):
             self._note(value.__name__)
@@ -207,6 +216,11 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             self._note(module)
         if isinstance(value, functools._lru_cache_wrapper) and self._is_by_value(value.__wrapped__):
             return _cached, (value.__wrapped__, value.cache_parameters())
+        if _is_numbas(value):
+            # Numba gives each function a random name.
+            number = self._compiled.setdefault(id(value), len(self._compiled))
+            parts = value._reduce_states() | {"uuid": f"{self._identity}-{number}"}
+            return functools.partial(type(value)._rebuild, **parts), ()
         reduced = super().reducer_override(value)
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
             reduced[2][1]["__globals__"].update(reflected(value, self._texts))
@@ -217,7 +231,13 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             random = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
             steady = f"{self._identity}-{self._classes}"
             arguments = tuple(steady if it is random else it for it in reduced[1])
-            state = [(_ports_as_declared(attributes, value), slots) for attributes, slots in reduced[2:3]]
+            order = _as_declared if self._keeps_order else _ports_as_declared
+            state = [(order(attributes, value), slots) for attributes, slots in reduced[2:3]]
+            if issubclass(value, enum.Enum) and state and len(value.__members__) > len(value):
+                # cloudpickle takes only those that iteration gives, which aliases are not.
+                members = {name: member.value for name, member in value.__members__.items()}
+                arguments = (*arguments[:3], members, *arguments[4:])
+                state = [({name: it for name, it in state[0][0].items() if name not in members}, {})]
             reduced = (reduced[0], arguments, *state, *reduced[3:])
         return reduced
 
@@ -259,6 +279,10 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
                 self._modules.add(name)
 
 
+def _is_numbas(value: object) -> bool:
+    return isinstance(value, getattr(sys.modules.get("numba.core.dispatcher"), "Dispatcher", ()))
+
+
 class _SortedSet:
     def __init__(self, items: set[Any] | frozenset[Any]) -> None:
         self._items = items
@@ -268,6 +292,11 @@ class _SortedSet:
             self._items, key=lambda it: sorted(map(repr, it if isinstance(it, frozenset) else [it]))
         )
         return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
+
+
+def _as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any]:
+    places = {name: place for place, name in enumerate(vars(owner))}
+    return dict(sorted(attributes.items(), key=lambda it: places[it[0]]))
 
 
 def _ports_as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any]:
@@ -284,5 +313,5 @@ def _ports_as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any
     return {name: attributes[name] for name in names}
 
 
-def _cached(function: FunctionType, settings: dict[str, Any]) -> object:
-    return functools.lru_cache(**settings)(function)
+def _cached(function: FunctionType, parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)

@@ -1,0 +1,144 @@
+"""Code and values that pickling would change give a stage what they give plain Python."""
+
+import abc
+import dataclasses
+import decimal
+import enum
+
+import numpy as np
+import pytest
+
+import kahn
+from kahn.stages.instance import Instance
+from kahn.stages.shipping import pack
+
+
+def stage_of(answer):
+    class Answer(kahn.Stage):
+        out = kahn.Out(np.float64, most=64)
+
+        def fire(self, state):
+            self.out.write(answer())
+
+    return Answer()
+
+
+def tried(stage):
+    return kahn.Trial(stage, most_firings=1).run()["out"][0].tolist()
+
+
+def frozen_keys():
+    @dataclasses.dataclass(frozen=True)
+    class Pair:
+        first: int
+
+        def is_listed(self):
+            return [self in one, self in two, (self, 0) in nested]
+
+    one, two, nested = frozenset([Pair(1)]), frozenset([Pair(1), Pair(2)]), {(Pair(1), 0): 1}
+    return lambda: Pair(1).is_listed() + Pair(3).is_listed()
+
+
+def registry_of_a_metaclass():
+    known = []
+
+    class Registering(abc.ABCMeta):
+        def __new__(cls, name, bases, names, **_):
+            known.append(made := super().__new__(cls, name, bases, names))
+            return made
+
+        def __init__(cls, *arguments, **_):
+            super().__init__(*arguments)
+            known.append(cls)
+
+    class Base(metaclass=Registering):
+        pass
+
+    class Derived(Base):
+        pass
+
+    return lambda: [len(known), issubclass(Derived, Base), len(known) + bool(Registering("New", (), {}))]
+
+
+def hook_with_an_argument():
+    known = {}
+
+    class Base:
+        def __init_subclass__(cls, *, gain):
+            known[gain] = cls
+
+    class Derived(Base, gain=3):
+        pass
+
+    return lambda: [known[3] is Derived, len(known)]
+
+
+def combined_flags():
+    class Flags(enum.Flag):
+        NONE = 0
+        X = 1
+        Y = 2
+        BOTH = 3
+
+    return lambda: [len(Flags.__members__), Flags["BOTH"].value, (Flags.X | Flags.Y) is Flags.BOTH]
+
+
+@pytest.mark.parametrize(
+    "case", [frozen_keys, registry_of_a_metaclass, hook_with_an_argument, combined_flags]
+)
+def test_classes_are_as_they_were_defined(case):
+    assert tried(stage_of(case())) == case()()
+
+
+def test_a_stage_has_the_settings_that_it_was_packed_with_and_no_others():
+    def third():
+        return [float(decimal.Decimal(1) / 3)]
+
+    with decimal.localcontext(prec=2):
+        coarse = Instance(pack(stage_of(third))[0])
+    fine = Instance(pack(stage_of(third))[0])
+    assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (coarse, fine)] == [0.33, 1 / 3]
+
+
+@pytest.mark.xfail(reason="only the settings of NumPy and `decimal` are sent", strict=True)
+def test_a_setting_of_another_package_is_sent():
+    from astropy import cosmology
+
+    with cosmology.default_cosmology.set("WMAP5"):
+        code = pack(stage_of(lambda: [cosmology.default_cosmology.get().H0.value]))[0]
+    assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == cosmology.WMAP5.H0.value
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_a_restored_view_adds_up_as_before(seed):
+    random = np.random.default_rng(seed)
+    whole = random.normal(size=(9, 14, 300))
+    cuts = [
+        slice(None),
+        slice(None, None, -1),
+        slice(1, None, 3),
+        slice(2, 7),
+        slice(None, None, -2),
+        slice(3, 4),
+    ]
+    view = whole[tuple(random.choice(cuts, 3))].transpose(random.permutation(3))
+    view = np.broadcast_to(view, (2, *view.shape)) if seed % 4 == 0 else view
+
+    def sums(it):
+        row = it[(0,) * (it.ndim - 1)]
+        return [part.tobytes() for part in (it, it.sum(), *map(it.sum, range(it.ndim)), row @ row, it @ row)]
+
+    instance = Instance(pack(stage_of(list))[0])
+    instance.state.view = view
+    for _ in range(2):
+        instance.restore(instance.save())
+    assert sums(instance.state.view) == sums(view)
+
+
+def test_a_restored_view_of_a_dict_follows_it():
+    instance = Instance(pack(stage_of(list))[0])
+    instance.state.gains = {"a": 1}
+    instance.state.values = instance.state.gains.values()
+    instance.restore(instance.save())
+    instance.state.gains["b"] = 2
+    assert list(instance.state.values) == [1, 2]
