@@ -10,6 +10,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 const FORMAT: &str = "kahn disk 1";
 const LABEL: &str = "disk";
 const STAGED_LABEL: &str = "disk.new";
+/// The names of the store that it serves, one to a line. A copy of a store has the same cluster, but none of these.
+const STORE: &str = "store";
 
 /// Locks a directory, labels it if it is new, and returns it with its id.
 pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
@@ -21,14 +23,44 @@ pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
     if !label.try_exists()? {
         ensure!(is_unused(path)?, "it is neither empty nor a worker's disk");
         let id = getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?;
-        let mut staged = File::create(path.join(STAGED_LABEL))?;
-        staged.write_all(format!("{prefix}{id}\n").as_bytes())?;
-        staged.sync_all()?;
-        fs::rename(path.join(STAGED_LABEL), &label)?;
-        path.ancestors().flat_map(File::open).take(2).try_for_each(|directory| directory.sync_all())?;
+        write(path, LABEL, &format!("{prefix}{id}\n"))?;
     }
     let id = fs::read_to_string(&label)?.strip_prefix(&prefix).and_then(|id| id.trim_end().parse().ok());
     Ok((directory, id.context("it is a disk of another cluster, or of a newer kahn")?))
+}
+
+fn write(path: &Path, name: &str, text: &str) -> Result<()> {
+    let mut staged = File::create(path.join(STAGED_LABEL))?;
+    staged.write_all(text.as_bytes())?;
+    staged.sync_all()?;
+    fs::rename(path.join(STAGED_LABEL), path.join(name))?;
+    Ok(path.ancestors().flat_map(File::open).take(2).try_for_each(|directory| directory.sync_all())?)
+}
+
+/// Refuses a disk that holds data of a store with none of these names, unless that `has_moved` from its location,
+/// which is its first name.
+pub fn check_store(path: &Path, names: &[String], has_moved: impl Fn(&str) -> bool) -> Result<()> {
+    let file = path.join(STORE);
+    if !file.try_exists()? || is_unused(path)? {
+        return Ok(());
+    }
+    let known = fs::read_to_string(&file)?;
+    let location = known.lines().next().unwrap_or_default();
+    ensure!(
+        known.lines().any(|known| names.iter().any(|name| name == known)) || has_moved(location),
+        "it is a disk of another cluster, whose store is {location}; if this store has taken that one's place, delete {}",
+        file.display()
+    );
+    Ok(())
+}
+
+/// Notes the names of the store that this process's disk serves.
+pub fn note_store(path: &Path, names: &[String]) -> Result<()> {
+    let text = names.join("\n");
+    if fs::read_to_string(path.join(STORE)).is_ok_and(|known| known == text) {
+        return Ok(());
+    }
+    write(&std::path::absolute(path)?, STORE, &text)
 }
 
 /// Takes the label off this process's disk if it holds nothing, so that any cluster may use it.
@@ -52,7 +84,7 @@ fn label_start(cluster: &str) -> String {
 
 fn is_unused(path: &Path) -> Result<bool> {
     let entries = path.read_dir()?.collect::<Result<Vec<_>, _>>()?;
-    Ok(entries
-        .iter()
-        .all(|entry| ["lost+found", STAGED_LABEL, LABEL].iter().any(|name| entry.file_name() == *name)))
+    Ok(entries.iter().all(|entry| {
+        ["lost+found", STAGED_LABEL, LABEL, STORE].iter().any(|name| entry.file_name() == *name)
+    }))
 }

@@ -132,6 +132,8 @@ fn shared_pieces(file: &File, stamp: Stamp, length: u64) -> io::Result<Vec<u32>>
 }
 
 fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {
+    // A write through a mapping changes the stamp only if its page was clean. Some file systems cannot sync.
+    _ = file.sync_data();
     let mut buffer = vec![0; BUFFER_BYTES as usize];
     let piece = |start: u64| {
         let (mut crc, end) = (crc32fast::Hasher::new(), bytes.end.min(start + PIECE_BYTES));

@@ -1,8 +1,10 @@
 //! A worker: the loop around its node, and what that starts.
 
 use std::collections::HashMap;
+use std::io::ErrorKind;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -107,6 +109,17 @@ async fn budget(config: &WorkerConfig, journal: &Journal, address: SocketAddr) -
     Ok(budget)
 }
 
+/// Refuses the disk of the store of which this one is a copy, or the reverse.
+pub fn check_disk(directory: &Path, store: &Store) -> Result<()> {
+    let has_moved = |location: &str| {
+        let is_empty = |mut entries: std::fs::ReadDir| entries.next().is_none();
+        Path::new(location).is_absolute()
+            && std::fs::read_dir(location).map_or_else(|error| error.kind() == ErrorKind::NotFound, is_empty)
+    };
+    kahn_disk::check_store(directory, &store.names(), has_moved)
+        .with_context(|| format!("{} cannot be this worker's disk", directory.display()))
+}
+
 /// A worker that starts before its store is mounted makes one beneath. Its disk must not stay that one's.
 async fn release_disk_if_hidden(config: &WorkerConfig, store: &Store) {
     if let Some(disk) = &config.disk
@@ -136,7 +149,16 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let budget = Arc::new(budget(&config, &journal, contact.address).await?);
     memory::configure(config.memory, budget.clone());
     let holder = match config.disk.clone() {
-        Some(disk) => Some(Service::start(&journal, disk, addresses, budget.set_aside()).await?),
+        Some(disk) => {
+            let directory = disk.directory.clone();
+            check_disk(&directory, &store)?;
+            let holder = Service::start(&journal, disk, addresses, budget.set_aside()).await?;
+            // A disk that is full must still serve what it has.
+            if let Err(error) = kahn_disk::note_store(&directory, &store.names()) {
+                tracing::warn!("cannot note in {} which store it serves: {error:#}", directory.display());
+            }
+            Some(holder)
+        }
         None => None,
     };
 

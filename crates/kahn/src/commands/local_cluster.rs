@@ -183,7 +183,7 @@ impl LocalCluster {
         }
         #[cfg(feature = "radio")]
         if let Some(rehearsal) = rehearsal {
-            rehearsal.clear_up(client.ledger(), client.store().cluster_id()).await?;
+            rehearsal.clear_up(client.ledger(), client.store()).await?;
         }
         let exit = exit::of_job(&client, name, &seen.reports).await?;
         confirm(summary(&client, name, &effort)?);

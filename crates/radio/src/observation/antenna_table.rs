@@ -1,6 +1,6 @@
 //! A CSV file of antennas, as spreadsheets save it.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::io::Read as _;
 use std::path::Path;
@@ -56,7 +56,7 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
     let (mut columns, mut antennas) = (None::<Vec<_>>, Vec::new());
-    let decimal_mark = if delimiter == b',' { OnceCell::from('.') } else { OnceCell::new() };
+    let marks = Marks::new(delimiter);
     let (mut reader, mut record) = (reader.from_reader(text.as_bytes()), csv::StringRecord::new());
     let (mut counted, mut number, line_end) = (0, 1, if text.contains('\n') { '\n' } else { '\r' });
     while reader.read_record(&mut record)? {
@@ -84,7 +84,7 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
             None => columns = Some(columns_of(&record).context(line)?),
             Some(columns) => {
                 let origin = Some(format!("{} {line}", path.file_name().unwrap_or_default().display()));
-                let row = Row::new(columns, &record, &decimal_mark);
+                let row = Row::new(columns, &record, &marks);
                 let directory = path.parent().unwrap_or(path);
                 antennas
                     .push(Antenna { origin, ..row.and_then(|row| row.antenna(directory)).context(line)? });
@@ -93,7 +93,54 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
         }
     }
     ensure!(!antennas.is_empty(), "it needs a line that names the columns, and then a line for each antenna");
+    marks.check()?;
     Ok(antennas)
+}
+
+/// Which of `.` and `,` is a table's decimal mark. The other would part thousands.
+struct Marks {
+    delimiter: u8,
+    /// Once a number has shown it.
+    decimal: OnceCell<char>,
+    /// A number whose mark may part thousands.
+    doubtful: OnceCell<String>,
+    /// Whether there is one whose mark cannot.
+    is_sure: Cell<bool>,
+}
+
+impl Marks {
+    fn new(delimiter: u8) -> Self {
+        let decimal = if delimiter == b',' { OnceCell::from('.') } else { OnceCell::new() };
+        Self { delimiter, decimal, doubtful: OnceCell::new(), is_sure: Cell::new(false) }
+    }
+
+    fn note(&self, column: &str, cell: &str) -> Result<()> {
+        for mark in cell.chars().filter(|&letter| ".,".contains(letter)) {
+            let usual = self.decimal.get_or_init(|| mark);
+            ensure!(
+                *usual == mark,
+                "`{column}` is {cell:.40?}, but the table's decimal mark is `{usual}`; leave out marks between thousands"
+            );
+            let (whole, part) = cell.trim_start_matches(['-', '+']).split_once(mark).unwrap_or_default();
+            let may_part = (1..=3).contains(&whole.len()) && !whole.starts_with('0') && part.len() == 3;
+            let is_usual = matches!((self.delimiter, mark), (b',', '.') | (b';', ','));
+            if may_part && !is_usual && !["latitude", "longitude"].contains(&column) {
+                _ = self.doubtful.set(cell.into());
+            } else {
+                self.is_sure.set(true);
+            }
+        }
+        Ok(())
+    }
+
+    fn check(&self) -> Result<()> {
+        match self.doubtful.get().filter(|_| !self.is_sure.get()) {
+            Some(cell) => bail!(
+                "nothing tells whether the mark in {cell:?} parts thousands; if so leave such marks out, and if not write \"{cell}0\""
+            ),
+            None => Ok(()),
+        }
+    }
 }
 
 /// `None` for a column with no heading.
@@ -119,37 +166,34 @@ fn columns_of(headings: &csv::StringRecord) -> Result<Vec<Option<&'static str>>>
 /// The cells of one line that are not empty.
 struct Row<'a> {
     cells: BTreeMap<&'static str, &'a str>,
-    /// The table's, once a number has shown it. The other mark would part thousands.
-    decimal_mark: &'a OnceCell<char>,
+    marks: &'a Marks,
 }
 
 impl<'a> Row<'a> {
     fn new(
         columns: &[Option<&'static str>],
         record: &'a csv::StringRecord,
-        decimal_mark: &'a OnceCell<char>,
+        marks: &'a Marks,
     ) -> Result<Self> {
         ensure!(
             !record[0].starts_with('#'),
             "it starts with `#`; delete the line to leave the antenna out, or else the `#`"
+        );
+        ensure!(
+            !["total", "sum"].contains(&&*record[0].to_lowercase()),
+            "it seems to be a spreadsheet's total, and no antenna; delete the line, or give it another name"
         );
         let cell = |(index, cell): (usize, &'a str)| {
             let column = columns.get(index).copied().flatten();
             Ok((column.with_context(|| format!("{cell:.40?} is in no named column"))?, cell))
         };
         let cells = record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).map(cell);
-        Ok(Self { cells: cells.collect::<Result<_>>()?, decimal_mark })
+        Ok(Self { cells: cells.collect::<Result<_>>()?, marks })
     }
 
     fn numeral(&self, column: &str) -> Result<String> {
         let cell = self.cells.get(column).with_context(|| format!("it has no `{column}`"))?.replace('−', "-");
-        for mark in cell.chars().filter(|&letter| ".,".contains(letter)) {
-            let usual = self.decimal_mark.get_or_init(|| mark);
-            ensure!(
-                *usual == mark,
-                "`{column}` is {cell:.40?}, but the table's decimal mark is `{usual}`; leave out marks between thousands"
-            );
-        }
+        self.marks.note(column, &cell)?;
         Ok(cell.replace(',', "."))
     }
 

@@ -11,6 +11,7 @@ use kahn_client::ledger::{JobState, Ledger};
 use kahn_ingest::{AntennaMap, Journal};
 use kahn_radio::Observation;
 use kahn_recordings::Sample;
+use kahn_store::Store;
 
 use super::binding::Sources;
 use super::{blame, map, senders};
@@ -121,13 +122,16 @@ impl<'a> Rehearsal<'a> {
     }
 
     /// Deletes the disks, unless a job still needs what they hold. Another store's may be in the same directory.
-    pub async fn clear_up(self, ledger: &Ledger, cluster: &str) -> Result<()> {
+    pub async fn clear_up(self, ledger: &Ledger, store: &Store) -> Result<()> {
         for job in ledger.jobs.values().filter(|job| job.state != JobState::Finished) {
             if self.journal.array().binding(&job.submission.folder).await?.is_some() {
                 return Ok(());
             }
         }
-        self.map.machines().into_iter().for_each(|at| _ = kahn_disk::remove(&self.disk(at), cluster));
+        for disk in self.map.machines().into_iter().map(|at| self.disk(at)) {
+            _ = kahn_runtime::check_disk(&disk, store)
+                .and_then(|()| kahn_disk::remove(&disk, store.cluster_id()));
+        }
         _ = fs::remove_dir(self.directory);
         Ok(())
     }
