@@ -4,6 +4,9 @@ import abc
 import dataclasses
 import decimal
 import enum
+import os
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -142,3 +145,45 @@ def test_a_restored_view_of_a_dict_follows_it():
     instance.restore(instance.save())
     instance.state.gains["b"] = 2
     assert list(instance.state.values) == [1, 2]
+
+
+@pytest.mark.xfail(reason="a script's texts have other hashes than a worker's", strict=True)
+def test_a_set_of_texts_lines_up_with_what_the_script_made_from_it():
+    names = {f"antenna {number}" for number in range(100)}
+    order = list(names)
+    code = pack(stage_of(lambda: [list(names) == order]))[0]
+    worker = "import sys; from kahn.stages.instance import *; sys.stdout.buffer.write(Instance(input()).fire_apart([])[0][1])"
+    environment = os.environ | {"PYTHONHASHSEED": "0"}
+    written = subprocess.check_output([sys.executable, "-c", worker], input=code.encode(), env=environment)
+    assert np.frombuffer(written)[0]
+
+
+def test_restored_functions_are_themselves_unless_their_variables_have_changed():
+    def counter():
+        count = 0
+
+        def step():
+            nonlocal count
+            count += 1
+            return count
+
+        return step
+
+    steps = [counter(), counter(), lambda: 7, lambda: 8]
+    instance = Instance(pack(stage_of(lambda: [len(steps)]))[0])
+    instance.open()
+    own = next(it for function in instance.code.functions for it in closure(function) if isinstance(it, list))
+    instance.state.steps = own.copy()
+    own[0]()
+    instance.restore(instance.save())
+    assert [it is other for it, other in zip(instance.state.steps, own, strict=True)] == [
+        False,
+        True,
+        True,
+        True,
+    ]
+    assert [step() for step in instance.state.steps] == [2, 1, 7, 8]
+
+
+def closure(function):
+    return [cell.cell_contents for cell in function.__closure__ or ()]

@@ -108,6 +108,11 @@ impl Client {
         self.take_in(self.patience.retry(|| log.read(self.ledger.index + 1)).await?).await
     }
 
+    /// Until the log is next read, this is why no leader is seen.
+    pub fn note_log_trouble(&mut self, trouble: String) {
+        self.log_trouble = Some(trouble);
+    }
+
     async fn take_in(&mut self, tail: Tail) -> Result<()> {
         let (beat, now) = (self.ledger.beat, Instant::now());
         self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;

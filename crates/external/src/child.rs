@@ -50,7 +50,9 @@ impl Fate {
     pub fn excuse(self, stage: u32, error: anyhow::Error) -> anyhow::Error {
         static KILLS: Mutex<Vec<(u32, Instant)>> = Mutex::new(Vec::new());
         let signals = [Signal::KILL, Signal::TERM, Signal::HUP].map(|signal| Some(signal.as_raw()));
-        if !matches!(self, Self::Ended(status) if signals.contains(&status.signal())) {
+        // A shell exits with 128 more than the signal that ended its child.
+        let signal = |status: ExitStatus| status.signal().or(status.code().map(|code| code - 128));
+        if !matches!(self, Self::Ended(status) if signals.contains(&signal(status))) {
             return error;
         }
         let mut kills = lock(&KILLS);

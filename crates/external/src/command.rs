@@ -125,6 +125,9 @@ impl Command {
         let failure = match fate {
             Fate::Ended(status) => match status.code() {
                 Some(code) if self.success.contains(&code) => return Ok(written),
+                Some(code @ 129..160) => {
+                    format!("exited with code {code}, as a shell does after signal {}", code - 128)
+                }
                 Some(code) => format!("exited with code {code}; if that is no failure, add it to `success`"),
                 None => format!("ended with {status}"),
             },

@@ -1,5 +1,7 @@
 //! How many seconds a job is behind its clock or its live input.
 
+use std::collections::BTreeSet;
+
 use kahn_protocol::ledger::Job;
 use kahn_protocol::usage::{StageId, Usage};
 
@@ -42,7 +44,8 @@ impl<'a> Lateness<'a> {
         if let (true, Some(usage), Some(before)) = (is_timed, &now.usage, &earlier.usage) {
             let seconds = (usage.mean_nanoseconds() as f64 / 1e9).max(1.0);
             let is_fed = |usage: &Usage, stage| usage.stages.get(stage).is_some_and(|it| it.reading == 0);
-            for (&from, stage) in &usage.stages {
+            let timed = timed_stages(usage);
+            for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
                 let moving = stage.outputs.iter().filter(|(_, queues)| queues.written_bytes > 0);
                 let waited_for = moving.filter(|(to, _)| is_fed(usage, *to) && is_fed(before, *to));
                 links.extend(waited_for.map(|(&to, it)| ((from, to), it.written_bytes as f64 / seconds)));
@@ -75,6 +78,19 @@ impl<'a> Lateness<'a> {
         });
         sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + queues.fold(0.0, f64::max)
     }
+}
+
+/// The paced and live sources, and all after them. Any other stage runs ahead until its queues are full.
+fn timed_stages(usage: &Usage) -> BTreeSet<StageId> {
+    let sources =
+        usage.stages.iter().filter(|(_, it)| it.lag_nanoseconds.is_some() || it.fed_bytes.is_some());
+    let (mut waiting, mut timed) = (Vec::from_iter(sources.map(|(&id, _)| id)), BTreeSet::new());
+    while let Some(id) = waiting.pop() {
+        if timed.insert(id) {
+            waiting.extend(usage.stages.get(&id).iter().flat_map(|stage| stage.outputs.keys()));
+        }
+    }
+    timed
 }
 
 fn unread(job: &Job, sample: &Sample) -> impl Iterator<Item = u64> {

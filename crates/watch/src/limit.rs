@@ -15,6 +15,12 @@ const CROWDED: u64 = 4;
 pub fn limit(outline: &Outline, earlier: &Sample, now: &Sample) -> Option<String> {
     let (machine, earlier, now) =
         (busiest_machine(earlier, now), earlier.usage.as_ref()?, now.usage.as_ref()?);
+    // A mend may have come between the readings.
+    let known = |usage: &Usage| {
+        let mut ids = usage.stages.iter().flat_map(|(id, stage)| stage.outputs.keys().chain([id]));
+        ids.all(|&id| (id as usize) < outline.stages.len())
+    };
+    (known(earlier) && known(now)).then_some(())?;
     let thread_time =
         now.shard_nanoseconds.checked_sub(earlier.shard_nanoseconds).filter(|&time| time > 0)?;
     let elapsed = thread_time as f64 / f64::from(now.shards.max(1));

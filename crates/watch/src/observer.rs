@@ -21,8 +21,10 @@ use crate::workers::{Worker, WorkerRates};
 
 /// Counters change once a second, so looking more often would show nothing new.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-/// A page must be able to say that the store is down, and a scrape has 10 s.
+/// A page must be able to say that the store is down.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// For all of a snapshot's readings together, since a scrape has 10 s.
+const WHOLE_PATIENCE: Duration = Duration::from_secs(8);
 /// Alarms that take longer to read are shown at the next look, if recent ones are known.
 const ALARM_PATIENCE: Duration = Duration::from_millis(500);
 /// A job that nobody has asked about for this long is no longer followed.
@@ -104,9 +106,10 @@ impl Observer {
     }
 
     pub async fn snapshot(&mut self, wanted: Wanted) -> Snapshot {
+        let deadline = Deadline(Instant::now() + WHOLE_PATIENCE);
         let is_stale = self.looked_at.is_none_or(|at| at.elapsed() >= FRESH_FOR);
         if is_stale {
-            self.cluster = Arc::new(self.look().await);
+            self.cluster = Arc::new(self.look(deadline).await);
             self.followed.retain(|_, followed| followed.wanted_at.elapsed() < FORGET_AFTER);
             self.followed.values_mut().for_each(|followed| followed.view = None);
         }
@@ -120,7 +123,7 @@ impl Observer {
             }
         };
         for name in names {
-            match self.job(&name).await {
+            match self.job(&name, deadline).await {
                 Ok(view) => snapshot.jobs.push(view),
                 Err(error) => snapshot.trouble = Some(format!("{error:#}")),
             }
@@ -131,20 +134,25 @@ impl Observer {
         snapshot
     }
 
-    async fn look(&mut self) -> Cluster {
-        let store_trouble = promptly(self.client.refresh()).await.err().map(|error| format!("{error:#}"));
+    async fn look(&mut self, deadline: Deadline) -> Cluster {
+        let store_trouble =
+            deadline.promptly(self.client.refresh()).await.err().map(|error| format!("{error:#}"));
+        if let Some(trouble) = &store_trouble {
+            self.client.note_log_trouble(format!("the log could not be read: {trouble}"));
+        }
         // While the log is out of reach, the last leader may well be alive.
         let leader = if store_trouble.is_some() { self.client.ledger().leader } else { self.client.leader() };
         let overview =
             async { kahn_runtime::overview(self.client.store(), leader.context(NO_WORKER)?).await };
         let (overview, disks) =
-            tokio::join!(promptly(overview), promptly(self.journal.array().disk_status()));
+            tokio::join!(deadline.promptly(overview), deadline.promptly(self.journal.array().disk_status()));
         let (workers, usage, leader_trouble) = match overview {
             Ok(overview) => (overview.workers, overview.jobs, None),
             Err(error) => (vec![], BTreeMap::new(), Some(format!("{error:#}"))),
         };
         let disks = disks.ok().flatten();
-        let disk_trouble = promptly(disk_trouble(&self.journal, disks.as_ref())).await.unwrap_or_default();
+        let disk_trouble =
+            deadline.promptly(disk_trouble(&self.journal, disks.as_ref())).await.unwrap_or_default();
         let statuses = self.client.ledger().jobs.keys().filter_map(|name| self.client.status(name).ok());
         let mut jobs = Vec::from_iter(statuses.map(|status| JobSummary {
             name: status.name.into(),
@@ -167,11 +175,12 @@ impl Observer {
         }
     }
 
-    async fn job(&mut self, name: &str) -> Result<Arc<JobView>> {
+    async fn job(&mut self, name: &str, deadline: Deadline) -> Result<Arc<JobView>> {
         let (job, status) = (self.client.job(name)?, self.client.status(name)?);
         let (folder, key) = (&job.submission.folder, &job.submission.network.object);
         if !self.followed.contains_key(key) {
-            let watch = promptly(JobWatch::new(&self.client, job, &self.registry))
+            let watch = deadline
+                .promptly(JobWatch::new(&self.client, job, &self.registry))
                 .await
                 .context("cannot read the network")?;
             self.followed.insert(key.clone(), Followed { watch, view: None, wanted_at: Instant::now() });
@@ -186,7 +195,7 @@ impl Observer {
             async { tokio::try_join!(self.journal.progress(folder), self.journal.array().binding(folder)) };
         let (journal, binding) = match job.submission.live_sources.is_empty() {
             true => (None, None),
-            false => promptly(live).await.ok().unzip(),
+            false => deadline.promptly(live).await.ok().unzip(),
         };
         let input_start = binding.flatten().map(|binding| binding.start as f64);
         let holders_down = input_start.and(self.cluster.disks.as_ref()).map_or(0, |disks| disks.down);
@@ -194,7 +203,7 @@ impl Observer {
         let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
             let patience = if views.known_alarms().is_some() { ALARM_PATIENCE } else { PATIENCE };
-            _ = timeout(patience, views.read_alarms(&self.archive, job)).await;
+            _ = timeout(deadline.within(patience), views.read_alarms(&self.archive, job)).await;
         }
         let workers = &self.cluster.workers;
         let reading = Reading {
@@ -215,6 +224,19 @@ impl Observer {
     }
 }
 
-async fn promptly<T>(request: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(PATIENCE, request).await.ok().with_context(|| format!("no answer in {} s", PATIENCE.as_secs()))?
+#[derive(Clone, Copy)]
+struct Deadline(Instant);
+
+impl Deadline {
+    fn within(self, patience: Duration) -> Duration {
+        patience.min(self.0.saturating_duration_since(Instant::now()))
+    }
+
+    async fn promptly<T>(self, request: impl Future<Output = Result<T>>) -> Result<T> {
+        let patience = self.within(PATIENCE);
+        timeout(patience, request)
+            .await
+            .ok()
+            .with_context(|| format!("no answer in {:.0} s", patience.as_secs_f64()))?
+    }
 }

@@ -213,6 +213,7 @@ fn doubts(job: &Job, now: &Sample, trend: Option<Trend>) -> Vec<String> {
             journal.is_none() && !job.submission.live_sources.is_empty(),
             "its live input could not be looked at",
         ),
+        (now.sources().any(|source| source.is_unknown), "the holders of its live input don't answer"),
         (alarms.is_none(), "its latest output could not be read in time"),
         (
             now.may_be_losing() && earlier.is_none_or(|earlier| earlier.journal.is_none()),
@@ -231,7 +232,8 @@ fn doubts(job: &Job, now: &Sample, trend: Option<Trend>) -> Vec<String> {
 }
 
 fn awaits_input(job: &Job, status: &Status, now: &Sample) -> bool {
-    let is_empty = now.journal.is_some() && now.sources().all(|source| source.durable == 0);
+    let is_empty =
+        now.journal.is_some() && now.sources().all(|source| source.durable == 0 && !source.is_unknown);
     is_empty && job.journal_trouble.is_none() && deadlock(status).is_none()
 }
 

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::errno::Errno;
+use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use nix::net::if_::if_nametoindex;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::sockopt::RcvBufForce;
 use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt};
@@ -53,10 +55,13 @@ impl Socket {
     }
 
     fn join(&self) -> Result<()> {
+        let own = || BTreeSet::from_iter(self.senders.iter().filter_map(|&to| address_towards(to)));
         let outcomes = match self.address {
             SocketAddr::V4(group) if group.ip().is_multicast() => {
-                let mut interfaces =
-                    BTreeSet::from_iter(self.senders.iter().filter_map(|&to| interface_to(to)));
+                let mut interfaces = Vec::from_iter(own().into_iter().filter_map(|own| match own {
+                    IpAddr::V4(own) => Some(own),
+                    IpAddr::V6(_) => None,
+                }));
                 interfaces.extend(interfaces.is_empty().then_some(Ipv4Addr::UNSPECIFIED));
                 interfaces
                     .iter()
@@ -64,7 +69,13 @@ impl Socket {
                     .collect()
             }
             SocketAddr::V6(group) if group.ip().is_multicast() => {
-                vec![self.socket.join_multicast_v6(group.ip(), group.scope_id())]
+                let mut interfaces = Vec::from_iter(own().into_iter().filter_map(interface_with));
+                interfaces
+                    .extend(Some(group.scope_id()).filter(|&named| named != 0 || interfaces.is_empty()));
+                interfaces
+                    .iter()
+                    .map(|&interface| self.socket.join_multicast_v6(group.ip(), interface))
+                    .collect()
             }
             _ => Vec::new(),
         };
@@ -129,12 +140,16 @@ fn plain(address: SockaddrStorage) -> Option<SocketAddr> {
     four.or_else(|| address.as_sockaddr_in6().map(|address| SocketAddr::from(*address)))
 }
 
-/// Connecting a UDP socket looks the route up, and sends nothing.
-fn interface_to(sender: IpAddr) -> Option<Ipv4Addr> {
-    let probe = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0)).ok()?;
-    probe.connect((sender, 1)).ok()?;
-    match probe.local_addr().ok()? {
-        SocketAddr::V4(local) => Some(*local.ip()),
-        SocketAddr::V6(_) => None,
-    }
+/// This machine's address on the way to a sender. Connecting a UDP socket looks the route up, and sends nothing.
+fn address_towards(sender: IpAddr) -> Option<IpAddr> {
+    let sender = SocketAddr::new(sender, 1);
+    let probe = socket2::Socket::new(Domain::for_address(sender), Type::DGRAM, None).ok()?;
+    probe.connect(&sender.into()).ok()?;
+    Some(probe.local_addr().ok()?.as_socket()?.ip())
+}
+
+/// The index of the interface that has this address.
+fn interface_with(address: IpAddr) -> Option<u32> {
+    let has_it = |own: &InterfaceAddress| own.address.and_then(plain).is_some_and(|own| own.ip() == address);
+    if_nametoindex(&*getifaddrs().ok()?.find(has_it)?.interface_name).ok()
 }

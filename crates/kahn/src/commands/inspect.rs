@@ -80,9 +80,13 @@ impl Status {
             let alarms = alarms(&client, name, &network, registry).await?;
             if needs_trend {
                 later.await;
+                let object = client.job(name)?.submission.network.object.clone();
                 before = Some((now, Outline::of(&network)?));
                 client.refresh().await?;
                 (journal, now, _) = sample(&client, name).await?;
+                // A mend numbers the stages anew.
+                let is_same = client.job(name)?.submission.network.object == object;
+                before = before.filter(|_| is_same);
             }
             now.alarms = alarms;
         }

@@ -56,6 +56,9 @@ fn parse(text: &str, sides: &str, may_be_hours: bool) -> Option<f64> {
             .is_none_or(|before| before.split(is_mark).filter(|word| !word.is_empty()).count() == place + 1)
             .then_some(())?;
     }
+    // Any other small `s` may stand for south.
+    let marks_of_seconds = text.matches(['s', '″', '”', '"']).count();
+    (may_be_hours || !text.contains('s') || text.contains('m') && marks_of_seconds == 1).then_some(())?;
     let mut total = 0.0;
     for (place, word) in words.iter().enumerate() {
         let is_digit = |letter: char| letter.is_ascii_digit() || letter == '.' && place + 1 == words.len();
@@ -82,9 +85,22 @@ mod tests {
         {
             assert_eq!(text(spelling).degrees("dec", 90.0, "NS").unwrap(), -0.5, "{spelling}");
         }
-        for wrong in
-            ["", "1h", "1:60", "1.5:30", "1:2:3:4", "-1 S", "91", "1 E", "30m", "1d30s", "1:-2", "nan"]
-        {
+        for wrong in [
+            "",
+            "1h",
+            "1:60",
+            "1.5:30",
+            "1:2:3:4",
+            "-1 S",
+            "91",
+            "1 E",
+            "30m",
+            "1d30s",
+            "1:-2",
+            "nan",
+            "1 2 3 s",
+            "1°2′3″ s",
+        ] {
             assert!(text(wrong).degrees("dec", 90.0, "NS").is_err(), "{wrong}");
         }
         assert!(text("83:37:59").right_ascension().is_err());

@@ -69,10 +69,11 @@ pub struct Changes {
 }
 
 impl std::str::FromStr for Changes {
-    type Err = serde_json::Error;
+    type Err = std::io::Error;
 
     fn from_str(json: &str) -> Result<Self, Self::Err> {
-        serde_json::from_str(json)
+        let json = json.strip_prefix('@').map_or_else(|| Ok(json.into()), std::fs::read_to_string)?;
+        Ok(serde_json::from_str(&json)?)
     }
 }
 

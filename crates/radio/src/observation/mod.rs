@@ -85,7 +85,7 @@ pub struct Observation {
     /// 1 or 2 [default: the array file's, or 1]
     #[arg(long, value_name = "N", alias = "polarizations")]
     pub polarisations: Option<usize>,
-    /// Stages to replace and streams to tap: an array file's `replace` and `taps`, as one JSON object
+    /// Stages to replace and streams to tap: an array file's `replace` and `taps`, as one JSON object, or @FILE
     #[arg(long, value_name = "JSON")]
     pub own_stages: Option<Changes>,
     /// How many beams to form [default: one for every 8 antennas, up to 32]

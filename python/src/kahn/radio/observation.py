@@ -42,9 +42,11 @@ def observation_network(
     `replace` maps the names of stages, or of single processes, to what takes their place.
     """
     changes = changes_json(replace or {}, taps)
-    return Network.from_document(
-        json.loads(cluster.binary.call("observe", print=True, own_stages=changes, **flags))
-    )
+    # A stage's code may be too long for a command line.
+    with tempfile.NamedTemporaryFile("w") as file:
+        print(changes, file=file, flush=True)
+        printed = cluster.binary.call("observe", print=True, own_stages=changes and f"@{file.name}", **flags)
+    return Network.from_document(json.loads(printed))
 
 
 def truth(cluster: Cluster, **flags: object) -> dict[str, Any]:

@@ -1,10 +1,12 @@
 """The objects that come with a stage's code and that equal only themselves, so that a state must not get copies."""
 
 import collections
+import contextlib
 import enum
 import itertools
 import pickle
 import zlib
+from types import FunctionType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -22,7 +24,7 @@ MOST_BYTES = 64 << 10
 
 
 class Constants:
-    """Sentinels and objects of the stage's own classes. Each is one for as long as all that it leads to stays as it
+    """Sentinels, functions with data, and objects of the stage's own classes. Each is one for as long as all that it leads to stays as it
     was when this was made."""
 
     def __init__(self, code: Code | None = None) -> None:
@@ -32,9 +34,9 @@ class Constants:
         if code:
             self._find(collections.deque(((name,), value) for (name, _), value in values_of(code)))
         self._first = {id(it): self._contents(it) for it in self._objects.values()}
-        self._by_sum: dict[tuple[type, int | None], list[object]] = collections.defaultdict(list)
+        self._by_sum: dict[tuple[object, int | None], list[object]] = collections.defaultdict(list)
         for it in self._objects.values():
-            self._by_sum[type(it), self._first[id(it)][0]].append(it)
+            self._by_sum[kind_of(it), self._first[id(it)][0]].append(it)
 
     def _find(self, waiting: collections.deque[tuple[Place, Any]]) -> None:
         """The shortest way to an object is its place."""
@@ -53,8 +55,14 @@ class Constants:
                 )
             elif isinstance(value, list | tuple):
                 items = enumerate(value)
-            elif type(value) is object or id(type(value)) in self._names and not isinstance(value, enum.Enum):
-                items = attributes_of(value).items()
+            elif isinstance(value, SimpleNamespace):
+                items = vars(value).items()
+            elif (
+                type(value) is object
+                or id(kind_of(value)) in self._names
+                and not isinstance(value, enum.Enum)
+            ):
+                items = _data_of(value).items()
                 if type(value).__eq__ is object.__eq__:
                     # Another file may have a global of the same name.
                     if place in self._objects:
@@ -69,7 +77,7 @@ class Constants:
         """A checksum, unless it is too large or cannot be pickled, and the `id`s of the constants that it holds."""
         contents = _Contents(self._names, self._places)
         try:
-            contents.dump(attributes_of(value))
+            contents.dump(_data_of(value))
         except Exception:  # noqa: BLE001
             return None, []
         return contents.crc, contents.held
@@ -92,12 +100,29 @@ class Constants:
                 changed += holders[key]
         return left
 
-    def find(self, kind: type, place: Place, checksum: int) -> object:
+    def find(self, kind: object, place: Place, checksum: int) -> object:
         """After a mend it is the one of that name, or else the only one that is as it was. A number is no name."""
         found, alike = self._objects.get(place), self._by_sum.get((kind, checksum), [])
-        if type(found) is kind and (self._first[id(found)][0] == checksum or all(map(_is_name, place))):
+        if kind_of(found) is kind and (self._first[id(found)][0] == checksum or all(map(_is_name, place))):
             return found
         return alike[0] if len(alike) == 1 else None
+
+
+def kind_of(value: object) -> object:
+    return value.__code__ if isinstance(value, FunctionType) else type(value)
+
+
+def _data_of(value: object) -> dict[str, object]:
+    if not isinstance(value, FunctionType):
+        return attributes_of(value)
+    data: dict[str, object] = {
+        "defaults": (value.__defaults__, value.__kwdefaults__),
+        "attributes": vars(value),
+    }
+    for name, cell in zip(value.__code__.co_freevars, value.__closure__ or (), strict=True):
+        with contextlib.suppress(ValueError):
+            data[f"variable {name}"] = cell.cell_contents
+    return data
 
 
 def _is_name(step: object) -> bool:

@@ -16,7 +16,7 @@ import numpy as np
 from . import tables
 from .arrays import Arrays, owning
 from .code import Code, Name
-from .constants import Constants, Place
+from .constants import Constants, Place, kind_of
 from .sets import Ordered, needs_layout
 from .stage import State
 from .unpacking import CLASS_MAKERS
@@ -71,7 +71,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
                 self._unchanged = self._constants.unchanged()
             if reference := self._unchanged.get(id(value)):
                 place, checksum = reference
-                return _constant, (type(value), checksum, *place)
+                return _constant, (kind_of(value), checksum, *place)
         if isinstance(value, enum.Enum) and id(type(value)) in self._names:
             # Python would save its value, which another member may have after a mend.
             if value.name in type(value).__members__:
@@ -160,7 +160,7 @@ class _Restorer(pickle.Unpickler):
             raise Gone(f"`{name[1]}`")
         return part
 
-    def _constant(self, kind: type, checksum: int, *place: str | int) -> object:
+    def _constant(self, kind: object, checksum: int, *place: str | int) -> object:
         if (found := self._constants.find(kind, place, checksum)) is None:
             raise Gone(f"{place[0]}{''.join(f'[{step!r}]' for step in place[1:])}")
         return found

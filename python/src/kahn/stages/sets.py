@@ -6,7 +6,11 @@ set them. So the table is read and rearranged in memory, where CPython's header 
 """
 
 import ctypes
+import dataclasses
+import enum
 import functools
+import inspect
+import sys
 import sysconfig
 import zlib
 from typing import Any
@@ -80,6 +84,17 @@ def _removed_key() -> int | None:
         return None
     _, used, removed, *_ = _table(header.table, SMALL_SLOTS).tolist()
     return int(removed[0]) if used == (id(1), 1) and removed[1] == REMOVED_HASH else None
+
+
+def is_hashed_alike(value: Any) -> bool:
+    """Whether it has the same hash in each run of this script, and on workers, which don't randomize those of texts."""
+    if isinstance(value, set | frozenset | tuple):
+        return all(map(is_hashed_alike, value))
+    if dataclasses.is_dataclass(type(value)) and inspect.isfunction(type(value).__hash__):
+        return all(is_hashed_alike(getattr(value, field.name, None)) for field in dataclasses.fields(value))
+    if isinstance(value, str | bytes | enum.Enum):
+        return not sys.flags.hash_randomization
+    return isinstance(value, int | float | complex | np.number) and value == value  # noqa: PLR0124
 
 
 def needs_layout(items: AnySet) -> bool:

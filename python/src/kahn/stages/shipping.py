@@ -29,6 +29,7 @@ from .arrays import Arrays
 from .instance import Instance
 from .ports import In, Out
 from .reflection import reflected, texts_of
+from .sets import Ordered, is_hashed_alike
 from .stage import Stage
 
 SPARE_STATE_BYTES = 4096
@@ -166,7 +167,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         # Other code cannot tell the order of a class's attributes, and is packed as earlier releases did.
         self._keeps_order = bool(words & {"vars", "__dict__"})
         self._compiled: dict[int, int] = {}
-        self._sets: dict[int, _SortedSet] = {}
+        self._sets: dict[int, _SortedSet | Ordered] = {}
         self._texts: set[str] = set()
 
     def pack(self, stage: Stage) -> tuple[bytes, set[str]]:
@@ -196,9 +197,11 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         if type(value) not in (set, frozenset):
             return None
         assert isinstance(value, set | frozenset)
-        if len(value) < 2 or all(isinstance(item, int | float) for item in value):
-            return None
-        return self._sets.setdefault(id(value), _SortedSet(value))
+        is_plain = len(value) < 2 or all(isinstance(item, int | float) for item in value)
+        # What the script has made by going through a set must line up with it on a worker.
+        if is_hashed_alike(value) and list(value) != list(set(iter(value) if is_plain else _sorted(value))):
+            return self._sets.setdefault(id(value), Ordered(value))
+        return None if is_plain else self._sets.setdefault(id(value), _SortedSet(value))
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, np.ndarray | np.void):
@@ -283,14 +286,16 @@ def _is_numbas(value: object) -> bool:
     return isinstance(value, getattr(sys.modules.get("numba.core.dispatcher"), "Dispatcher", ()))
 
 
+def _sorted(items: set[Any] | frozenset[Any]) -> list[Any]:
+    return sorted(items, key=lambda it: sorted(map(repr, it if isinstance(it, frozenset) else [it])))
+
+
 class _SortedSet:
     def __init__(self, items: set[Any] | frozenset[Any]) -> None:
         self._items = items
 
     def __reduce__(self) -> tuple[Any, ...]:
-        items = sorted(
-            self._items, key=lambda it: sorted(map(repr, it if isinstance(it, frozenset) else [it]))
-        )
+        items = _sorted(self._items)
         return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
 
 
