@@ -94,6 +94,8 @@ pub struct QueueUsage {
     pub capacity_bytes: u64,
     /// How many have their writer waiting.
     pub full: u32,
+    /// Of those whose reader has not waited for seconds, the greatest part of what was written that is still queued.
+    pub longest_backlog: f32,
 }
 
 impl Usage {
@@ -166,6 +168,7 @@ impl StageUsage {
             sum.queued_bytes += queues.queued_bytes;
             sum.capacity_bytes += queues.capacity_bytes;
             sum.full += queues.full;
+            sum.longest_backlog = sum.longest_backlog.max(queues.longest_backlog);
         }
     }
 }

@@ -4,10 +4,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::{KindUsage, StageId, StageUsage, Usage};
 
 use crate::channels::{Channels, Far};
-use crate::processes::{Processes, Tally, Wait};
+use crate::processes::{Process, Processes, Tally, Wait};
+
+/// A reader that has not blocked for so long is not keeping its backlog by design.
+const BUSY_AFTER: Time = 5 * SECOND;
 
 type Stages = BTreeMap<StageId, StageUsage>;
 
@@ -47,6 +51,10 @@ fn count_processes(processes: &Processes, channels: &Channels, age: Duration, st
     }
 }
 
+fn is_busy(process: &Process) -> bool {
+    matches!(process.wait, Wait::Ready | Wait::Firing) && process.since >= process.blocked_since + BUSY_AFTER
+}
+
 /// Also returns the sums of the queues that each tally's processes write.
 fn count_queues(processes: &Processes, channels: &Channels, usage: &mut Usage) -> Vec<KindUsage> {
     let mut kinds = vec![KindUsage::default(); processes.tallies().len()];
@@ -64,6 +72,10 @@ fn count_queues(processes: &Processes, channels: &Channels, usage: &mut Usage) -
             queues.written_bytes += own.written_bytes;
             queues.queued_bytes += own.queued_bytes;
             queues.capacity_bytes += own.capacity_bytes;
+            if end.reader.is_some_and(|reader| is_busy(&processes[reader])) {
+                let part = queue.weight() as f32 / queue.written_weight().max(1) as f32;
+                queues.longest_backlog = queues.longest_backlog.max(part.min(1.0));
+            }
         } else if matches!(end.far, Far::Journal(_)) {
             let source = &processes[end.owner()];
             let position = source.ports.source_position(channels.queues());

@@ -22,6 +22,8 @@ pub struct Lateness<'a> {
     intakes: Vec<f64>,
     /// The links whose readers never waited for a token. A backlog before one that does is kept by design.
     links: Vec<((StageId, StageId), f64)>,
+    /// The stages that a clock or live input drives.
+    timed: BTreeSet<StageId>,
 }
 
 impl<'a> Lateness<'a> {
@@ -40,11 +42,11 @@ impl<'a> Lateness<'a> {
             }
         };
         let is_timed = now.lag.lag_seconds.is_some() || now.sources().any(|source| !source.ended);
-        let mut links = vec![];
+        let (mut links, mut timed) = (vec![], BTreeSet::new());
         if let (true, Some(usage), Some(before)) = (is_timed, &now.usage, &earlier.usage) {
             let seconds = (usage.mean_nanoseconds() as f64 / 1e9).max(1.0);
             let is_fed = |usage: &Usage, stage| usage.stages.get(stage).is_some_and(|it| it.reading == 0);
-            let timed = timed_stages(usage);
+            timed = timed_stages(usage);
             for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
                 let moving = stage.outputs.iter().filter(|(_, queues)| queues.written_bytes > 0);
                 let waited_for = moving.filter(|(to, _)| is_fed(usage, *to) && is_fed(before, *to));
@@ -55,6 +57,7 @@ impl<'a> Lateness<'a> {
             job,
             intakes: job.submission.live_sources.iter().zip(unread(job, now)).map(intake).collect(),
             links,
+            timed,
         }
     }
 
@@ -76,7 +79,15 @@ impl<'a> Lateness<'a> {
         let queues = self.links.iter().filter_map(|((from, to), rate)| {
             Some(sample.usage.as_ref()?.stages.get(from)?.outputs.get(to)?.queued_bytes as f64 / rate)
         });
-        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + queues.fold(0.0, f64::max)
+        // One late branch is lost in the sums of its stage.
+        let branches = sample.usage.iter().flat_map(|usage| {
+            let seconds = usage.mean_nanoseconds() as f64 / 1e9;
+            let stages = self.timed.iter().filter_map(|id| usage.stages.get(id));
+            stages
+                .flat_map(|stage| stage.outputs.values())
+                .map(move |it| f64::from(it.longest_backlog) * seconds)
+        });
+        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + queues.chain(branches).fold(0.0, f64::max)
     }
 }
 

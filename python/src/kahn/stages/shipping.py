@@ -1,8 +1,8 @@
 """A stage as a process of a network. Its code travels in the job, so every worker runs the same."""
 
 import base64
+import collections
 import dis
-import enum
 import functools
 import hashlib
 import importlib.machinery
@@ -26,8 +26,8 @@ import numpy as np
 from ..errors import StageError
 from . import environment, settings
 from .arrays import Arrays
+from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
-from .ports import In, Out
 from .reflection import reflected, texts_of
 from .sets import Ordered, is_hashed_alike
 from .stage import Stage
@@ -107,9 +107,9 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
 
 def pack(stage: Stage) -> tuple[str, set[str]]:
     """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
-    survey = _Packer("", arrays := Arrays(), set())
+    survey = _Packer("", Arrays(), Needs())
     identity = hashlib.sha256(survey.pack(stage)[0]).hexdigest()
-    pickled, modules = _Packer(identity, arrays.again() or Arrays(), survey.words).pack(stage)
+    pickled, modules = _Packer(identity, survey.arrays.again() or Arrays(), survey.found).pack(stage)
     if changed := settings.changed():
         pickled += pickle.dumps(changed)
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
@@ -154,18 +154,15 @@ def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles the user's own code by value, and notes the packages that it refers to."""
 
-    def __init__(self, identity: str, arrays: Arrays, words: set[str]) -> None:
+    def __init__(self, identity: str, arrays: Arrays, needs: Needs) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._identity, self._classes = identity, 0
-        self._arrays = arrays
+        self.arrays = arrays
         self._modules: set[str] = set()
         self._own: list[ModuleType] = []
         self._sent: dict[type, None] = {}
-        self.words: set[str] = set()
-        """The globals and attributes that its code names."""
-        # Other code cannot tell the order of a class's attributes, and is packed as earlier releases did.
-        self._keeps_order = bool(words & {"vars", "__dict__"})
+        self._needs, self.found = needs, Needs()
         self._compiled: dict[int, int] = {}
         self._sets: dict[int, _SortedSet | Ordered] = {}
         self._texts: set[str] = set()
@@ -185,7 +182,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def _check_subclasses(self) -> None:
         """On a worker, `__subclasses__` lists the classes that were sent, in the order that they were."""
-        for base in self._sent if "__subclasses__" in self.words else []:
+        for base in self._sent if "__subclasses__" in self.found.words else []:
             if type.__subclasses__(base) != [it for it in self._sent if base in it.__bases__]:
                 raise StageError(
                     f"`{base.__name__}.__subclasses__()` would differ on workers, which get only the classes "
@@ -205,13 +202,18 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, np.ndarray | np.void):
-            return self._arrays.reduce(value)
+            reduced = self.arrays.reduce(value)
+            return with_attributes(value) if reduced is NotImplemented else reduced
+        if isinstance(value, collections.defaultdict):
+            return with_attributes(value)
+        if is_unseeded(value):
+            return np.random.RandomState, (0,)
         if isinstance(value, TypeVar):
             make, arguments = self.dispatch_table[TypeVar](value)
             return make, arguments if make is getattr else (*arguments[:-1], None)
         if isinstance(value, CodeType):
             self._note_imports(value)
-            self.words.update(value.co_names)
+            self.found.words.update(value.co_names)
             return self._with_file_name(value)
         if isinstance(value, ModuleType):
             self._note(value.__name__)
@@ -227,6 +229,8 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         reduced = super().reducer_override(value)
         if isinstance(value, FunctionType) and reduced is not NotImplemented:
             reduced[2][1]["__globals__"].update(reflected(value, self._texts))
+            self.found.note_function(value)
+            reduced = self._needs.mend_function(value, reduced)
         if isinstance(value, type) and reduced is not NotImplemented:
             # cloudpickle gives each class a random name.
             self._classes += 1
@@ -234,14 +238,8 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             random = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
             steady = f"{self._identity}-{self._classes}"
             arguments = tuple(steady if it is random else it for it in reduced[1])
-            order = _as_declared if self._keeps_order else _ports_as_declared
-            state = [(order(attributes, value), slots) for attributes, slots in reduced[2:3]]
-            if issubclass(value, enum.Enum) and state and len(value.__members__) > len(value):
-                # cloudpickle takes only those that iteration gives, which aliases are not.
-                members = {name: member.value for name, member in value.__members__.items()}
-                arguments = (*arguments[:3], members, *arguments[4:])
-                state = [({name: it for name, it in state[0][0].items() if name not in members}, {})]
-            reduced = (reduced[0], arguments, *state, *reduced[3:])
+            self.found.note_class(value)
+            reduced = self._needs.mend_class(value, (reduced[0], arguments, *reduced[2:]))
         return reduced
 
     def _with_file_name(self, code: CodeType) -> Any:
@@ -297,25 +295,6 @@ class _SortedSet:
     def __reduce__(self) -> tuple[Any, ...]:
         items = _sorted(self._items)
         return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
-
-
-def _as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any]:
-    places = {name: place for place, name in enumerate(vars(owner))}
-    return dict(sorted(attributes.items(), key=lambda it: places[it[0]]))
-
-
-def _ports_as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any]:
-    """cloudpickle sorts a class's attributes by name, but ports are numbered in their order."""
-
-    def side(name: str) -> type[In | Out] | None:
-        value = attributes.get(name)
-        first = value[0] if isinstance(value, list | tuple) and value else value
-        return next((side for side in (In, Out) if isinstance(first, side)), None)
-
-    own = {name: name for name in attributes}
-    declared = {it: iter([own[name] for name in vars(owner) if side(name) is it]) for it in (In, Out)}
-    names = [next(declared[it]) if (it := side(name)) else name for name in attributes]
-    return {name: attributes[name] for name in names}
 
 
 def _cached(function: FunctionType, parameters: dict[str, Any]) -> object:
