@@ -8,7 +8,6 @@ Found by earlier testers (models): K16, K18 and K20.
 - **Tests:** `crates/kahn/tests/own_kinds/fencing.rs`. Their first form passed without the fix, since a paced source catches up past the old rows at once. With a slow source, the two about old rows fail without it, 3 times of 3.
 - **Cost:** Such a sink stands still while there is no leader, and keeps the log busy.
 - **What lost:** A lease by the clock lets a cut-off worker write for its length, and still tells the log too late. Permitting positions that don't exist yet would be faster, but a replay of quiet input might never reach them.
-- **What cannot be fixed here:** A worker that is paused inside the sink's own `start`, or just between the check and that call, finishes it when it wakes. Only the place that it writes to can refuse that.
 
 ## A small queue held such a sink to hundreds of rows a second
 
@@ -24,3 +23,12 @@ Found by earlier testers (models): K16, K18 and K20.
 - **Cause:** A permit runs ahead of what is read, and its checksum can be compared only once all its tokens have arrived again. They no longer fitted in the queue, so the replay never counted as over.
 - **Fix:** Once the sink has got past its earlier runs, such a queue is given the room. If no more of those tokens come for 5 s, the run's own permit replaces the old one in the log.
 - **Cost:** In that last case, what the sink read between its checkpoint and the failure is not compared. It takes a stage that is not deterministic as well, and the other choice is a stop that never ends.
+
+## A worker that was paused inside the sink's `start`
+
+- **How it showed:** It woke after its job had finished elsewhere, and emptied the file. The test is `a_sink_that_is_paused_as_it_starts_clears_nothing_later` in `fencing.rs`.
+- **Cause:** The permit is checked before the call, and a paused process can check nothing.
+- **Fix:** From before that check until the call returns, the kernel has a timer that kills the worker in 2 s, which another thread keeps setting anew. A silent worker is replaced no sooner than 2.5 s into its pause.
+- **Cost:** A pause of 2 s at that moment ends a worker that might have gone on. A slow `start` does not: `a_slow_start_is_no_pause`.
+- **What is left:** A `start` that is slow on a worker which is not paused, a request that it has already sent, and a worker that is process 1 of a container or whose whole machine is stopped with its clock.
+  The leader cannot tell a worker that is cut off inside `start` from a dead one, so it must either go on or never recover from a death there. Only the place that the sink writes to can refuse a late call.

@@ -6,7 +6,10 @@ Found by earlier testers (models): K17, K18 and K21. Each needs a stage that bre
   Readers had passed those tokens before they could know to sum them. Now a user's kind, a Python stage and a command are never rewound, nor is what follows them.
   The test is `tests/bugs/changes/backlog_is_written_again_unchecked.py`. The cost is that their backlogs are saved in checkpoints. Summing every token of such a channel would have kept that off, but was not built.
 - **What an outside sink read last.** See `known-own-sink-not-fenced.md`.
-- **Into a reader that has ended.** Open: `tests/bugs/changes/replay_into_an_ended_sink_is_unchecked.py`. An ended reader keeps no position and no checksum, and a sink's ending is logged apart from any checkpoint.
-  Logging the ending only after a later checkpoint would cover sinks but not stages, and would never come beside a backlog on disk. It was weighed, and not built.
+- **Into a reader that has ended.** An ended reader keeps no position and no checksum, and a sink's ending was logged apart from any checkpoint. So one branch of a fork could keep the first run's tokens, and another get the second's.
+  That takes a fork at or after a user's code, so only what follows one is guarded (`leader/job/branches.rs`). A sink's ending waits for a checkpoint that was ordered after it, and until then the sink is replayed like any other.
+  A checkpoint is given up if such a reader ends beyond its marker, or while its writer is still behind it from an earlier run; and its queue stays open until that replay is checked.
+  The test is `tests/bugs/changes/replay_into_an_ended_sink_is_unchecked.py`. The rules for stages have no test that fails without them; the simulator only shows that jobs still end rightly.
+  The cost is that such a sink's end is seen a checkpoint later, or only at the job's end beside a backlog that no checkpoint can hold. Replaying ended sinks would have avoided that, but one that writes outside the store would be started on its complete output.
 - **A field outside `State`** that no trial reaches cannot be told from a cache by looking at it (`users-mistakes.md`). It is open, with the Python case as its test.
 - **Changed code under `--accept-new-build` or `trust_all`** is what the user has vouched for. Nothing short of replaying from the start could check that, so it stays.

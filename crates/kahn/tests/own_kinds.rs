@@ -362,6 +362,11 @@ fn main() -> ExitCode {
         }),
         test("a_woken_sink_writes_nothing_old", fencing::a_woken_sink_writes_nothing_old),
         test("a_stop_in_a_replay_leaves_no_more_rows", fencing::a_stop_in_a_replay_leaves_no_more_rows),
+        test(
+            "a_sink_that_is_paused_as_it_starts_clears_nothing_later",
+            fencing::a_sink_that_is_paused_as_it_starts_clears_nothing_later,
+        ),
+        test("a_slow_start_is_no_pause", fencing::a_slow_start_is_no_pause),
         test("a_sink_that_fails_is_mended", fencing::a_sink_that_fails_is_mended),
         test("a_failed_job_is_mended", mending::a_failed_job_goes_on_from_the_failing_firing),
         test("failed_copies_are_mended", mending::copies_that_fail_at_different_tokens_are_mended_together),

@@ -67,6 +67,8 @@ pub enum Directive {
     Why(ProcessId, u64),
     /// Before the start: do no more than it takes to repeat what is saved.
     OnlyRepeat,
+    /// These share the tokens of a user's code with other branches, so none may end unchecked ahead of its writer.
+    GuardEndings(Vec<ProcessId>),
 }
 
 /// How a process is stopped in time. The numbers are as in [`Notice::FailsAt`].

@@ -16,6 +16,8 @@ pub const LOG_SILENCE: Time = 1800 * MILLISECOND;
 pub const STANDBY_HEAD_START: Time = 2500 * MILLISECOND;
 /// A worker or a leader that is silent for this long is given up. It is a floor.
 pub const SILENCE: Time = 3 * SECOND;
+/// A worker that is paused for this long while a user's sink clears its output is killed.
+pub const FATAL_PAUSE: Time = 2 * SECOND;
 /// The most to which irregular heartbeats can raise [`SILENCE`].
 pub const LONGEST_SILENCE: Time = 9 * SECOND;
 /// A leader that invites others to take over writes to the log only this often.
@@ -54,6 +56,8 @@ const _: () = {
     // Any worker can take over between two idle heartbeats, and clients still see a leader.
     assert!(LEADER_DOUBT + STANDBY_HEAD_START + LOG_SILENCE < IDLE_HEARTBEAT);
     assert!(IDLE_HEARTBEAT < LEADER_ABSENCE);
+    // It is dead before it can have been replaced.
+    assert!(HEARTBEAT + FATAL_PAUSE < SILENCE);
     // A dead worker is found by its heartbeats, before its peers blame their paths or drop their runs.
     assert!(SILENCE < LONGEST_SILENCE && LONGEST_SILENCE < PATH_TIMEOUT);
     assert!(PATH_TIMEOUT < ORPHAN_TIMEOUT && PATH_TIMEOUT < DIAL_TIMEOUT);

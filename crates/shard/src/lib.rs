@@ -271,6 +271,7 @@ impl Shard {
             Directive::Freeze(changed) => self.freeze(&changed),
             Directive::OnlyRepeat if matches!(self.phase, Phase::Failed) => {}
             Directive::OnlyRepeat => _ = self.repeating(),
+            Directive::GuardEndings(ids) => ids.into_iter().for_each(|id| self.processes.guard(id)),
             Directive::Doom(process, doom) => self.doom(process, doom),
             Directive::ReportHang(least) => self.report_hang(least),
             Directive::Setting(number, order) => self.obey_setting(number, order),

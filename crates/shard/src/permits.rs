@@ -7,7 +7,7 @@ use kahn_protocol::budget::Claim;
 use kahn_protocol::directive::{Notice, Permit};
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::ledger::GrowthReason;
-use kahn_protocol::time::{SECOND, Time};
+use kahn_protocol::time::{Clock, SECOND, Time};
 
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::Wait;
@@ -34,17 +34,16 @@ pub(crate) struct Permits {
 }
 
 impl Shard {
-    /// Whether the log has just shown that this run is the job's latest. If not, this asks.
-    pub(crate) fn may_start_afresh(&mut self) -> bool {
-        let Permits { last, stale, .. } = &mut self.permits;
-        if let Some(asked_at) = last.take() {
-            if self.now < asked_at + (FRESH_FOR << *stale) {
-                return true;
+    /// Starts sinks afresh, if the log has just shown that this run is the job's latest. If not, this asks.
+    pub(crate) fn with_leave_to_start(&mut self, clock: &impl Clock, start: impl FnOnce(&mut Self)) {
+        let Some(asked_at) = self.permits.last.take() else { return self.ask_for_permit() };
+        clock.unless_paused(|| {
+            if clock.now() < asked_at + (FRESH_FOR << self.permits.stale) {
+                return start(self);
             }
-            *stale += 1;
-        }
-        self.ask_for_permit();
-        false
+            self.permits.stale += 1;
+            self.ask_for_permit();
+        });
     }
 
     /// One request is for all of the shard's sinks, and only one is under way.

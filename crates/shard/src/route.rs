@@ -71,6 +71,10 @@ impl Shard {
             let writer = self.channels[index].writer.expect("a replay is checked where it is written");
             return self.halt(Notice::Diverged(self.processes[writer].id));
         }
+        if self.channels.is_due_to_close(index) {
+            let useless = self.close(index);
+            return self.end_processes(useless.into_iter().collect());
+        }
         self.channels.note_fill(index);
         let (end, queue) = (&self.channels[index], self.channels.queue(index));
         let Some(reader) = end.reader else {
@@ -264,7 +268,10 @@ impl Shard {
 
     /// Drops a queue's tokens, now and for ever. Returns its writer if that is left with no reader at all.
     fn close(&mut self, queue: QueueIndex) -> Option<(ProcessIndex, Ending)> {
-        if self.channels[queue].closed {
+        // Another shard's message may overtake the order that says which are guarded.
+        let is_guarded = !matches!(self.phase, Phase::Running { .. })
+            || self.channels[queue].writer.is_some_and(|writer| self.processes[writer].is_guarded);
+        if self.channels[queue].closed || is_guarded && self.channels.close_after_replay(queue) {
             return None;
         }
         for home in HOMES {

@@ -61,14 +61,15 @@ impl Shard {
             return Turn::Idle;
         }
         if !self.fresh_sinks.is_empty() {
-            if self.fresh_sinks.iter().any(|&sink| self.processes[sink].is_own_sink)
-                && !self.may_start_afresh()
-            {
-                self.flush(self.now, true);
-                return Turn::Idle;
+            match self.fresh_sinks.iter().any(|&sink| self.processes[sink].is_own_sink) {
+                true => self.with_leave_to_start(clock, |shard| shard.start_fresh_sinks(&entering)),
+                false => self.start_fresh_sinks(&entering),
             }
-            self.start_fresh_sinks(&entering);
-            return Turn::Busy;
+            if self.fresh_sinks.is_empty() {
+                return Turn::Busy;
+            }
+            self.flush(self.now, true);
+            return Turn::Idle;
         }
         self.agenda.set_idle(self.now, false);
         if self.older.is_due(self.now) {

@@ -42,6 +42,7 @@ impl Kind for Dawdler {
 }
 
 /// Writes each token at its position in the file `rows`. If there is a file `die`, it dies after 500 fast ones.
+/// If there is a file `pause` or `dawdle`, its `start` does that, and then empties `rows`.
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Rows {
     fails_at: Option<u64>,
@@ -64,7 +65,16 @@ impl Kind for Rows {
 
     fn start(&mut self, _: &u64, _: Start) -> Result<()> {
         self.file = Some(File::options().write(true).create(true).truncate(false).open("rows")?);
-        Ok(fs::write("sink.pid", std::process::id().to_string())?)
+        fs::write("sink.pid", std::process::id().to_string())?;
+        if fs::rename("pause", "paused").is_ok() {
+            signal(rustix::process::getpid(), Signal::STOP);
+            std::thread::sleep(Duration::from_millis(100));
+        } else if fs::remove_file("dawdle").is_ok() {
+            std::thread::sleep(Duration::from_secs(3));
+        } else {
+            return Ok(());
+        }
+        Ok(fs::write("rows", "")?)
     }
 
     fn read(&self, _: &u64, reads: &mut Reads) -> Read<Token<u64>> {
@@ -106,6 +116,10 @@ fn network(sink: &str) -> String {
     )
 }
 
+fn sink_pid(scene: &Scene) -> Pid {
+    Pid::from_raw(fs::read_to_string(scene.path("sink.pid")).unwrap().parse().unwrap()).unwrap()
+}
+
 fn await_rows(scene: &Scene, count: u64) {
     eventually("rows", || fs::metadata(scene.path("rows")).ok().filter(|file| file.len() >= 8 * count));
 }
@@ -122,7 +136,7 @@ pub fn a_woken_sink_writes_nothing_old() {
     let _first = scene.start(WORKER);
     scene.expect(0, "submit network.toml --workers 1");
     await_rows(&scene, 100);
-    let old = Pid::from_raw(fs::read_to_string(scene.path("sink.pid")).unwrap().parse().unwrap()).unwrap();
+    let old = sink_pid(&scene);
     signal(old, Signal::STOP);
     let _second = scene.start(WORKER);
     eventually("a recovery", || scene.events("job", "recovery").pop());
@@ -133,6 +147,31 @@ pub fn a_woken_sink_writes_nothing_old() {
         let workers = scene.command("workers").output().ok()?.stdout;
         (workers.iter().filter(|&&byte| byte == b'\n').count() == 3).then_some(())
     });
+    assert_rows_end_at_the_stop(&scene);
+}
+
+pub fn a_sink_that_is_paused_as_it_starts_clears_nothing_later() {
+    let scene = Scene::new(env::current_exe().unwrap(), &network(""));
+    fs::write(scene.path("pause"), "").unwrap();
+    let _first = scene.start(WORKER);
+    scene.expect(0, "submit network.toml --workers 1");
+    eventually("the pause", || scene.path("paused").exists().then_some(()));
+    let old = sink_pid(&scene);
+    let _second = scene.start(WORKER);
+    await_rows(&scene, 100);
+    scene.expect(0, "stop job");
+    signal(old, Signal::CONT);
+    std::thread::sleep(Duration::from_secs(1));
+    assert_rows_end_at_the_stop(&scene);
+}
+
+pub fn a_slow_start_is_no_pause() {
+    let scene = Scene::new(env::current_exe().unwrap(), &network(""));
+    fs::write(scene.path("dawdle"), "").unwrap();
+    let _only = scene.start(WORKER);
+    scene.expect(0, "submit network.toml --workers 1");
+    await_rows(&scene, 100);
+    scene.expect(0, "stop job");
     assert_rows_end_at_the_stop(&scene);
 }
 

@@ -24,6 +24,8 @@ pub(super) struct Replay {
     from: u64,
     /// The reader's position, until the writer has reached it.
     until: Option<u64>,
+    /// The reader has ended, and the queue is closed once that is reached.
+    is_closing: bool,
 }
 
 impl Channels {
@@ -89,6 +91,23 @@ impl Channels {
         !end.closed && matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
     }
 
+    /// Whether a queue's writer has yet to write again tokens that its reader is known to have had.
+    pub fn is_being_checked(&self, index: QueueIndex) -> bool {
+        self.ends[index].replay.until.is_some_and(|until| until < u64::MAX) && self.reader_ahead_by(index) > 0
+    }
+
+    /// Leaves a queue whose reader has ended open, while its replay is being checked. Returns whether it is.
+    pub fn close_after_replay(&mut self, index: QueueIndex) -> bool {
+        self.ends[index].replay.is_closing = self.is_being_checked(index);
+        self.ends[index].replay.is_closing
+    }
+
+    /// Whether such a queue's time has just come.
+    #[inline]
+    pub fn is_due_to_close(&mut self, index: QueueIndex) -> bool {
+        self.ends[index].replay.is_closing && !self.close_after_replay(index)
+    }
+
     /// Whether the writer has been found to write other tokens than the reader had.
     #[inline]
     pub fn has_diverged(&mut self, index: QueueIndex) -> bool {
@@ -106,7 +125,7 @@ impl Channels {
         }
         let Replay { read_before, from, .. } = end.replay;
         let written_before = queue.dropped_checksum().wrapping_sub(read_before);
-        end.replay = Replay { read_before, written_before, is_unknown: false, from, until: None };
+        end.replay = Replay { written_before, is_unknown: false, until: None, ..end.replay };
         from < until && sum.is_some_and(|sum| sum.wrapping_add(read_before) != 0)
     }
 }

@@ -51,6 +51,8 @@ pub(crate) struct Process {
     pub is_own_sink: bool,
     /// And it has an `open`.
     has_own_open: bool,
+    /// As in [`Directive::GuardEndings`](kahn_protocol::directive::Directive::GuardEndings). So are all its readers.
+    pub is_guarded: bool,
     /// What a sink last said that it has yet to write again outside the store. It is not 0 before the sink has started.
     pub left_outside: u64,
     /// The bytes of a source's gaps that the leader has been told of in this run.
@@ -179,6 +181,7 @@ impl Processes {
                 runs_users_code: false,
                 is_own_sink: false,
                 has_own_open: false,
+                is_guarded: false,
                 left_outside: 0,
                 gaps_told: 0,
                 is_live: plan
@@ -223,6 +226,12 @@ impl Processes {
 
     pub fn find(&self, id: ProcessId) -> Option<ProcessIndex> {
         self.all.binary_search_by_key(&id, |process| process.id).ok()
+    }
+
+    pub fn guard(&mut self, id: ProcessId) {
+        if let Some(index) = self.find(id) {
+            self.all[index].is_guarded = true;
+        }
     }
 
     pub fn tallies(&self) -> &[Tally] {

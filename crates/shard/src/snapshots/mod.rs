@@ -283,6 +283,7 @@ impl Snapshots {
 
     fn take_marker(&mut self, cx: &mut Context, queue: QueueIndex, position: u64) {
         self.queues[queue].until = Some(position);
+        self.queues[queue].had_ended = cx.channels.queue(queue).ending().is_some();
         self.save_tokens(cx, queue);
         let reader = cx.channels[queue].reader.expect("markers go to readers");
         // An older snapshot has no checksum to compare the sum with.
@@ -345,6 +346,11 @@ impl Snapshots {
         if !std::mem::replace(&mut self.checkpoint.lacks_piece, true) {
             self.report_spoiled(cx);
         }
+    }
+
+    fn spoil(&mut self, cx: &mut Context) {
+        self.report_spoiled(cx);
+        self.abandon(cx.now, self.checkpoint.number);
     }
 
     fn report_spoiled(&self, cx: &mut Context) {

@@ -214,6 +214,11 @@ impl Snapshots {
             return false;
         }
         let process = &cx.processes[index];
+        // A reader that is still ahead from an earlier run may end before its own snapshot.
+        if process.is_guarded && process.outputs().any(|queue| cx.channels.is_being_checked(queue)) {
+            self.spoil(cx);
+            return false;
+        }
         // A sink's position is only known once its queue to the store is empty.
         let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
         if self.home == Home::Light {
@@ -244,8 +249,7 @@ impl Snapshots {
                 .inputs()
                 .any(|input| self.queues[input].is_spilled(cx.channels.queue(input)));
         if is_spilled {
-            self.report_spoiled(cx);
-            self.abandon(cx.now, self.checkpoint.number);
+            self.spoil(cx);
         }
         is_spilled
     }

@@ -27,6 +27,8 @@ pub(super) struct QueueState {
     pub until: Option<u64>,
     /// The writer gave an older snapshot.
     pub is_rewound: bool,
+    /// Its ending came before its marker.
+    pub had_ended: bool,
     pub pending: Pending,
     has_asked: bool,
     awaits_staging: bool,
@@ -187,15 +189,25 @@ impl Snapshots {
     /// Tokens that are dropped between their reader's snapshot and their saving are lost to the checkpoint.
     pub fn close(&mut self, cx: &mut Context, index: QueueIndex) {
         match self.queues[index].pending {
+            Pending::None if self.ends_ahead(cx, index) => self.spoil(cx),
             Pending::None => {}
             Pending::Sending => {
                 self.queues[index].pending = Pending::None;
                 self.finish_one(cx);
             }
-            Pending::Saving { .. } => {
-                self.report_spoiled(cx);
-                self.abandon(cx.now, self.checkpoint.number);
-            }
+            Pending::Saving { .. } => self.spoil(cx),
         }
+    }
+
+    /// Whether a guarded reader ends on what came after its marker. Its snapshot would have no checksum of that.
+    fn ends_ahead(&self, cx: &Context, index: QueueIndex) -> bool {
+        let (state, queue) = (&self.queues[index], cx.channels.queue(index));
+        let is_ahead = |marker| {
+            queue.head() > marker || queue.head() == marker && queue.ending().is_some() && !state.had_ended
+        };
+        let is_pending = |reader| cx.processes[reader].is_guarded && self.processes[reader].is_pending;
+        self.is_active()
+            && cx.channels[index].reader.is_some_and(is_pending)
+            && state.until.is_some_and(is_ahead)
     }
 }

@@ -49,6 +49,8 @@ pub(super) struct Changes {
     /// What waits for the survey under way, and for the next.
     covered: Pending,
     uncovered: Pending,
+    /// The endings that wait for a checkpoint, each with the last that was ordered before it.
+    guarded: Vec<(u64, RunChange)>,
     /// No process has ended since a survey last covered those that have settings.
     pub are_settings_covered: bool,
     /// The sinks that have ended in this run.
@@ -76,17 +78,33 @@ impl Changes {
 
     /// Commits a change once the log knows how far the sources had come when it was made.
     pub fn commit_after_survey(&mut self, change: RunChange, action: Option<OnCommit>) {
-        if let RunChange::EndSink { sink, .. } = change {
-            self.ended.insert(sink);
-            self.are_settings_covered = false;
-        }
+        let number = if let RunChange::Checkpoint(checkpoint) = &change { checkpoint.number } else { 0 };
         self.uncovered.push((change, action));
+        self.release_endings(number);
+    }
+
+    /// The same for a sink's ending, which may also have to wait for a later checkpoint than the one with this number.
+    pub fn end_sink(&mut self, sink: ProcessId, ending: RunChange, after: Option<u64>) {
+        self.ended.insert(sink);
+        self.are_settings_covered = false;
+        match after {
+            Some(number) => self.guarded.push((number, ending)),
+            None => self.uncovered.push((ending, None)),
+        }
+    }
+
+    fn release_endings(&mut self, checkpoint: u64) {
+        let released = self.guarded.extract_if(.., |(after, _)| *after < checkpoint);
+        self.uncovered.extend(released.map(|(_, ending)| (ending, None)));
     }
 
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         let job = scope.job;
         self.tell_source_ends(scope, roster, graph);
-        if !self.uncovered.is_empty() && job.running_sinks().all(|id| self.ended.contains(&id)) {
+        let is_waiting = !self.uncovered.is_empty() || !self.guarded.is_empty();
+        if is_waiting && job.running_sinks().all(|id| self.ended.contains(&id)) {
+            // Nothing will be replayed.
+            self.release_endings(u64::MAX);
             let is_ending = |(change, _): &(RunChange, _)| matches!(change, RunChange::EndSink { .. });
             self.covered.retain(is_ending);
             self.uncovered.retain(is_ending);

@@ -4,6 +4,7 @@
 mod adoption;
 mod attendance;
 mod balance;
+mod branches;
 mod changes;
 mod checkpoints;
 mod cleanup;

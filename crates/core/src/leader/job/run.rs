@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
+use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
@@ -85,6 +86,8 @@ pub(super) struct Run {
     is_known_paced: bool,
     /// As [`Job::gaps_told`](kahn_protocol::ledger::Job::gaps_told), for events that may not be in the log yet.
     gaps_told: BTreeMap<ProcessId, u64>,
+    /// As [`super::branches`] has them, once it has started.
+    branches: BTreeSet<ProcessId>,
     pub changes: Changes,
     pub settings: Settings,
     /// The last checkpoint before its processes were frozen, and whether the log knows that they stand at a later one.
@@ -128,6 +131,7 @@ impl Run {
             lights: Lights::new(roster.links.len(), processes),
             is_known_paced: scope.job.is_paced,
             gaps_told: BTreeMap::new(),
+            branches: BTreeSet::new(),
             changes: Changes::default(),
             settings: Settings::default(),
             frozen_after: None,
@@ -154,6 +158,14 @@ impl Run {
     /// Has the workers go. Those that have been told so by an earlier leader know the job's age.
     pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
+        self.branches = super::branches::of_users_code(scope, placement.graph());
+        if !self.branches.is_empty() {
+            let mut by_worker = vec![vec![]; self.roster.layout.workers.len()];
+            self.branches.iter().for_each(|&id| by_worker[self.roster.index_of(id)].push(id));
+            self.roster.direct_each(scope.io, |index| {
+                Some(Directive::GuardEndings(std::mem::take(&mut by_worker[index])))
+            });
+        }
         self.changes.tell_source_ends(scope, &self.roster, placement.graph());
         self.settings.advance(scope, &self.roster, placement.graph());
         // A date that is behind would have paced sources wait until it reached them again.
@@ -209,7 +221,12 @@ impl Run {
                 for (sink, at, ending) in
                     ended.into_iter().filter(|(sink, ..)| scope.job.sink(*sink).ending.is_none())
                 {
-                    self.changes.commit_after_survey(RunChange::EndSink { sink, at, ending }, None);
+                    let is_guarded = ending == Ending::Ended && self.branches.contains(&sink);
+                    if is_guarded {
+                        self.checkpoints.urge(now);
+                    }
+                    let after = is_guarded.then(|| self.checkpoints.last());
+                    self.changes.end_sink(sink, RunChange::EndSink { sink, at, ending }, after);
                 }
             }
             News::Part(part) => {
