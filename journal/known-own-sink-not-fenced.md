@@ -32,3 +32,10 @@ Found by earlier testers (models): K16, K18 and K20.
 - **Cost:** A pause of 2 s at that moment ends a worker that might have gone on. A slow `start` does not: `a_slow_start_is_no_pause`.
 - **What is left:** A `start` that is slow on a worker which is not paused, a request that it has already sent, and a worker that is process 1 of a container or whose whole machine is stopped with its clock.
   The leader cannot tell a worker that is cut off inside `start` from a dead one, so it must either go on or never recover from a death there. Only the place that the sink writes to can refuse a late call.
+
+## A sink that declared more tokens than it read stood still
+
+- **Found by:** An independent tester (a model). The test is `tests/bugs/operator/sink_of_varying_batches_starves.py`.
+- **Cause:** It fired only if its permit covered the most that it had declared, or all that had arrived, and more had always arrived during the commit.
+- **Fix:** Its read phase is then tried first, and it fires if that stays within the permit.
+- **Cost:** Such a firing's `read` is called twice.

@@ -118,12 +118,23 @@ impl Shard {
     /// Whether a process may fire, as far as permits go. If not, it waits for one.
     #[inline]
     pub(crate) fn has_permit(&mut self, index: ProcessIndex) -> bool {
-        let has_permit = self.firings_permitted(index) > 0;
-        if !has_permit {
-            self.block(index, Wait::Saving);
-            self.ask_for_permit();
+        self.firings_permitted(index) > 0 || self.has_permit_for_next(index)
+    }
+
+    /// Its permit doesn't cover the most that it has declared, but its next firing may read far less.
+    #[cold]
+    fn has_permit_for_next(&mut self, index: ProcessIndex) -> bool {
+        let process = &self.processes[index];
+        let rest = self.channels.rest_of_permit(process.output(0)).filter(|_| !process.is_away);
+        match rest.map(|until| self.processes.reads_below(index, self.channels.queues_mut(), &until)) {
+            Some(Ok(true)) => return true,
+            Some(Err(error)) => self.fail(index, &error),
+            Some(Ok(false)) | None => {
+                self.block(index, Wait::Saving);
+                self.ask_for_permit();
+            }
         }
-        has_permit
+        false
     }
 
     #[inline]

@@ -246,7 +246,7 @@ impl Shard {
     #[inline]
     pub(crate) fn most_firings(&self, index: ProcessIndex) -> u64 {
         let (process, queues) = (&self.processes[index], self.channels.queues());
-        let allowed = process.firings_allowed(queues).min(self.firings_permitted(index));
+        let allowed = process.firings_allowed(queues).min(self.firings_permitted(index).max(1));
         let allowed = allowed.min(self.firings_to_repeat(index));
         QUANTUM_FIRINGS.min(allowed).min(process.firings_before_setting(queues))
     }

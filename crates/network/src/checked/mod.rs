@@ -83,6 +83,10 @@ impl Process for Checked {
         self.heap.measure(|| self.process.edit(token));
     }
 
+    fn reads_below(&self, queues: &mut [Queue], ports: &mut Ports, limits: &[u64]) -> bool {
+        self.process.reads_below(queues, ports, limits)
+    }
+
     fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked> {
         self.sampled(queues, ports, |process, queues, ports| process.read(queues, ports, elapsed))
     }

@@ -71,6 +71,9 @@ pub trait Process: Send {
     /// Calls [`Kind::edit`].
     fn edit(&mut self, token: &mut [u8]);
 
+    /// Whether its next read phase would take no token at or beyond these indexes, by port. It consumes nothing.
+    fn reads_below(&self, queues: &mut [Queue], ports: &mut Ports, limits: &[u64]) -> bool;
+
     /// Does one read phase. If that isn't blocked, its tokens are consumed and [`Process::fire`] is next.
     fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked>;
 
@@ -223,6 +226,14 @@ impl<K: Kind> Process for Instance<K> {
 
     fn edit(&mut self, token: &mut [u8]) {
         self.kind.edit(&mut self.state, token);
+    }
+
+    fn reads_below(&self, queues: &mut [Queue], ports: &mut Ports, limits: &[u64]) -> bool {
+        drop(self.kind.read(&self.state, &mut Reads { queues, ports, halted: None }));
+        let reached = ports.inputs.iter().map(|port| queues[port.queue].head() + queues[port.queue].taken());
+        let is_below = reached.zip(limits).all(|(reached, &limit)| reached <= limit);
+        ports.rewind(queues);
+        is_below
     }
 
     fn read(&mut self, queues: &mut [Queue], ports: &mut Ports, elapsed: Duration) -> Option<Blocked> {

@@ -56,6 +56,13 @@ impl Channels {
         input.inputs.iter().zip(&permitted.until).filter_map(firings).min().unwrap_or(u64::MAX)
     }
 
+    /// By port, the index below which a sink may read, unless it has read all of that.
+    pub fn rest_of_permit(&self, output: QueueIndex) -> Option<Vec<u64>> {
+        let (input, Permitted { until, .. }) = self.permitted(output)?;
+        let has_more = |(&(index, _), &until): (&(QueueIndex, u64), &u64)| self.queues[index].head() < until;
+        input.inputs.iter().zip(until).any(has_more).then(|| until.clone())
+    }
+
     /// What the log must have, for a sink to read on.
     pub fn claim_input(&mut self, output: QueueIndex) -> Result<Consumed, Diverged> {
         let (input, permitted) = self.permitted(output).expect("it needs permits");

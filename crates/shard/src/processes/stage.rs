@@ -209,6 +209,10 @@ impl Processes {
         Ok(())
     }
 
+    pub fn reads_below(&mut self, index: ProcessIndex, queues: &mut [Queue], limits: &[u64]) -> Result<bool> {
+        self.call(index, |instance, ports| Ok(instance.reads_below(queues, ports, limits)))
+    }
+
     /// Whether the next firing would succeed. Either way it leaves the state and the queues as they were.
     pub fn try_firing(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<bool> {
         let state = self.call(index, |instance, _| instance.save())?;
