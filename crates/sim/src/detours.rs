@@ -14,8 +14,14 @@ const STAGES: [&str; 2] = ["z0", "z1"];
 /// Going from one to another adds, removes, renames or reorders stages.
 const ROUTES: [&[usize]; 5] = [&[], &[0], &[1], &[0, 1], &[1, 0]];
 /// They never tire, since what feeds them does.
-pub const PACES: [Pace; 2] =
-    [Pace { firing_time: 5 * MICROSECOND, nap: None, needed: u64::MAX / 2, fired: 0 }; 2];
+pub const PACES: [Pace; 2] = [Pace {
+    firing_time: 5 * MICROSECOND,
+    nap: None,
+    needed: u64::MAX / 2,
+    fired: 0,
+    run: 0,
+    fired_earlier: 0,
+}; 2];
 
 /// How a network differs from its job's first.
 #[derive(Clone, Copy)]

@@ -8,6 +8,7 @@ use std::time::Duration;
 use kahn_kinds as general;
 use kahn_process::Registry;
 use kahn_process::prelude::*;
+use kahn_protocol::ledger::RunId;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, Time};
 
 pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
@@ -33,6 +34,8 @@ pub struct Meter {
     /// By job and process.
     pub paces: Vec<Vec<Pace>>,
     pub spent: Time,
+    /// The run that is firing.
+    pub run: RunId,
     /// Whether the machine that is firing is slow.
     pub is_slow: bool,
     /// The next process to finish a read phase panics there.
@@ -54,14 +57,24 @@ pub struct Pace {
     pub needed: u64,
     /// Its firings since the job last started.
     pub fired: u64,
+    /// The run that it started in then, and the firings of those before it, which may live on in a partition.
+    pub run: RunId,
+    pub fired_earlier: u64,
 }
 
 impl Pace {
+    pub fn start(&mut self, run: RunId) {
+        if run >= self.run {
+            (self.run, self.fired_earlier) = (run, std::mem::take(&mut self.fired));
+        }
+    }
+
     /// A process that goes far past what is needed of it tires, or endless work would cost endless steps.
-    fn fire(&mut self) -> Time {
-        self.fired += 1;
-        let fatigue = (self.fired.saturating_sub(self.needed + 100) * 20 * MICROSECOND).min(20 * MILLISECOND);
-        let nap = self.nap.take_if(|(firing, _)| *firing == self.fired).map_or(0, |(_, length)| length);
+    fn fire(&mut self, run: RunId) -> Time {
+        let fired = if run < self.run { &mut self.fired_earlier } else { &mut self.fired };
+        *fired += 1;
+        let fatigue = (fired.saturating_sub(self.needed + 100) * 20 * MICROSECOND).min(20 * MILLISECOND);
+        let nap = self.nap.take_if(|(firing, _)| firing == fired).map_or(0, |(_, length)| length);
         self.firing_time.max(fatigue) + nap
     }
 }
@@ -83,7 +96,8 @@ impl<K> Timed<K> {
     fn take_time(&self) {
         check_thread();
         METER.with_borrow_mut(|meter| {
-            meter.spent += meter.paces[self.id[0]][self.id[1]].fire() * if meter.is_slow { 4 } else { 1 }
+            meter.spent +=
+                meter.paces[self.id[0]][self.id[1]].fire(meter.run) * if meter.is_slow { 4 } else { 1 }
         });
     }
 }

@@ -238,7 +238,7 @@ fn draw_pace(random: &mut Rng, needed: u64, longest_quick: Time) -> Pace {
         1..20 => (slow, None),
         _ => (spread(random, MICROSECOND / 2, longest_quick), None),
     };
-    Pace { firing_time, nap, needed, fired: 0 }
+    Pace { firing_time, nap, needed, ..Pace::default() }
 }
 
 impl fmt::Display for Scenario {

@@ -27,6 +27,9 @@ const MIB: u64 = 1 << 20;
 /// have runs, and are between this much and half full.
 const HUGE_PAGES_ABOVE: u64 = 32 * MIB;
 const LARGE_WORKER: u64 = 1 << 30;
+/// The program's pages come in with no allocation, and so unseen. Below this there is little slack for that, so each
+/// fault brings few.
+const SMALL_WORKER: u64 = 256 * MIB;
 /// The pages of the program that a busy worker touches, which come back soon after they are dropped.
 const HOT_CODE_BYTES: u64 = 9 * MIB;
 /// What they come to within seconds, without any allocation, if the kernel maps the file in large pieces.
@@ -76,7 +79,7 @@ struct Gauge {
 impl Gauge {
     fn open(memory: u64, budget: Arc<Budget>) -> Option<Self> {
         let code = program_pages(&std::fs::read_to_string("/proc/self/maps").ok()?, rest as fn() as usize)?;
-        split_mapping(&code);
+        split_mapping(&code, if memory < SMALL_WORKER { 8 << 10 } else { 64 << 10 });
         let (ceiling, statm) = (memory - (memory / 32).max(3 * MIB), File::open("/proc/self/statm").ok()?);
         Some(Self {
             budget,
@@ -159,11 +162,11 @@ impl Gauge {
 
 /// One fault maps a whole piece of the file's cache, of up to 2 MiB, but never beyond a mapping. Stripes with other
 /// advice are mappings of their own.
-fn split_mapping(code: &Range<usize>) {
-    const STRIPE_BYTES: usize = 64 << 10;
-    for start in (code.start.next_multiple_of(STRIPE_BYTES)..code.end).step_by(2 * STRIPE_BYTES) {
+fn split_mapping(code: &Range<usize>, stripe: usize) {
+    let stripe = stripe.max(rustix::param::page_size());
+    for start in (code.start.next_multiple_of(stripe)..code.end).step_by(2 * stripe) {
         // SAFETY: this advice only changes how far the kernel reads ahead.
-        _ = unsafe { madvise(start as *mut _, STRIPE_BYTES.min(code.end - start), Advice::Random) };
+        _ = unsafe { madvise(start as *mut _, stripe.min(code.end - start), Advice::Random) };
     }
 }
 

@@ -147,3 +147,15 @@ fn a_stall_is_reported_in_time_though_a_lap_of_its_chain_takes_seconds() {
     (0..4).for_each(|seed| stall_far_away(seed, 550));
     stall_far_away(0, 1000);
 }
+
+/// A lap takes a message for each crossing. Here 1,200 slow ones stand for 100,000 quick ones.
+#[test]
+#[should_panic(expected = "lasts")]
+fn a_cycle_of_very_many_crossings_is_found_in_time() {
+    let mut draft = Draft::new();
+    let first = draft.add("add", json!({}), []);
+    let last = draft.line(first.clone(), 1200);
+    let fork = draft.add("fork", json!({}), [last]);
+    draft.0.connect_named(format!("{fork}.0"), format!("{first}.0"));
+    simulate(1, &Scenario { message_time: 40 * MILLISECOND, ..draft.finish(format!("{fork}.1")) });
+}

@@ -184,3 +184,9 @@ fn a_sink_that_is_starved_for_good_gets_the_last_quarter_of_the_memory() {
         "{tally}"
     );
 }
+
+#[test]
+#[should_panic(expected = "took no turns")]
+fn pipelines_of_two_tokens_a_second_take_turns() {
+    fit_in_turn(4, 45, Some(2));
+}

@@ -28,3 +28,32 @@ fn a_leader_that_is_cut_off_takes_its_broken_connections_for_no_deaths() {
         drill(seed, 5, AMPLE_MEMORY, &[Pipelines::light(5, 10)], &[after(1, fault, 8)]);
     }
 }
+
+/// The old run goes on by itself, and the new one must not be taken to have made its firings.
+#[test]
+fn a_job_ends_beside_a_run_that_lives_on_in_a_partition() {
+    let job = Pipelines { tokens_a_second: 2000, ring: Some(1), ..Pipelines::light(1, 20) };
+    let seconds = (0..8).map(|seed| {
+        drill(seed, 2, AMPLE_MEMORY, &[job], &[after(1, Fault::Isolate, 20)]).count("virtual seconds")
+    });
+    assert!(seconds.max() < Some(40));
+}
+
+/// A spare loses its power just before it is chosen to replace a slow machine.
+#[test]
+fn a_move_to_a_spare_that_has_just_died_is_recovered() {
+    let job = Pipelines {
+        count: 8,
+        tokens_a_second: 4,
+        firing_time: 10 * MILLISECOND,
+        ring: None,
+        ..Pipelines::light(2, 20)
+    };
+    let cut = |seed| {
+        let traps =
+            [after(5, Fault::SlowMachine, 100), Trap { skips: seed % 12, ..after(0, Fault::PowerCut, 5) }];
+        drill(seed, 3, AMPLE_MEMORY, &[job], &traps)
+    };
+    let tally = (0..36).map(cut).fold(Tally::default(), Tally::merge);
+    assert!(tally.count("runs given to a dead worker") > 0, "{tally}");
+}

@@ -175,7 +175,9 @@ impl World<'_> {
         let is_slow = self.mishaps.slow_machine.0
             == self.workers[worker].as_ref().map(|worker| worker.machine)
             && self.now < self.mishaps.slow_machine.1;
-        METER.with_borrow_mut(|meter| (meter.has_mishap, meter.is_slow) = (is_doomed, is_slow));
+        METER.with_borrow_mut(|meter| {
+            (meter.run, meter.has_mishap, meter.is_slow) = (run, is_doomed, is_slow)
+        });
         let turn = on_own_thread(|| shard.run(clock, |_| {}));
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
             self.mishaps.doomed = None;
@@ -206,7 +208,9 @@ impl World<'_> {
                     let (now, job) = (self.now, self.job_of(run));
                     self.checker(run).go(now, run, shard);
                     METER.with_borrow_mut(|meter| {
-                        shard.processes().for_each(|process| meter.paces[job][process.id as usize].fired = 0);
+                        shard
+                            .processes()
+                            .for_each(|process| meter.paces[job][process.id as usize].start(run));
                     });
                 }
                 shard.obey(clock.now(), order);

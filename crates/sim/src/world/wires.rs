@@ -71,6 +71,14 @@ impl World<'_> {
 
     pub(super) fn send_control(&mut self, worker: usize, link: Link, message: Control) {
         if let Some(&(connection, side)) = self.worker(worker).links.get(&link) {
+            // No leader can know of a death at once, so a run may be given to a worker that has just died.
+            let far = self.connections[connection].workers[1 - side];
+            if let Control::Prepare(plan) = &message
+                && far.is_some_and(|far| self.workers[far].is_none())
+            {
+                self.availability.excuse([self.job_of(plan.run)], self.now);
+                self.tally.add("runs given to a dead worker", 1);
+            }
             self.transmit(connection, side, Packet::Control(message));
         }
     }
