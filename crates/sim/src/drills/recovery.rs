@@ -43,17 +43,17 @@ fn a_job_ends_beside_a_run_that_lives_on_in_a_partition() {
 #[test]
 fn a_move_to_a_spare_that_has_just_died_is_recovered() {
     let job = Pipelines {
-        count: 8,
+        count: 16,
         tokens_a_second: 4,
         firing_time: 10 * MILLISECOND,
         ring: None,
-        ..Pipelines::light(2, 20)
+        ..Pipelines::light(4, 20)
     };
     let cut = |seed| {
         let traps =
-            [after(5, Fault::SlowMachine, 100), Trap { skips: seed % 12, ..after(0, Fault::PowerCut, 5) }];
-        drill(seed, 3, AMPLE_MEMORY, &[job], &traps)
+            [after(5, Fault::SlowMachine, 100), Trap { skips: seed % 24, ..after(0, Fault::PowerCut, 5) }];
+        drill(seed, 7, AMPLE_MEMORY, &[job], &traps)
     };
-    let tally = (0..36).map(cut).fold(Tally::default(), Tally::merge);
+    let tally = (0..96).map(cut).fold(Tally::default(), Tally::merge);
     assert!(tally.count("runs given to a dead worker") > 0, "{tally}");
 }
