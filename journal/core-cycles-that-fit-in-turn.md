@@ -18,4 +18,4 @@ gave the turn to a queue, and a fork's branches then waited for each other.
 A cycle that has waited 3 s gains only the token that frees it. A longer turn was not tried: cycles that share a source would crawl at that token's pace. The drill is
 `paced_pipelines_whose_backlogs_fit_only_in_turn_take_turns`.
 
-**Notes:** It doesn't help if a queue gets under three tokens a second, or a checkpoint has saved the backlogs.
+**Notes:** It doesn't help if a queue gets under three tokens a second, or a checkpoint has saved the backlogs. The drill `pipelines_of_two_tokens_a_second_take_turns` is expected to fail.

@@ -62,9 +62,9 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K53 | Waiting workers hold up `init` | Fixed, on a model of the store | `six_hundred_waiting_workers_soon_leave_the_store_room` |
 | K54 | Long junk is scanned in one firing | Fixed, but open, with no test, for junk between frames that follow each other | `a_long_run_of_junk_is_searched_only_as_its_time_is_played` |
 | K55 | `--no-detection` can hang | No bug: a flag asks for it | |
-| K56 | Two unexplained failures of older builds | Open: neither was kept, or has been seen again | |
+| K56 | Two unexplained failures of older builds | Closed as not reproducible: neither was kept, or has been seen again, so no test can be written to fail | |
 | K57 | The full array cannot be carried through a night | Open: a miss of speed, in the README | |
-| K58 | A worker passes `--memory` | Fixed for a runaway firing and long parameters. Open, in the README but with no test, for a race of up to 2% only; the [backtrace](core-backtrace-passes-the-cap.md) is fixed | `one_firing_cannot_pass_the_cap`, `core/long_parameter_passes_the_cap` |
+| K58 | A worker passes `--memory` | Fixed for a runaway firing, long parameters, [a race of up to 2%](core-resumed-spill-passes-the-cap.md) and [a panic's backtrace](core-backtrace-passes-the-cap.md) | `one_firing_cannot_pass_the_cap`, `core/long_parameter_passes_the_cap` |
 | K59 | Shared rings lie outside the budget | No bug that [could be shown](core-still-open.md): the rings fit in the allocator's slack | `core/shared_rings_pass_the_cap` |
 | K60 | Out of memory has no cycle | Fixed | `known/overdrawn_job_is_out_of_memory_with_no_cycle` |
 | K61 | A job that only just fits is out of memory | Open | `core/observation_needs_more_than_an_eighth_of_room`\* |
@@ -74,7 +74,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K65 | A live job lost 10 s when two machines were cut off | Open: not looked into | |
 | K66 | A finished job keeps used input | Open | `leads/finished_job_keeps_used_input`\* |
 | K67 | Other jobs are blamed for a lost worker | Fixed | `known/lost_worker_is_blamed_on_other_jobs` |
-| K68 | Huge cycles and very many like queues pass the 5 s | For like queues it [could not be shown](core-still-open.md). Open, with no test, for a cycle that crosses shards 100,000 times, which the manual states | |
+| K68 | Huge cycles and very many like queues pass the 5 s | For like queues it [could not be shown](core-still-open.md). Open for a cycle that crosses shards 100,000 times | `a_cycle_of_very_many_crossings_is_found_in_time`\* |
 | K69 | Starved queues take memory from each other | Fixed where nothing moved. That two starved queues take turns while their sink moves is no bug: each step is needed, and reported | `core/growth_of_like_queues_never_ends` |
 | K70 | A large state pauses its process | Open: a miss of speed, in the README | |
 | K71 | A stall goes untold | Fixed for a night that never begins. The rest is no bug: floods are counted, and a store that is down cannot be told | `live/night_that_never_begins_logs_no_stall`, `stalls_that_name_no_sink_leave_sinks_their_own_events` |
