@@ -7,4 +7,4 @@
 - **Test:** `tests/bugs/operator/stop_on_copy_cuts_originals_output_file.py`.
 - **What failed, and what is left:** A store that is put back from a backup has lower run numbers than the label, so its job
   waits, and names the label to delete.
-  In a copy whose live input never reaches the end of the file, `stop` waits for good; `cancel` ends the job.
+  In a copy, `stop` ends once the job has failed, after up to two minutes of retries. The script used to pass if `stop` timed out; it must now end, with the label and without.

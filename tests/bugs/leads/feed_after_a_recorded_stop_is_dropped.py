@@ -49,21 +49,27 @@ def steady(has_worker):
         )
         if has_worker:
             site.worker()
-        feed = site.start(KAHN, "feed", "job", "src", stdin=subprocess.PIPE, bufsize=0)
-        with contextlib.suppress(OSError):
-            for step in range(60):
+        line = KAHN, "feed", "job", "src", "--acks"
+        feed = site.start(*line, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+        for step in range(60):
+            # The worker must come even if the feeder has been refused.
+            with contextlib.suppress(OSError):
                 feed.stdin.write(numbers(100 * step, 100 * step + 100))
-                time.sleep(0.1)
-                if step == 10:
-                    site.kahn("stop", "job")
-                if step == 20 and not has_worker:
-                    site.worker()
+            time.sleep(0.1)
+            if step == 10:
+                site.kahn("stop", "job")
+            if step == 20 and not has_worker:
+                site.worker()
         feed.stdin.close()
-        code, _ = feed.wait(30), site.kahn("wait", "job", check=False)
+        code, wait = feed.wait(30), site.kahn("wait", "job", check=False)
+        acknowledged, saved = int(([0] + feed.stdout.read().split())[-1]), site.saved()
         print(
-            f"a steady feeder, worker up at the stop: {has_worker}; it exits {code} {feed.log.read_text().strip()!r}; {site.saved()} of 48000 bytes are saved"
+            f"a steady feeder, worker up at the stop: {has_worker}; it exits {code} {feed.log.read_text().strip()!r} with "
+            f"{acknowledged} bytes acknowledged; wait exits {wait.returncode}; {saved} of 48000 bytes are saved"
         )
-        return code == 0 and site.saved() < 48000 and "a feeder that the stop cut exited 0"
+        if wait.returncode or saved < acknowledged:
+            return f"wait exits {wait.returncode}, with {saved} of {acknowledged} acknowledged bytes saved"
+        return code == 0 and saved < 48000 and "a feeder that the stop cut exited 0"
 
 
 assert not trial("no stop") and not steady(True), "a control fails"
