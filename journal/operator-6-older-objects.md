@@ -22,4 +22,8 @@ Found by an independent tester (a model).
 
 **Test.** `tests/bugs/operator/older_objects_beside_a_log_in_the_directory_go_unnoticed.py`.
 
-**Cost and limits.** One more sync every 2 s for each process that appends. A copy that is made while workers run may be refused until `init --restored`.
+**Two more holes,** which a third tester (a model) showed. Appends to a journal's log marked nothing, so objects that lacked fed input passed. And the comparison went one way, so an older log beside newer objects passed.
+The mark is now a count that every log of a job raises, first in `marks/begun`, and the objects' count must not be above that.
+The tests are `operator/older_objects_that_lack_fed_input_go_unnoticed.py` and `operator/older_log_beside_newer_objects_in_the_directory_goes_unnoticed.py`.
+
+**Cost and limits.** Two more syncs every 2 s for each log that a process appends to. A copy that is made while workers run may be refused until `init --restored`.

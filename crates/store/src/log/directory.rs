@@ -22,7 +22,7 @@ use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::files::{self, Staged, sync_directory};
 use crate::guard::key_replaced;
-use crate::site::{LOG, MARKS};
+use crate::site::{LOG, MARKS, NAMED_LOGS};
 use crate::{Error, Result, descriptor};
 
 const USUAL_RECORD_BYTES: usize = 16 << 10;
@@ -35,7 +35,7 @@ pub struct DirectoryLog {
     snapshots: PathBuf,
     staging: PathBuf,
     mark: Mark,
-    /// Only the cluster's own log has one.
+    /// The logs that name objects have one.
     witness: Option<Witness>,
     /// The store's descriptor, and the key that it must hold, as text.
     key: Option<(PathBuf, String)>,
@@ -57,7 +57,8 @@ impl DirectoryLog {
         let (root, mark) = (store.join(path), Mark(store.join(MARKS).join(path)));
         let [records, snapshots, staging] = ["records", "snapshots", "staging"].map(|name| root.join(name));
         let key = descriptor.map(|descriptor| (store.join(descriptor::NAME), descriptor.key_text()));
-        let witness = (path == LOG).then(|| Witness::new(store));
+        let witness =
+            (path == LOG || path.starts_with(&format!("{NAMED_LOGS}/jobs/"))).then(|| Witness::new(store));
         Self { root, records, snapshots, staging, mark, witness, key, absence }
     }
 
@@ -68,7 +69,7 @@ impl DirectoryLog {
             .any(|folder| indexes(folder).is_ok_and(|all| !all.is_empty()))
     }
 
-    /// Runs a call on the log, unless the store has a new key or older objects. Says what a missing folder means.
+    /// Runs a call on the log, unless the store has a new key, or its logs and objects differ in age. Says what a missing folder means.
     pub fn checked<T>(&self, call: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
         if let Some((path, key)) = &self.key
             && fs::read_to_string(path).is_ok_and(|descriptor| !descriptor.contains(key))
@@ -103,7 +104,7 @@ impl DirectoryLog {
         }
         if self.claim(index, record, share)? {
             _ = self.mark.set(index);
-            self.witness.iter().for_each(|witness| witness.mark(index));
+            self.witness.iter().for_each(Witness::mark);
             let request = fs::read(&turn).ok().filter(|_| fs::remove_file(&turn).is_ok());
             return Ok(Attempt::Won { request: request.map(Bytes::from) });
         }

@@ -1,7 +1,8 @@
-//! Noticing that the objects have gone back in time, while the log beside them has not.
+//! Noticing that the objects or the logs beside them have gone back in time, while the others have not.
 //!
-//! Every few seconds, an append leaves an empty folder `objects/marks/INDEX`, and once that is durable, notes the
-//! index outside the objects. So objects that lack every folder from the noted one on have been put back.
+//! Every few seconds, an append raises a count, in three steps: an empty folder `marks/begun/COUNT`, another
+//! `objects/marks/COUNT`, and once those are durable, a note outside the objects. So the objects' count lies between
+//! the other two, unless one side has been put back.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use super::mark::Mark;
 use super::padded;
 use crate::error::{At, optional};
 use crate::files::sync_directory;
+use crate::guard::went_back;
 use crate::marks::OLDER;
 use crate::site::{MARKS, OBJECTS};
 use crate::{Error, Result};
@@ -21,6 +23,7 @@ const REST: Duration = Duration::from_secs(2);
 
 pub struct Witness {
     objects: PathBuf,
+    begun: PathBuf,
     noted: Mark,
     checked_at: Mutex<Option<Instant>>,
     marked_at: Mutex<Option<Instant>>,
@@ -29,40 +32,45 @@ pub struct Witness {
 impl Witness {
     pub fn new(store: &Path) -> Self {
         let (noted, (checked_at, marked_at)) = (Mark(store.join(MARKS).join(OBJECTS)), Default::default());
-        Self { objects: store.join(OBJECTS), noted, checked_at, marked_at }
+        Self {
+            objects: store.join(OBJECTS),
+            begun: store.join(MARKS).join("begun"),
+            noted,
+            checked_at,
+            marked_at,
+        }
     }
 
-    /// Fails if the objects are older. The log goes on while they are only out of reach.
+    /// Fails if either is older. The log goes on while the objects are only out of reach.
     pub fn check(&self) -> Result<()> {
-        unless_done_lately(&self.checked_at, || match self.are_older() {
-            // A listing can miss both the folder that comes and the one that goes.
-            Ok(true) if self.are_older()? => Err(Error::unavailable(self.objects.display(), OLDER)),
-            _ => Ok(()),
+        // A listing can miss both the folder that comes and the one that goes.
+        let look = || self.compare().unwrap_or(Ok(0)).map(drop);
+        unless_done_lately(&self.checked_at, || look().or_else(|_| look()).or_else(|_| look()))
+    }
+
+    /// The highest count, or which side is older. The outer error is a failure to look.
+    fn compare(&self) -> Result<Result<u64>> {
+        let count = |folder: &Path| Ok(optional(indexes(folder))?.into_iter().flatten().max());
+        let (noted, found) = (self.noted.get(), count(&self.objects.join(MARKS))?.unwrap_or(0));
+        Ok(match count(&self.begun)? {
+            _ if found < noted && self.objects.is_dir() => {
+                Err(Error::unavailable(self.objects.display(), OLDER))
+            }
+            Some(begun) if begun < found => Err(went_back(self.begun.display())),
+            // An earlier release began none.
+            begun => Ok(begun.unwrap_or(found).max(noted)),
         })
     }
 
-    fn are_older(&self) -> Result<bool> {
-        let noted = self.noted.get();
-        let found = optional(indexes(&self.objects.join(MARKS)))?.unwrap_or_default();
-        Ok(found.into_iter().max().unwrap_or(0) < noted && self.objects.is_dir())
-    }
-
-    /// Has the objects remember that the log has this record. A later append makes up for a failure.
-    pub fn mark(&self, index: u64) {
+    /// Has both sides remember that they have come this far together. A later append makes up for a failure.
+    pub fn mark(&self) {
         _ = unless_done_lately(&self.marked_at, || {
-            if self.are_older()? {
-                return Ok(());
-            }
-            let folder = self.objects.join(MARKS);
-            let name = |index| folder.join(padded(index));
-            if fs::create_dir(&folder).is_ok() {
-                sync_directory(&self.objects)?;
-            }
-            fs::create_dir(name(index)).at(&folder)?;
-            sync_directory(&folder)?;
-            self.noted.set(index).at(&self.noted.0)?;
-            let mut earlier = indexes(&folder)?.into_iter().filter(|&earlier| earlier < index);
-            earlier.try_for_each(|earlier| fs::remove_dir(name(earlier)).at(&folder))
+            let (count, folder) = (self.compare()?? + 1, self.objects.join(MARKS));
+            raise(&self.begun, count)?;
+            drop_earlier(&self.begun, count)?;
+            raise(&folder, count)?;
+            self.noted.set(count).at(&self.noted.0)?;
+            drop_earlier(&folder, count)
         });
     }
 
@@ -73,6 +81,20 @@ impl Witness {
         optional(sync_directory(self.noted.0.parent().expect("it is in the store")))?;
         optional(fs::remove_dir_all(&folder).at(&folder)).map(drop)
     }
+}
+
+fn raise(folder: &Path, count: u64) -> Result<()> {
+    if fs::create_dir(folder).is_ok() {
+        sync_directory(folder.parent().expect("it is in the store"))?;
+    }
+    fs::create_dir(folder.join(padded(count))).at(folder)?;
+    sync_directory(folder)
+}
+
+fn drop_earlier(folder: &Path, count: u64) -> Result<()> {
+    let mut earlier = indexes(folder)?.into_iter().filter(|&earlier| earlier < count);
+    earlier
+        .try_for_each(|earlier| optional(fs::remove_dir(folder.join(padded(earlier))).at(folder)).map(drop))
 }
 
 fn unless_done_lately(done_at: &Mutex<Option<Instant>>, work: impl FnOnce() -> Result<()>) -> Result<()> {
