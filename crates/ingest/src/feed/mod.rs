@@ -82,7 +82,6 @@ impl Feed {
             acknowledge(acknowledged, accepted);
             anyhow::Ok(())
         };
-        tell(acknowledged, self.offset.min(acknowledged.durable)).await?;
         let (committed, mut news) = watch::channel((acknowledged, 0));
 
         let (uploading, mut uploads) = mpsc::channel(UPLOADS_AT_ONCE - 1);
@@ -144,6 +143,7 @@ impl Feed {
         };
         // Commits don't wait for this, and one that fails lets it finish.
         let tell_news = async {
+            tell(acknowledged, self.offset.min(acknowledged.durable)).await?;
             while news.changed().await.is_ok() {
                 let (acknowledged, accepted) = *news.borrow_and_update();
                 tell(acknowledged, accepted).await?;
