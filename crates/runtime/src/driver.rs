@@ -28,7 +28,7 @@ pub(crate) struct Driver {
     storage: Storage,
     bulk: Handle,
     credentials: Credentials,
-    store_names: Vec<String>,
+    store: Store,
     inputs: Inputs,
     lanes: Arc<Lanes>,
     runs: watch::Sender<Runs>,
@@ -47,10 +47,9 @@ impl Driver {
         lanes: Arc<Lanes>,
         runs: watch::Sender<Runs>,
     ) -> Self {
-        let store_names = store.names();
-        let (credentials, storage) = (store.credentials(), Storage::new(store, journal, puts));
+        let (credentials, storage) = (store.credentials(), Storage::new(store.clone(), journal, puts));
         let (links, requests) = Default::default();
-        Self { storage, bulk, credentials, store_names, inputs, lanes, runs, links, requests, accepted: 0 }
+        Self { storage, bulk, credentials, store, inputs, lanes, runs, links, requests, accepted: 0 }
     }
 
     pub fn take_link(&mut self, stream: Stream) {
@@ -96,8 +95,7 @@ impl Driver {
             }
             Action::StartShard(run, seed) => {
                 let (thread, workers) = (seed.plan.slot.thread, self.runs.borrow()[&run].clone());
-                self.lanes
-                    .post(thread, [Mail::Start(run, Box::new(seed), workers, self.store_names.clone())]);
+                self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers, self.store.clone())]);
             }
             Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
             Action::Save(run, thread, saving) => self.lanes.save(run, thread, saving),

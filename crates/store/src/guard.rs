@@ -7,8 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::doubts::{Doubts, Duty};
 use crate::marks::Marks;
 use crate::{Error, Result};
 
@@ -17,6 +18,8 @@ use crate::{Error, Result};
 const REST: Duration = Duration::from_secs(2);
 /// The log must go on while the objects are out of reach, so it waits no longer for them.
 const DETOUR: Duration = Duration::from_millis(500);
+/// Puts wait no longer for a look at the marks, since a listing can hang while they would get through.
+const LOOKING_TIME: Duration = Duration::from_secs(3);
 
 pub fn went_back(place: impl Display) -> Error {
     let cause = "the log has gone back in time, as when it is restored from a backup. Restore its newest backup, or \
@@ -42,6 +45,8 @@ pub struct Guard {
     has_unmarked_appends: AtomicBool,
     is_marking: AtomicBool,
     has_marked: tokio::sync::Mutex<bool>,
+    doubts: Mutex<Doubts>,
+    looking: tokio::sync::Mutex<()>,
 }
 
 impl Guard {
@@ -56,6 +61,8 @@ impl Guard {
             has_unmarked_appends,
             is_marking,
             has_marked,
+            doubts: Doubts::new().into(),
+            looking: Default::default(),
         })
     }
 
@@ -74,7 +81,53 @@ impl Guard {
 
     pub async fn may_delete(&self) -> Result<()> {
         self.may_write()?;
-        self.confirm_lately().await
+        if self.recall().is_err() { self.confirm().await } else { self.confirm_lately().await }
+    }
+
+    /// Makes a put, which fails if it may have gone to older objects than the log's. It would be lost with them.
+    pub async fn put<T>(self: &Arc<Self>, put: impl Future<Output = Result<T>>) -> Result<T> {
+        self.may_write()?;
+        if self.marks.is_none() {
+            return put.await;
+        }
+        if self.recall().is_err() {
+            self.await_look(Instant::now()).await?;
+        }
+        let stored = put.await.inspect_err(|_| self.doubts().note_failure())?;
+        let duty = self.doubts().note_put();
+        match duty {
+            Duty::None => {}
+            Duty::Look => drop(tokio::spawn(self.clone().look(Instant::now()))),
+            Duty::Wait(since) => self.await_look(since).await?,
+        }
+        self.recall().map(|()| stored)
+    }
+
+    async fn await_look(self: &Arc<Self>, asked_at: Instant) -> Result<()> {
+        _ = timeout_at(asked_at + LOOKING_TIME, tokio::spawn(self.clone().look(asked_at))).await;
+        self.may_write().and(self.recall())
+    }
+
+    async fn look(self: Arc<Self>, asked_at: Instant) {
+        let _turn = self.looking.lock().await;
+        if !self.doubts().begin_look(asked_at) {
+            return;
+        }
+        while self.confirm().await.is_err_and(|error| error.is_transient())
+            && self.recall().is_ok()
+            && asked_at.elapsed() < LOOKING_TIME
+        {
+            sleep(LOOKING_TIME / 16).await;
+        }
+        self.doubts().end_look();
+    }
+
+    fn recall(&self) -> Result<()> {
+        self.marks.as_ref().map_or(Ok(()), Marks::recall)
+    }
+
+    fn doubts(&self) -> MutexGuard<'_, Doubts> {
+        self.doubts.lock().expect("no holder panics")
     }
 
     async fn confirm_lately(&self) -> Result<()> {

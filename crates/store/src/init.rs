@@ -5,14 +5,15 @@ use kahn_transport::Credentials;
 
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
-use crate::files::{Staged, off_thread, sync_directory};
+use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
 use crate::log::{Copies, EtcdLog, Witness};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
-use crate::site::{Found, LOG, MARKS, NAMED_LOGS, RESTORED, Root, Save, Site};
+use crate::origin::Lineage;
+use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
 
 /// How to set a store up.
@@ -124,16 +125,16 @@ impl Site {
     /// Replaces the descriptor, and then what etcd records of it. If it is cut short between the two, the store
     /// passes for a copy until it is adopted.
     async fn rewrite(&self, root: &Root, mut found: Found, adoption: Option<Adoption>) -> Result<Found> {
-        let objects = self.objects_of(root, &found).await?;
+        let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
         let claim = if is_elsewhere { Claim::Disregard } else { Claim::None };
+        let marks = self.marks(&mut objects, &mut found, claim).await?;
         let unguarded = |found: &Found, marks: &Option<Marks>| {
             let home = marks.as_ref().map(|marks| marks.home.clone());
             Result::<_>::Ok(
                 self.assemble(objects.clone(), found.clone(), home, Guard::new(None, None))?.log(),
             )
         };
-        let marks = self.marks(&objects, &mut found, claim).await?;
         found.read_only.clone().map_or(Ok(()), Err)?;
         let mut lead = None;
         match (marks, &adoption) {
@@ -155,17 +156,14 @@ impl Site {
             found.descriptor.credentials = Credentials::generate();
         }
         let mut found = self.save(root, found.descriptor, Save::Replace).await?;
-        let marks = self.marks(&objects, &mut found, Claim::Replace).await?;
+        let marks = self.marks(&mut objects.clone(), &mut found, Claim::Replace).await?;
         let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
 
+        let home = marks.as_ref().map(|marks| &*marks.home);
+        Lineage { place: &found.place, objects: &objects, home }.note_restore().await?;
         if let (None, Root::Directory(path)) = (&marks, root) {
             let (marks, witness) = (path.join(MARKS), Witness::new(path));
-            let (path, inode) = (path.clone(), found.place.inode);
             off_thread(&self.location, move || {
-                if let Some(inode) = inode {
-                    Staged::write(&path, &[inode.to_string().as_bytes()])?.replace(&path.join(RESTORED))?;
-                    sync_directory(&path.join(LOG))?;
-                }
                 witness.forget()?;
                 let (own, named) = (marks.join(LOG), marks.join(NAMED_LOGS));
                 optional(std::fs::remove_file(&own).at(&own))?;

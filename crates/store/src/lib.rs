@@ -23,6 +23,7 @@
 
 mod anchor;
 mod descriptor;
+mod doubts;
 mod endpoints;
 mod error;
 mod etcd;
@@ -37,6 +38,7 @@ mod marks;
 mod mounts;
 mod namesakes;
 mod objects;
+mod origin;
 mod patience;
 mod place;
 mod repeats;

@@ -93,6 +93,12 @@ impl Marks {
         }
     }
 
+    /// Fails if the objects were older at the last look.
+    pub fn recall(&self) -> Result<()> {
+        let behind_since = *self.behind_since.lock().expect("no holder panics");
+        behind_since.map_or(Ok(()), |_| Err(Error::unavailable(self.objects.place(""), OLDER)))
+    }
+
     /// Whether a mark that is made from now on shows here, as it would in no copy.
     pub async fn are_arriving(&self) -> Result<bool> {
         let (before, start) = (self.counts().await?, Instant::now());

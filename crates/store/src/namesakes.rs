@@ -2,11 +2,13 @@
 //! file system.
 //!
 //! etcd lists the addresses at which the store has been reached, under `gateways/`: a bucket's servers, or the paths at
-//! which a directory's file system begins. A process that has none of them may write only once it has proof that its
-//! own leads to the same store. It gets that from a known address, or else by seeing another process's mark arrive.
+//! which a directory's file system begins. A process writes to any other only once it has proof that this leads to the
+//! same store. It gets that from a known address, or else by seeing another process's mark arrive.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use object_store::PutMode;
 use tokio::time::timeout;
 
@@ -14,11 +16,11 @@ use crate::descriptor::{self, Descriptor};
 use crate::error::optional;
 use crate::etcd::{Operation, Transaction};
 use crate::files::off_thread;
-use crate::home::Claim;
+use crate::home::{Claim, Home};
 use crate::location::Location;
 use crate::marks::Marks;
 use crate::objects::Objects;
-use crate::site::{Found, Site};
+use crate::site::{Found, MARKS, Site};
 use crate::{Error, Result, s3};
 
 /// The known addresses may be out of this machine's reach.
@@ -29,15 +31,15 @@ const ADVICE: &str =
 
 impl Site {
     /// Fails if another server is seen to have the bucket that this log belongs to. If it may be a copy, returns why
-    /// this process must not write.
+    /// this process must not write. If only some of its addresses may lead to one, `objects` lose those.
     pub async fn refuse_namesake(
         &self,
-        objects: &Objects,
-        marks: &Marks,
+        objects: &mut Objects,
+        home: &Arc<Home>,
         found: &Found,
         claim: Claim,
     ) -> Result<Option<String>> {
-        let (home, place) = (&marks.home, found.place.clone());
+        let place = found.place.clone();
         let own = match self.location {
             Location::S3 { .. } => s3::endpoints(&self.settings)?,
             _ => off_thread(&self.location, move || Ok(Vec::from_iter(place.file_system()))).await?,
@@ -52,34 +54,80 @@ impl Site {
         }
         let listed = run(vec![Operation::range(&start, &end)]).await?;
         let known = Vec::from_iter(listed.found().filter_map(|entry| entry.key.strip_prefix(&start)));
-        let is_known = own.iter().any(|url| known.contains(&url.as_str()));
+        let (mut proved, new): (Vec<_>, Vec<_>) =
+            own.iter().map(String::as_str).partition(|url| known.contains(url));
         // Only a writer says where the original is.
-        if is_known || own.is_empty() || (known.is_empty() && claim == Claim::None) {
+        if new.is_empty() || (known.is_empty() && claim == Claim::None) {
             return Ok(None);
         }
         let original =
             format!("the store at {}, and {} holds that one's log", known.join(","), home.etcd.place());
-        let is_same = match self.location {
-            _ if known.is_empty() => Some(true),
-            Location::S3 { .. } => self.is_bucket_at(objects, &known, &found.descriptor.cluster).await?,
-            // Had it been on another device, it would have been refused by now.
-            _ => home.is_original_in_sight.then_some(true),
-        };
-        if is_same == Some(false) {
-            return Err(Error::refused(&self.location, format!("this is a copy of {original}. {ADVICE}")));
+        let references = if proved.is_empty() { known.clone() } else { proved.clone() };
+        let prove = |url| self.prove(url, &references, objects, home, found);
+        let (mut failure, proofs) = (None, join_all(Vec::from_iter(new.iter().copied().map(prove))).await);
+        for (url, proof) in new.into_iter().zip(proofs) {
+            match proof {
+                Ok(Some(true)) => {
+                    // If etcd takes no writes, the next process looks again.
+                    _ = run(vec![Operation::put(&format!("{start}{url}"), "")]).await;
+                    proved.push(url);
+                }
+                Ok(Some(false)) => {
+                    let cause = format!("at {url}, this is a copy of {original}. {ADVICE}");
+                    return Err(Error::refused(&self.location, cause));
+                }
+                Ok(None) => {}
+                Err(error) => failure = Some(error),
+            }
         }
-        // A store with no mark has no records yet, and whichever is written to first makes the other too old.
-        if is_same.is_none() && marks.in_etcd().await? > 0 && !marks.are_arriving().await? {
-            return Ok(Some(format!(
-                "this may be a copy of {original}. It can only be read until that is in reach or has a worker \
-                 running. {ADVICE}"
-            )));
+        if proved.is_empty() {
+            return failure.map_or(Ok(()), Err).map(|()| {
+                Some(format!(
+                    "this may be a copy of {original}. It can only be read until that is in reach or has a worker \
+                     running. {ADVICE}"
+                ))
+            });
         }
-        // If etcd takes no writes, the next process looks again.
-        for url in &own {
-            _ = run(vec![Operation::put(&format!("{start}{url}"), "")]).await;
+        if proved.len() < own.len() {
+            tracing::warn!(
+                "only {} will be used, since the other S3 addresses are new and give no proof",
+                proved.join(",")
+            );
+            *objects = self.through(&proved).objects().await?;
         }
         Ok(None)
+    }
+
+    /// Whether a new address leads to the same store as the known ones, if that can be told.
+    async fn prove(
+        &self,
+        url: &str,
+        known: &[&str],
+        objects: &Objects,
+        home: &Arc<Home>,
+        found: &Found,
+    ) -> Result<Option<bool>> {
+        let cluster = &found.descriptor.cluster;
+        let (objects, is_same) = match self.location {
+            _ if known.is_empty() => return Ok(Some(true)),
+            Location::S3 { .. } => {
+                // A lone address has just given the descriptor, however slowly.
+                let is_alone = s3::endpoints(&self.settings)?.len() == 1;
+                let own =
+                    if is_alone { Some(objects.clone()) } else { self.bucket_at(&[url], cluster).await };
+                let Some(own) = own else { return Ok(None) };
+                let is_same = self.is_bucket_at(&own, known, cluster).await?;
+                (own, is_same)
+            }
+            // Had it been on another device, it would have been refused by now.
+            _ => (objects.clone(), home.is_original_in_sight.then_some(true)),
+        };
+        if is_same.is_some() {
+            return Ok(is_same);
+        }
+        // A store with no mark has no records yet, and whichever is written to first makes the other too old.
+        let marks = Marks::new(home.clone(), objects.within(MARKS));
+        Ok((marks.in_etcd().await? == 0 || marks.are_arriving().await?).then_some(true))
     }
 
     /// Whether these addresses lead to this very bucket, if that can be told.
@@ -92,13 +140,17 @@ impl Site {
         }
     }
 
-    /// This cluster's bucket at some other addresses, if it can be reached there.
+    /// This cluster's bucket at some addresses, if it can be reached there.
     async fn bucket_at(&self, urls: &[&str], cluster: &str) -> Option<Objects> {
-        let (mut elsewhere, first) = (self.clone(), urls.first()?);
-        elsewhere.settings.0.insert(s3::ENDPOINTS.into(), urls.join(","));
-        let theirs = elsewhere.objects().await.ok()?;
+        let (first, theirs) = (urls.first()?, self.through(urls).objects().await.ok()?);
         let descriptor = timeout(LOOKING_TIME, theirs.get(descriptor::NAME, None)).await.ok()?.ok()?;
         (Descriptor::decode(first, &descriptor).ok()?.cluster == cluster).then_some(theirs)
+    }
+
+    fn through(&self, urls: &[&str]) -> Self {
+        let mut site = self.clone();
+        site.settings.0.insert(s3::ENDPOINTS.into(), urls.join(","));
+        site
     }
 }
 

@@ -18,6 +18,7 @@ use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, NamedLogs};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
 use crate::objects::Objects;
+use crate::origin::Lineage;
 use crate::place::Place;
 use crate::settings::Settings;
 use crate::store::Parts;
@@ -27,8 +28,6 @@ pub const OBJECTS: &str = "objects";
 pub const LOG: &str = "log";
 pub const NAMED_LOGS: &str = "logs";
 pub const MARKS: &str = "marks";
-/// In a directory with its own log, a file with the inode of the objects that were last adopted as a backup.
-pub const RESTORED: &str = "log/restored";
 
 /// A location where a store is, or may be made.
 #[derive(Clone)]
@@ -89,8 +88,8 @@ impl Site {
         let (root, etcd) = (self.root().await?, self.etcd_addresses(options)?);
         let mut found = self.load(&root).await?.ok_or_else(|| self.absent())?;
         self.readdress(&mut found, etcd, options).await?;
-        let objects = self.objects_of(&root, &found).await?;
-        let marks = self.marks(&objects, &mut found, Claim::Disregard).await?;
+        let mut objects = self.objects_of(&root, &found).await?;
+        let marks = self.marks(&mut objects, &mut found, Claim::Disregard).await?;
         if let Some(marks) = &marks {
             marks.check_copy().await?;
         }
@@ -109,8 +108,8 @@ impl Site {
     }
 
     pub async fn open_found(&self, root: &Root, mut found: Found, claim: Claim) -> Result<Store> {
-        let objects = self.objects_of(root, &found).await?;
-        let marks = self.marks(&objects, &mut found, claim).await?;
+        let mut objects = self.objects_of(root, &found).await?;
+        let marks = self.marks(&mut objects, &mut found, claim).await?;
         if let (Some(_), Root::Directory(path)) = (&marks, root.clone()) {
             let cluster = found.descriptor.cluster.clone();
             off_thread(&self.location, move || Ok(Mounts::of_this_user().remember(&path, &cluster))).await?;
@@ -118,25 +117,35 @@ impl Site {
         let home = marks.as_ref().map(|marks| marks.home.clone());
         let guard = Guard::new(found.read_only.clone(), marks);
         guard.confirm().await?;
-        self.assemble(objects, found, home, guard)
+        let lineage = Lineage { place: &found.place, objects: &objects, home: home.as_deref() };
+        let origin = if claim == Claim::IfUnclaimed { lineage.find().await? } else { Default::default() };
+        let store = self.assemble(objects, found, home, guard)?;
+        store.0.origin.get_or_init(|| origin);
+        Ok(store)
     }
 
     /// `None` if the log is in the store's directory. What may be a copy becomes read-only, and a writer waits.
-    pub async fn marks(&self, objects: &Objects, found: &mut Found, claim: Claim) -> Result<Option<Marks>> {
+    /// `objects` lose the addresses that may lead to a copy.
+    pub async fn marks(
+        &self,
+        objects: &mut Objects,
+        found: &mut Found,
+        claim: Claim,
+    ) -> Result<Option<Marks>> {
         if found.descriptor.etcd.is_empty() {
             return Ok(None);
         }
         let etcd = self.etcd(&found.descriptor).await?.into();
         let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?;
-        let marks = Marks::new(home.into(), objects.within(MARKS));
-        match self.refuse_namesake(objects, &marks, found, claim).await? {
+        let home = Arc::new(home);
+        match self.refuse_namesake(objects, &home, found, claim).await? {
             Some(doubt) if claim == Claim::IfUnclaimed => {
                 return Err(Error::unavailable(&self.location, doubt));
             }
             Some(doubt) => found.read_only = Some(Error::refused(&self.location, doubt)),
             None => {}
         }
-        Ok(Some(marks))
+        Ok(Some(Marks::new(home, objects.within(MARKS))))
     }
 
     pub fn assemble(
@@ -175,6 +184,7 @@ impl Site {
             log,
             named_logs,
             copies,
+            origin: Default::default(),
         })))
     }
 

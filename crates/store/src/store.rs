@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
-use std::sync::Arc;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,9 +18,10 @@ use crate::location::Location;
 use crate::log::{Copies, NamedLogs};
 use crate::mounts::Mounts;
 use crate::objects::{DISBELIEF, Objects};
+use crate::origin::Origin;
 use crate::place::Place;
 use crate::settings::Settings;
-use crate::site::{RESTORED, Root, Site};
+use crate::site::{Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
 /// A shared file system may show another machine's files late.
@@ -49,6 +51,8 @@ pub(crate) struct Parts {
     pub named_logs: NamedLogs,
     /// A log in the directory is restored with the objects, and needs none.
     pub copies: Option<Copies>,
+    /// It is known if the store was opened to write.
+    pub origin: OnceLock<Origin>,
 }
 
 impl Store {
@@ -80,21 +84,18 @@ impl Store {
     /// A name is a path such as `jobs/x/out/3-17`. It must not be the folder of another name. A put that
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        self.0.guard.may_write()?;
-        self.0.objects.put(name, chunks).await
+        self.0.guard.put(self.0.objects.put(name, chunks)).await
     }
 
     /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
     /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
-        self.0.guard.may_write()?;
-        self.0.objects.put_unique(name, chunks, read_back).await
+        self.0.guard.put(self.0.objects.put_unique(name, chunks, read_back)).await
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.
     pub async fn put_again(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        self.0.guard.may_write()?;
-        self.0.objects.put_again(name, chunks).await
+        self.0.guard.put(self.0.objects.put_again(name, chunks)).await
     }
 
     /// Makes a put of bytes that another process has been putting since `start`. It waits its turn among this
@@ -228,22 +229,27 @@ impl Store {
         self.0.guard.mark_all().await
     }
 
-    /// Returns when a call has found that this process must [open the store anew](Error::is_superseded).
+    /// Returns when a call has found that this process must [open the store anew](Error::is_superseded). If another
+    /// has been mounted over it, this user's processes wait for that mount from then on.
     pub async fn superseded(&self) -> Error {
-        self.0.guard.superseded().await
+        let error = self.0.guard.superseded().await;
+        if let Some((path, cluster)) = self.hider().await {
+            _ = off_thread(self, move || Ok(Mounts::of_this_user().remember(&path, &cluster))).await;
+        }
+        error
     }
 
-    /// Whether its directory now leads to another cluster's store, as when that has been mounted over it. If so, this
-    /// user's processes wait for that mount from now on.
+    /// Whether its directory now leads to another cluster's store, as when that has been mounted over it.
     pub async fn is_hidden(&self) -> bool {
+        self.hider().await.is_some()
+    }
+
+    /// That directory, and the other cluster.
+    async fn hider(&self) -> Option<(PathBuf, String)> {
         let site = Site { location: self.0.location.clone(), settings: Settings::default() };
-        let Location::Directory(path) = &site.location else { return false };
-        let found = site.load(&Root::Directory(path.clone())).await;
-        let found = found.ok().flatten().map(|found| found.descriptor.cluster);
-        let Some(other) = found.filter(|cluster| cluster != self.cluster_id()) else { return false };
-        let path = path.clone();
-        _ = off_thread(&site.location, move || Ok(Mounts::of_this_user().remember(&path, &other))).await;
-        true
+        let Location::Directory(path) = &site.location else { return None };
+        let cluster = site.load(&Root::Directory(path.clone())).await.ok()??.descriptor.cluster;
+        (cluster != self.cluster_id()).then(|| (path.clone(), cluster))
     }
 
     /// The key with which the cluster's members recognize each other.
@@ -256,14 +262,18 @@ impl Store {
         &self.0.descriptor.cluster
     }
 
+    /// Whether the job with this folder came with a copy or a backup, and so may have run further in the original.
+    pub fn has_inherited(&self, folder: &str) -> bool {
+        self.0.origin.get().is_some_and(|origin| origin.inherited.contains(folder))
+    }
+
     /// Its location, and then what it is known by: its directory's inode and its etcd servers. A copy has none of these,
     /// while one outlasts a rename, a restore or `init --moved`. Any copy may be put at the location, so that is among
-    /// them only if a copy there would have needed `kahn init`. It blocks.
+    /// them only if a copy there would have needed `kahn init`.
     pub fn names(&self) -> Vec<String> {
         let (Place { location, inode, .. }, etcd) = (&self.0.place, &self.0.descriptor.etcd);
-        let restored = std::fs::read_to_string(std::path::Path::new(location).join(RESTORED));
-        let is_adopted =
-            !etcd.is_empty() || inode.is_none() || restored.ok().and_then(|text| text.parse().ok()) == *inode;
+        let is_restored = self.0.origin.get().is_some_and(|origin| origin.is_restored);
+        let is_adopted = is_restored || !etcd.is_empty() || inode.is_none();
         let (own, inode) =
             (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
         [location.clone()].into_iter().chain(own).chain(inode).chain(etcd.clone()).collect()

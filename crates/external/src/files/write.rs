@@ -93,6 +93,11 @@ impl WriteFile {
         }
         let is_new = progress.written == 0 && earlier.is_none();
         if is_new && self.replace {
+            ensure!(
+                !self.run.is_inherited || fs::metadata(&self.path).map_or(true, |file| file.len() == 0),
+                "this job came with a copy or a backup of a store, and the original may have written the file; \
+                 if not, move it away"
+            );
             // Not truncated, since a process that was thought dead may still be writing there.
             fs::remove_file(&self.path)
                 .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
@@ -163,6 +168,19 @@ impl Output {
         Ok(metadata.len())
     }
 
+    fn check_is_at(&self, path: &Path) -> Result<()> {
+        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let named = match fs::metadata(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            named => Some(identity(named?)),
+        };
+        ensure!(
+            named == Some(identity(self.file.metadata()?)),
+            "it has been renamed or swapped; put it back, or start the job again after `kahn rm`"
+        );
+        Ok(())
+    }
+
     /// Its last bytes, if it still ends as this job has written it.
     fn checked_tail(&self, progress: &Progress) -> Result<Vec<u8>> {
         self.length_from(progress.written)?;
@@ -228,7 +246,7 @@ impl Kind for WriteFile {
             (Some(output), Some(token)) => output.write(&self.run, offset, &token),
             (Some(output), None) => output.length_from(offset).and_then(|length| {
                 ensure!(length == offset, other_contents(offset));
-                Ok(())
+                output.check_is_at(&self.path)
             }),
             (None, token) => {
                 token.into_iter().for_each(|token| writes.write(SAVED, token));
@@ -247,7 +265,8 @@ impl Kind for WriteFile {
         let Some(output) = &self.output else { return Ok(()) };
         output
             .checked_tail(progress)
-            .and_then(|_| Ok(output.file.sync_data()?))
+            .and_then(|_| output.check_is_at(&self.path))
+            .and_then(|()| Ok(output.file.sync_data()?))
             .with_context(|| unwritable(&self.path))
     }
 }

@@ -21,6 +21,8 @@ pub struct JobRun {
     /// Where the job's store is, and then what it is known by. It keeps some of those when it is renamed or restored, and
     /// a copy has none.
     pub store: Vec<String>,
+    /// The job came with a copy or a backup of a store, so it may have run further than this one knows.
+    pub is_inherited: bool,
 }
 
 /// Its [`Scope`] ends when this is dropped.

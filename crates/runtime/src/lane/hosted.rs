@@ -16,7 +16,7 @@ use crate::spilling::Spilled;
 
 pub(crate) enum Mail {
     /// With the run's workers, and what the store is known by.
-    Start(RunId, Box<ShardSeed>, Arc<[Contact]>, Vec<String>),
+    Start(RunId, Box<ShardSeed>, Arc<[Contact]>, kahn_store::Store),
     Order(RunId, Order),
     Message(RunId, Message),
     /// A long firing has returned, after this long.

@@ -117,7 +117,8 @@ impl Schedule {
     pub fn post(&mut self, mail: Mail) -> Option<Mail> {
         match mail {
             Mail::Start(run, seed, workers, store) => {
-                let owner = ScopeOwner::new(JobRun { job: seed.plan.folder.clone(), number: run, store });
+                let (job, is_inherited) = (seed.plan.folder.clone(), store.has_inherited(&seed.plan.folder));
+                let owner = ScopeOwner::new(JobRun { job, number: run, store: store.names(), is_inherited });
                 let hosted = Box::new(Hosted::new(run, seed, workers, owner.scope()));
                 self.stopped.extend(self.entries.insert(run, Entry::new(hosted, owner)));
             }

@@ -34,7 +34,7 @@ async fn racers_for_a_new_directory_join_one_cluster() {
     let stores = join_all((0..200).map(|_| async { open(&root).await.unwrap() })).await;
     let identity = |store: &Store| serde_json::to_string(&(store.cluster_id(), store.credentials())).unwrap();
     assert!(stores.iter().all(|store| identity(store) == identity(&stores[0])));
-    assert_eq!(fs::read_dir(&root).unwrap().count(), 3);
+    assert_eq!(fs::read_dir(&root).unwrap().count(), 4);
     assert_eq!([mode(root.join(descriptor::NAME)), mode(root)], [0o600, 0o700]);
 }
 
