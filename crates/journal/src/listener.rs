@@ -12,6 +12,10 @@ const REORDERING: Duration = Duration::from_millis(30);
 /// The frames of a lone antenna that disagrees with the date wait this long for other machines to say which is right.
 const DATE_CHECKED_WITHIN: Duration = Duration::from_secs(1);
 
+/// A listener goes on hearing an antenna for this long after a map has taken it away, since workers follow a map each
+/// at its own moment.
+pub const LINGER: Duration = Duration::from_secs(2);
+
 /// What a listener tells its holder of a station.
 #[derive(Debug)]
 pub enum Heard {

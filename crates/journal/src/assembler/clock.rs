@@ -7,12 +7,15 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::pace::Pace;
 use super::{Arrival, Moment, Rate};
 use crate::Station;
 
 /// How far a frame may be ahead of its station's earlier ones. It is less than a frame may be late by default,
 /// so a wrong time within it makes no gap.
 const LEEWAY: Duration = Duration::from_millis(250);
+/// Clocks that are no further apart than this agree.
+const CLOSE: Duration = Duration::from_millis(100);
 /// How far stations may be apart. A wrong clock is mostly wrong by whole seconds.
 const SPREAD: Duration = Duration::from_millis(900);
 /// A station that has been silent for this long has no say in the time.
@@ -37,16 +40,6 @@ const PROOF_BY_MAJORITY: Duration = Duration::from_secs(2);
 /// The same if nothing else speaks for it.
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
 
-/// One station's progress along a timeline.
-struct Pace {
-    /// The end of its last frame, and when that came.
-    last: (u64, Duration),
-    /// The latest that its clock could then have shown, since the network only delays.
-    ceiling: u64,
-    /// What it would then have shown, by the median delay.
-    typical: u64,
-}
-
 /// Frames whose times agree with each other and with the time that passed between them.
 struct Timeline {
     stations: BTreeMap<Station, Pace>,
@@ -69,26 +62,50 @@ impl Timeline {
     }
 
     fn admits(&self, rate: Rate, Arrival { frame, at, .. }: &Arrival) -> bool {
-        let Some(Pace { last: (end, then), ceiling, .. }) = self.stations.get(&frame.station) else {
+        let Some(pace) = self.stations.get(&frame.station) else {
             return self.running(rate, *at).abs_diff(frame.end()) <= self.spread;
         };
-        frame.end() + self.spread >= *end
-            && frame.position <= ceiling + rate.bytes(at.saturating_sub(*then) + LEEWAY)
+        frame.end() + self.spread >= pace.last.0 && frame.position <= pace.ceiling(rate, *at + LEEWAY)
     }
 
-    fn hear(&mut self, rate: Rate, Arrival { frame, at, .. }: &Arrival) {
-        let (end, length) = (frame.end(), frame.samples.len() as u64);
-        let new = Pace { last: (end, *at), ceiling: end, typical: end };
-        let pace = self.stations.entry(frame.station).or_insert(new);
-        let passed = rate.bytes(at.saturating_sub(pace.last.1));
-        let typical = pace.typical + passed;
-        *pace = Pace {
-            last: (end, *at),
-            ceiling: (pace.ceiling + passed - length / 64).max(end),
-            typical: end.clamp(typical - length / 16, typical + length / 16),
+    /// The other stations that are being heard.
+    fn others(&self, &Arrival { ref frame, at, .. }: &Arrival) -> impl Iterator<Item = &Pace> {
+        let own = frame.station;
+        self.stations
+            .iter()
+            .filter(move |&(&it, pace)| it != own && pace.last.1 + RECENT >= at)
+            .map(|it| it.1)
+    }
+
+    /// Whether a station that was behind has leapt forward, but no further than another or than the `date`. Its clock
+    /// has been set right then, or its packets have a quicker route.
+    fn has_caught_up(&self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival, date: u64) -> bool {
+        self.stations.get(&frame.station).is_some_and(|pace| frame.position > pace.ceiling(rate, *at))
+            && (frame.end().abs_diff(date) <= rate.bytes(CLOSE)
+                || self.others(arrival).any(|other| frame.position <= other.ceiling(rate, *at + CLOSE)))
+    }
+
+    /// Whether a station has sent two frames for one time, and has since been behind itself, most others and the
+    /// `date`. That shows a step back which is too small to show by its size.
+    fn has_slipped(&mut self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival, date: u64) -> bool {
+        let is_behind = |pace: &Pace| frame.end() + rate.bytes(CLOSE) < pace.typical(rate, *at);
+        let has_stepped = |own: &Pace| {
+            let (others, ahead) =
+                (self.others(arrival).count(), self.others(arrival).filter(|it| is_behind(it)));
+            // None may have been heard for a while because the listener was held up.
+            2 * ahead.count() > others || others == 0 && own.has_stepped
         };
+        let is_suspect = |own: &&Pace| is_behind(own) && (own.has_stepped || own.is_contradicted_by(arrival));
+        let has_stepped = self.stations.get(&frame.station).filter(is_suspect).is_some_and(has_stepped)
+            && frame.end().abs_diff(date) > rate.bytes(CLOSE);
+        self.stations.entry(frame.station).and_modify(|own| own.has_stepped = has_stepped);
+        has_stepped
+    }
+
+    fn hear(&mut self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival) {
+        self.stations.entry(frame.station).or_insert_with(|| Pace::new(arrival)).hear(rate, arrival);
         self.first.0 = self.first.0.min(frame.position);
-        (self.heard_at, self.heard_bytes) = (*at, self.heard_bytes + length);
+        (self.heard_at, self.heard_bytes) = (*at, self.heard_bytes + frame.samples.len() as u64);
     }
 
     fn heard_since(&self, since: Duration) -> impl Iterator<Item = u64> {
@@ -96,7 +113,7 @@ impl Timeline {
     }
 
     /// The lower quartile of its stations, since running late only delays a gap and running early makes one.
-    /// One that is far behind half of them has no say, however few they are: a step forward is never admitted, so it
+    /// One that is far behind half of them has no say, however few they are: no step ahead of all is admitted, so it
     /// is the one that has stepped.
     fn reading(&self) -> u64 {
         let mut ends: Vec<_> = self.heard_since(self.heard_at.saturating_sub(RECENT)).collect();
@@ -133,20 +150,32 @@ pub struct Clock {
     believed: Option<Timeline>,
     rivals: Vec<Timeline>,
     first: Option<u64>,
+    reviewed: Moment,
 }
 
 impl Clock {
     pub fn new(rate: Rate, memory: u64) -> Self {
-        Self { rate, memory, is_one_of_many: false, believed: None, rivals: Vec::new(), first: None }
+        let reviewed = Moment { now: Duration::ZERO, date: Duration::ZERO };
+        Self {
+            rate,
+            memory,
+            is_one_of_many: false,
+            believed: None,
+            rivals: Vec::new(),
+            first: None,
+            reviewed,
+        }
     }
 
     pub fn hear(&mut self, arrival: Arrival, fills_hole: bool) -> Verdict {
         let rate = self.rate;
         let skew = self.skew(&arrival);
+        let date = rate.bytes(self.reviewed.date + arrival.at.saturating_sub(self.reviewed.now));
+        let has_slipped = self.believed.as_mut().is_some_and(|it| it.has_slipped(rate, &arrival, date));
         // A frame that fills a hole is just late.
-        let has_stepped = !fills_hole && self.has_stepped_back(&arrival);
-        if let Some(believed) = self.believed.as_mut().filter(|it| it.admits(rate, &arrival) && !has_stepped)
-        {
+        let has_stepped = has_slipped || !fills_hole && self.has_stepped_back(&arrival);
+        let admits = |it: &Timeline| it.admits(rate, &arrival) || it.has_caught_up(rate, &arrival, date);
+        if let Some(believed) = self.believed.as_mut().filter(|it| !has_stepped && admits(it)) {
             believed.hear(rate, &arrival);
             return Verdict::Usable(arrival, skew);
         }
@@ -195,19 +224,18 @@ impl Clock {
         };
         left_at + STEP_AFTER <= *at
             && self.rivals.iter().any(goes_on)
-            && frame.end() + believed.spread
-                < believed.stations[&frame.station].ceiling + self.rate.bytes(*at - left_at)
+            && frame.end() + believed.spread < believed.stations[&frame.station].ceiling(self.rate, *at)
     }
 
     fn skew(&self, Arrival { frame, at, .. }: &Arrival) -> u64 {
         let pace = self.believed.as_ref().and_then(|believed| believed.stations.get(&frame.station));
-        let expected = pace.map(|pace| pace.typical + self.rate.bytes(at.saturating_sub(pace.last.1)));
-        expected.map_or(0, |expected| expected.abs_diff(frame.end()))
+        pace.map_or(0, |pace| pace.typical(self.rate, *at).abs_diff(frame.end()))
     }
 
     /// Changes to a rival that has proved itself, and returns its frames. `reached` is where the journal ends, if
     /// that is known, and `stations` is how many should be heard.
     pub fn review(&mut self, moment: Moment, reached: Option<u64>, stations: usize) -> VecDeque<Arrival> {
+        self.reviewed = moment;
         let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached, stations));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
         let Some(mut timeline) = best.map(|index| self.rivals.remove(index)) else { return VecDeque::new() };

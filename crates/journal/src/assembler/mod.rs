@@ -2,6 +2,7 @@
 
 mod clock;
 mod held;
+mod pace;
 mod senders;
 mod sheets;
 #[cfg(test)]

@@ -246,3 +246,63 @@ fn a_long_lateness_admits_a_slower_route_but_no_step_back() {
     let (gaps, wrong) = night.flaws(0);
     assert_eq!((gaps.first(), wrong, night.flaws(1).0), (Some(&300), vec![], vec![]));
 }
+
+#[test]
+fn a_clock_that_is_set_right_is_heard_again() {
+    for (stations, date_error, error) in
+        [(2, 0, -50), (4, 0, -80), (4, 99 * HOUR, -50), (4, 0, 50), (2, 99 * HOUR, 50)]
+    {
+        let mut night = Night::new(stations, date_error, true);
+        night.assembler.set_lateness(span(SECOND), 1 << 20);
+        night.run(30 * SECOND, |station, now| Some(if station == 0 && now < 1500 { error } else { 0 }));
+        let (gaps, wrong) = night.flaws(0);
+        assert!(gaps.iter().chain(&wrong).all(|&it| it < 1560), "{stations}, {error}: {:?}", gaps.last());
+        assert_eq!(night.journal[&0].len() as u64, night.now as u64 * FRAME);
+    }
+}
+
+/// Each route delays by so many frames, and carries those that are sent within a range.
+fn send_by_routes(night: &mut Night, station: Station, routes: &[(i64, Range<i64>)]) {
+    let now = night.now;
+    for sent in routes.iter().filter(|(delay, sent)| sent.contains(&(now - delay))).map(|it| now - it.0) {
+        let (position, samples) = ((DUSK + sent) as u64 * FRAME, samples(sent, 1).to_vec().into());
+        _ = night.assembler.hear(Frame { station, position, samples }, ([10, 0, 0, 1], 1).into(), span(now));
+    }
+}
+
+#[test]
+fn a_change_of_route_within_the_lateness_costs_nothing() {
+    for (stations, others_delay, date_error) in
+        [(1, 0, 0), (2, 0, 0), (4, 0, 0), (4, 0, 99 * HOUR), (4, 50, 0)]
+    {
+        for routes in [
+            [(50, 0..2000), (0, 2000..9999)],
+            [(80, 0..2000), (0, 1500..9999)],
+            [(0, 0..2000), (50, 2000..9999)],
+            [(0, 0..2000), (50, 1500..9999)],
+        ] {
+            let mut night = Night::new(stations, date_error, true);
+            night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+            for _ in 0..30 * SECOND {
+                send_by_routes(&mut night, 0, &routes);
+                (1..stations).for_each(|it| send_by_routes(&mut night, it, &[(others_delay, 0..9999)]));
+                night.step();
+            }
+            assert_eq!(night.flaws(0), (vec![], vec![]), "{stations}, {others_delay}, {routes:?}");
+            assert!(night.journal[&0].len() as u64 >= 2900 * FRAME);
+        }
+    }
+}
+
+#[test]
+fn a_jump_by_a_fraction_of_a_second_is_a_gap() {
+    for (stations, date_error) in [(2, 0), (4, 0), (4, 99 * HOUR)] {
+        for error in [-15, -50, -85, 30, 50, 85] {
+            let (mut night, fault) = (Night::new(stations, date_error, true), 1500..1900);
+            let error_of = |station, now| Some(if station == 0 && fault.contains(&now) { error } else { 0 });
+            night.run(30 * SECOND, error_of);
+            assert_eq!(night.flaws(0), (fault.collect(), vec![]), "{stations}, {error}");
+            night.assert_lacks(1, 0..0);
+        }
+    }
+}

@@ -115,7 +115,8 @@ impl<W: World> Holder<W> {
             let doubt = state.shelf(station).doubt.clone().unwrap_or(self.started..self.started);
             let starting =
                 (doubt.end.elapsed() < DEAF_AFTER && doubt.start.elapsed() < LONGEST_DOUBT).then_some(0);
-            state.shelf(station).over.or(starting).filter(|_| listens)
+            // One that the map has dropped goes on hearing for a moment.
+            state.shelf(station).over.or(starting.filter(|_| listens))
         };
         if let Some(term) = term {
             self.enter(station, term, from);

@@ -8,10 +8,10 @@ use futures_util::future::join_all;
 use super::Holder;
 use super::vote::is_mistimed;
 use crate::assembler::Choice;
-use crate::block::{FAR, common};
+use crate::block::{FAR, blocks, common};
 use crate::message::Drafts;
 use crate::planted::{Bug, planted};
-use crate::{Block, Digest, Doubt, Epoch, Reply, Request, Station, World};
+use crate::{Block, Digest, Doubt, Epoch, LINGER, Reply, Request, Station, World};
 
 /// A hole of fewer blocks is loss on the way, and no silence.
 const BRIEF: u64 = 10;
@@ -207,11 +207,11 @@ impl<W: World> Holder<W> {
         listeners
     }
 
-    /// Those that a map has dropped since this block.
+    /// Those that a map has dropped, and that may have heard this block.
     fn former_listeners(&self, station: Station, block: Block) -> BTreeSet<SocketAddr> {
         let state = self.lock();
         let dropped = state.plan.dropped.get(&station).into_iter().flatten();
-        dropped.filter(|&(_, &date)| block < date).map(|(&listener, _)| listener).collect()
+        dropped.filter(|&(_, &date)| block < date + blocks(LINGER)).map(|(&listener, _)| listener).collect()
     }
 
     /// Adds the answers of all who may have frames and have not been heard: present and former listeners, and lately

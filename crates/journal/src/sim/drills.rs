@@ -69,6 +69,11 @@ impl Drill {
     fn remap(&self, listeners: &[usize]) {
         let state = &mut *self.sim.lock();
         let date = state.date();
+        for (index, machine) in state.machines.iter_mut().enumerate() {
+            if let Some(life) = machine.life.as_mut().filter(|_| !listeners.contains(&index)) {
+                life.listener.listen_to(&[], |station, heard| life.holder.hear(station, heard));
+            }
+        }
         for (&station, all) in &mut state.listeners {
             let dropped = std::mem::replace(all, listeners.into()).into_iter().filter(|it| !all.contains(it));
             state.dropped.entry(station).or_default().extend(dropped.map(|it| (address(it), date)));

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use kahn_journal::assembler::{Dropped, Moment, Rate};
-use kahn_journal::{Heard, Holder, Listener, Station};
+use kahn_journal::{Heard, Holder, LINGER, Listener, Station};
 use tokio::sync::watch;
 
 use super::Machine;
-use crate::array::AntennaMap;
+use crate::array::{AntennaMap, Route};
 use crate::packets::{self, Expected, Overruns, REJOIN_EVERY, Socket, TooFast, moment};
 
 /// Waking for each packet would cost a third more.
@@ -57,6 +57,8 @@ pub struct Listening {
     tuning: Option<Tuning>,
     /// When a group's socket could last not be opened, if one is missing.
     failed_at: Option<Duration>,
+    /// Until when it keeps the antennas that the map has taken from it.
+    lingers_until: Option<Duration>,
     heard_at: Duration,
     missed_at: Option<Duration>,
 }
@@ -75,6 +77,7 @@ impl Listening {
             maps,
             tuning: None,
             failed_at: None,
+            lingers_until: None,
             heard_at: moment().now,
             missed_at: None,
         }
@@ -84,16 +87,40 @@ impl Listening {
         _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
         self.maps.mark_changed();
         while let Ok(has_changed) = self.maps.has_changed() {
-            if has_changed || self.failed_at.is_some_and(|at| moment().now >= at + REJOIN_EVERY) {
-                let map = self.maps.borrow_and_update().clone();
-                map.into_iter().for_each(|map| self.tune(map));
+            let now = moment().now;
+            let has_lingered = self.lingers_until.take_if(|until| now >= *until).is_some();
+            if has_changed || has_lingered || self.failed_at.is_some_and(|at| now >= at + REJOIN_EVERY) {
+                let (map, has_changed) = {
+                    let map = self.maps.borrow_and_update();
+                    (map.clone(), has_changed || map.has_changed())
+                };
+                if let Some(map) = map {
+                    self.lingers_until = has_changed.then_some(now + LINGER).or(self.lingers_until);
+                    self.tune(self.with_former_routes(&map), has_changed);
+                    if has_changed {
+                        let count = map.listening(self.address).stations.len();
+                        tracing::info!("the map has this worker listen to {count} antennas");
+                    }
+                }
             }
             let nap = self.drain().unwrap_or(IDLE_NAP);
             std::thread::sleep(nap);
         }
     }
 
-    fn tune(&mut self, map: Arc<AntennaMap>) {
+    fn with_former_routes(&self, map: &AntennaMap) -> Arc<AntennaMap> {
+        let (mut map, old) = (map.clone(), self.tuning.as_ref().map(|tuning| &tuning.map));
+        let old = old.filter(|old| self.lingers_until.is_some() && old.sample_rate == map.sample_rate);
+        let listens = |route: &Route| route.listeners.contains(&self.address);
+        for (station, former) in old.iter().flat_map(|old| &old.routes).filter(|(_, route)| listens(route)) {
+            if let Some(route) = map.routes.get_mut(station).filter(|route| !listens(route)) {
+                route.clone_from(former);
+            }
+        }
+        map.into()
+    }
+
+    fn tune(&mut self, map: Arc<AntennaMap>, is_new: bool) {
         let routes = || map.routes.iter().filter(|(_, route)| route.listeners.contains(&self.address));
         let mut groups = BTreeMap::<_, (u64, Vec<IpAddr>)>::from([(None, Default::default())]);
         for (_, route) in routes() {
@@ -103,7 +130,7 @@ impl Listening {
         }
         self.sockets.retain(|group, _| groups.contains_key(group));
         let (rate, mut nap) = (Rate(map.sample_rate), LONGEST_NAP);
-        let is_retry = self.failed_at.take().is_some();
+        self.failed_at = None;
         for (group, (stations, senders)) in groups {
             if let Some(address) = group.filter(|_| !self.sockets.contains_key(&group)) {
                 match Socket::bind(address, &senders) {
@@ -123,7 +150,7 @@ impl Listening {
             socket
                 .advice(bytes_per_second)
                 .into_iter()
-                .filter(|_| !is_retry)
+                .filter(|_| is_new)
                 .for_each(|advice| tracing::warn!("{advice}"));
             nap = nap.min(socket.patience(bytes_per_second) / 8);
         }
@@ -144,9 +171,6 @@ impl Listening {
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
-        if !is_retry {
-            tracing::info!("the map has this worker listen to {} antennas", senders.len());
-        }
         self.tuning = (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap, room, overruns });
     }
 
