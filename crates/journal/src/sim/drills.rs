@@ -67,13 +67,16 @@ impl Drill {
 
     /// Gives every antenna these listeners. Those that are new begin to hear it at their next start.
     fn remap(&self, listeners: &[usize]) {
-        let state = &mut *self.sim.lock();
-        let date = state.date();
-        for (index, machine) in state.machines.iter_mut().enumerate() {
+        let mut news = Vec::new();
+        for (index, machine) in self.sim.lock().machines.iter_mut().enumerate() {
             if let Some(life) = machine.life.as_mut().filter(|_| !listeners.contains(&index)) {
-                life.listener.listen_to(&[], |station, heard| life.holder.hear(station, heard));
+                life.listener
+                    .listen_to(&[], |station, heard| news.push((life.holder.clone(), station, heard)));
             }
         }
+        news.into_iter().for_each(|(holder, station, heard)| holder.hear(station, heard));
+        let state = &mut *self.sim.lock();
+        let date = state.date();
         for (&station, all) in &mut state.listeners {
             let dropped = std::mem::replace(all, listeners.into()).into_iter().filter(|it| !all.contains(it));
             state.dropped.entry(station).or_default().extend(dropped.map(|it| (address(it), date)));
