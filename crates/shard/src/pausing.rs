@@ -6,7 +6,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
 use kahn_protocol::directive::{Doom, Notice};
 use kahn_protocol::light::Home;
-use kahn_protocol::time::Time;
+use kahn_protocol::time::{NEVER, SECOND, Time};
 
 use crate::Shard;
 use crate::index::ProcessIndex;
@@ -18,10 +18,15 @@ use crate::snapshots::Snapshots;
 /// The doom of a process whose next firing is known to fail.
 const STOPPED: Doom = Doom::HangsAt(0);
 
+/// A replay that lasts this long after a trial has failed may be waiting for that firing.
+const SECOND_TRIAL_AFTER: Time = SECOND;
+
 #[derive(Default)]
 pub(crate) struct Pausing {
     is_frozen: bool,
     doomed: BTreeMap<ProcessIndex, Doom>,
+    /// When each process first failed a trial, or [`NEVER`] once it has had another.
+    failed_trials: BTreeMap<ProcessIndex, Time>,
     pub repeating: Option<Repeating>,
 }
 
@@ -55,6 +60,23 @@ impl Shard {
     pub(crate) fn doom(&mut self, id: ProcessId, doom: Doom) {
         if let Some(index) = self.processes.find(id) {
             self.pausing.get_or_insert_default().doomed.insert(index, doom);
+        }
+    }
+
+    /// A trial can fail by chance, in a firing that an earlier run has passed. So each gets a second, if the replay lasts.
+    pub(crate) fn repeat_trials(&mut self) {
+        let Some(Pausing { doomed, failed_trials, .. }) = &mut self.pausing else { return };
+        let due =
+            failed_trials.iter_mut().filter(|(_, at)| self.now >= at.saturating_add(SECOND_TRIAL_AFTER));
+        let again = due.map(|(&index, at)| {
+            *at = NEVER;
+            doomed.insert(index, Doom::FailsAt(0));
+            index
+        });
+        for index in Vec::from_iter(again) {
+            if self.processes[index].wait == Wait::Timer {
+                self.wake_later(index);
+            }
         }
     }
 
@@ -109,7 +131,14 @@ impl Shard {
         match is_sound {
             Ok(true) => return true,
             Ok(false) => {
-                self.pausing.get_or_insert_default().doomed.insert(index, STOPPED);
+                let (is_trial, pausing) = (
+                    matches!(doom, Doom::FailsAt(_)) && !self.processes[index].is_own_sink,
+                    self.pausing.get_or_insert_default(),
+                );
+                pausing.doomed.insert(index, STOPPED);
+                if is_trial {
+                    pausing.failed_trials.entry(index).or_insert(self.now);
+                }
                 self.block(index, Wait::Timer);
             }
             Err(error) => self.fail(index, &error),

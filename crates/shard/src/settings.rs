@@ -15,6 +15,7 @@ impl Shard {
         }
         let answer = match order {
             SettingOrder::AskAboutReplay => {
+                self.repeat_trials();
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
                 SettingAnswer::Replaying(self.is_replaying())

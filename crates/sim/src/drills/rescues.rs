@@ -61,3 +61,13 @@ fn that_pause_lasts_while_a_backlog_is_slowly_saved() {
     let tally = (0..4).map(slow).fold(Tally::default(), Tally::merge);
     assert!(tally.count("looks at a long pause before a failure") > 0, "{tally}");
 }
+
+/// The second panic has every firing of its process tried, and the third strikes a trial that the replay must pass.
+#[test]
+fn a_trial_that_fails_by_chance_does_not_hold_that_checkpoint_up() {
+    let panic = Trap { occasion: Occasion::Ready, skips: 0, delay: 0, fault: Fault::Panic, length: 0 };
+    for seed in 0..200 {
+        let later = [Trap { skips: seed % 2, ..panic }, Trap { skips: seed / 2 % 2, ..panic }];
+        simulate(seed, &failing((400, 100), 50, &later));
+    }
+}
