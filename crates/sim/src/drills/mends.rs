@@ -7,10 +7,10 @@ use crate::Tally;
 use crate::faults::Fault;
 use crate::kinds::OUTSIDE;
 use crate::scenario::{Scenario, Workload};
-use crate::world::World;
+use crate::world::{Habit, World};
 
 /// Each seed's scenario is changed in some way first. With `TRACE`, only that seed runs, and prints all that happens.
-fn mend_often(cancels: bool, change: impl Fn(&mut Scenario) + Sync) -> Tally {
+fn mend_often(habit: Habit, change: impl Fn(&mut Scenario) + Sync) -> Tally {
     let traced = std::env::var("TRACE").ok().map(|seed| seed.parse::<u64>().unwrap());
     let simulate = |seed: u64| {
         let mut random = fastrand::Rng::with_seed(seed);
@@ -25,7 +25,7 @@ fn mend_often(cancels: bool, change: impl Fn(&mut Scenario) + Sync) -> Tally {
         let trace = traced.is_some();
         trace!(trace, 0, "{scenario}");
         let mut world = World::new(&scenario, random, trace);
-        world.cancels_to_mend = cancels;
+        world.habit = habit;
         let run = kahn_process::engine::guarded(|| Ok(world.run().tally));
         let tally = run.unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
         let is_left_over = OUTSIDE.take().values().any(|rows| rows.written.len() > rows.synced);
@@ -45,7 +45,7 @@ fn mend_often(cancels: bool, change: impl Fn(&mut Scenario) + Sync) -> Tally {
 
 #[test]
 fn users_sinks_write_the_same_bytes_in_every_run() {
-    let tally = mend_often(false, |scenario| {
+    let tally = mend_often(Habit::Pauses, |scenario| {
         for Workload { network, graph, .. } in &mut scenario.workloads {
             let kinds = network.processes.iter_mut().map(|process| &mut process.kind);
             let kinds = kinds.chain(graph.processes.iter_mut().map(|process| &mut process.kind));
@@ -58,7 +58,7 @@ fn users_sinks_write_the_same_bytes_in_every_run() {
 
 #[test]
 fn stages_come_and_go_among_backlogs_and_initial_tokens() {
-    let tally = mend_often(false, |_| {});
+    let tally = mend_often(Habit::Pauses, |_| {});
     for reached in [
         "mends that add a stage",
         "mends that remove a stage",
@@ -73,6 +73,19 @@ fn stages_come_and_go_among_backlogs_and_initial_tokens() {
 
 #[test]
 fn a_cancelled_job_repeats_what_it_had_saved_and_is_mended() {
-    let tally = mend_often(true, |_| {});
+    let tally = mend_often(Habit::Cancels, |_| {});
     assert!(tally.count("mends of a cancelled job") > 0, "no cancelled job was mended:\n{tally}");
+}
+
+#[test]
+fn states_and_backlogs_follow_their_processes_to_other_ids() {
+    let tally = mend_often(Habit::Renumbers, |_| {});
+    for reached in [
+        "mends that renumber",
+        "mends that renumber a backlog",
+        "mends that change a stateful stage",
+        "mends afresh",
+    ] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+    }
 }

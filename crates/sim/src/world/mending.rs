@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::{Graph, ProcessId};
-use kahn_protocol::checkpoint::{self, PieceEntry};
-use kahn_protocol::ledger::{Extent, Job, JobChange, JobState};
+use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot};
+use kahn_protocol::ledger::{Checkpoint, Extent, Job, JobChange, JobState, Submission};
 use kahn_protocol::mend::{self, Carried, Difference, Packer, Unaligned, Version};
 
 use super::World;
@@ -17,6 +17,16 @@ use crate::scenario::Workload;
 
 fn has_late_initial(workload: &Workload) -> bool {
     workload.detour.is_some_and(|detour| detour.has_late_initial)
+}
+
+/// How that user goes about it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Habit {
+    Pauses,
+    /// The job is cancelled, where another would have it stand still.
+    Cancels,
+    /// As in `renumbering`.
+    Renumbers,
 }
 
 #[derive(Clone, Copy)]
@@ -43,7 +53,7 @@ impl<'a> World<'a> {
     /// Tries each job's checkpoint as it is, and otherwise asks for one that will do.
     pub(super) fn go_on_mending(&mut self) {
         for index in 0..self.checkers.len() {
-            if self.cancels_to_mend && self.checkers[index].job().state == JobState::Cancelled {
+            if self.habit == Habit::Cancels && self.checkers[index].job().state == JobState::Cancelled {
                 self.resubmit(index);
                 self.mishaps.calm.disturb(Reach::Log, self.now);
             }
@@ -69,6 +79,52 @@ impl<'a> World<'a> {
         self.storage.objects[&extent.object].slice(extent.range.start as usize..extent.range.end as usize)
     }
 
+    /// The submission of the job's next mend, and the object that holds its graph.
+    pub(super) fn next_submission(job: &Job, graph: &Graph) -> (Submission, (String, Bytes)) {
+        let mut submission = job.submission.clone();
+        submission.folder += &format!("/mends/{}", job.mends);
+        let object = submission.attach_graph(graph);
+        submission.folder.clone_from(&job.submission.folder);
+        (submission, object)
+    }
+
+    pub(super) fn read_checkpoint(&self, job: &Job) -> (Vec<PieceEntry>, BTreeMap<ProcessId, Snapshot>) {
+        let mut entries = vec![];
+        for manifest in job.checkpoint.iter().flat_map(|last| &last.manifests) {
+            let (mut own, _) =
+                checkpoint::decode::<Vec<PieceEntry>>(&self.read(manifest)).expect("it can be read");
+            checkpoint::locate(&mut own, manifest);
+            entries.extend(own);
+        }
+        let parts = entries.iter().filter(|entry| entry.tokens.is_none());
+        let snapshots: BTreeMap<_, _> =
+            mend::snapshots(parts.map(|entry| (entry.process, self.read(&entry.extent))))
+                .expect("they can be read");
+        (entries, snapshots)
+    }
+
+    pub(super) fn store_checkpoint(&mut self, job: &Job, carried: Vec<Carried>) -> Option<Checkpoint> {
+        job.checkpoint.as_ref().map(|last| {
+            let mut packer = Packer::new(&job.submission.folder, last, job.mends.into());
+            for carried in carried {
+                match carried {
+                    Carried::Kept(entry) => packer.entries.push(entry),
+                    Carried::New(process, tokens, piece) => {
+                        self.storage.objects.extend(packer.add(process, tokens, &piece))
+                    }
+                    Carried::Moved(entry) => {
+                        let object =
+                            packer.add_moved(&entry, &self.read(&entry.extent)).expect("they are tokens");
+                        self.storage.objects.extend(object)
+                    }
+                }
+            }
+            let (object, checkpoint) = packer.finish(last);
+            self.storage.objects.extend([object]);
+            checkpoint
+        })
+    }
+
     /// Returns whether to try again.
     fn try_to_mend(&mut self, index: usize, job: &Job, wish: Wish<'a>) -> bool {
         let stored = job.submission.graph.as_ref().expect("it was stored");
@@ -90,10 +146,7 @@ impl<'a> World<'a> {
                 workload
             }
         };
-        let mut submission = job.submission.clone();
-        submission.folder += &format!("/mends/{}", job.mends);
-        let graph = submission.attach_graph(&new);
-        submission.folder.clone_from(&job.submission.folder);
+        let (submission, graph) = Self::next_submission(job, &new);
         let versions = [
             Version { graph: &old, submission: &job.submission },
             Version { graph: &new, submission: &submission },
@@ -102,17 +155,7 @@ impl<'a> World<'a> {
             self.end_pause(index, job);
             return false;
         };
-        let mut entries = vec![];
-        for manifest in job.checkpoint.iter().flat_map(|last| &last.manifests) {
-            let (mut own, _) =
-                checkpoint::decode::<Vec<PieceEntry>>(&self.read(manifest)).expect("it can be read");
-            checkpoint::locate(&mut own, manifest);
-            entries.extend(own);
-        }
-        let parts = entries.iter().filter(|entry| entry.tokens.is_none());
-        let snapshots: BTreeMap<_, _> =
-            mend::snapshots(parts.map(|entry| (entry.process, self.read(&entry.extent))))
-                .expect("they can be read");
+        let (entries, snapshots) = self.read_checkpoint(job);
         let carried = match difference.carry(job, &entries, &snapshots) {
             Ok(carried) => carried,
             Err(why) if why.is::<Unaligned>() => {
@@ -125,7 +168,7 @@ impl<'a> World<'a> {
                     if self.random.u32(..8) == 0 {
                         return false;
                     }
-                    if self.cancels_to_mend {
+                    if self.habit == Habit::Cancels {
                         self.change_job(index, JobChange::Cancel);
                         self.change_job(index, JobChange::ResumeToPause(difference.affected(), None));
                     } else {
@@ -172,30 +215,16 @@ impl<'a> World<'a> {
             self.tally.add("mends that hand on a backlog", entries.iter().any(is_handed_on).into());
         }
         self.storage.objects.extend([graph]);
-        let checkpoint = job.checkpoint.as_ref().map(|last| {
-            let mut packer = Packer::new(&job.submission.folder, last, job.mends.into());
-            for carried in carried {
-                match carried {
-                    Carried::Kept(entry) => packer.entries.push(entry),
-                    Carried::New(process, tokens, piece) => {
-                        self.storage.objects.extend(packer.add(process, tokens, &piece))
-                    }
-                    Carried::Moved(entry) => {
-                        let object =
-                            packer.add_moved(&entry, &self.read(&entry.extent)).expect("they are tokens");
-                        self.storage.objects.extend(object)
-                    }
-                }
-            }
-            let (object, checkpoint) = packer.finish(last);
-            self.storage.objects.extend([object]);
-            checkpoint
-        });
-        self.checkers[index].note_mend(workload, change, checkpoint.as_ref(), &self.storage.objects);
+        let roundabout = match self.habit {
+            Habit::Renumbers => self.mend_by_way_of_other_ids(index, job, versions),
+            _ => None,
+        };
+        let mend = roundabout.unwrap_or_else(|| difference.record(job, self.store_checkpoint(job, carried)));
+        self.checkers[index].note_mend(workload, change, mend.checkpoint.as_ref(), &self.storage.objects);
         self.tally.add(if job.pause.is_some() { "mends after a pause" } else { "mends without a pause" }, 1);
         let was_stopped = job.pause.as_ref().is_some_and(|pause| pause.stopped.is_some());
         self.tally.add("mends of a cancelled job", was_stopped.into());
-        self.change_job(index, JobChange::Mend(difference.record(job, checkpoint).into()));
+        self.change_job(index, JobChange::Mend(mend.into()));
         self.mishaps.calm.disturb(Reach::Log, self.now);
         false
     }

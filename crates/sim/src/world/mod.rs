@@ -5,6 +5,7 @@ mod disk;
 mod lane;
 mod mending;
 mod mishaps;
+mod renumbering;
 mod storage;
 mod wires;
 mod worker;
@@ -16,6 +17,7 @@ use kahn_core::io::{Closing, Input, Request, Ticket};
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
+pub use self::mending::Habit;
 use self::mishaps::Mishaps;
 use self::storage::Storage;
 use self::wires::Connection;
@@ -102,8 +104,7 @@ pub struct World<'a> {
     mishaps: Mishaps,
     /// By job: what a user is about to change, the next last.
     mends: BTreeMap<usize, Vec<mending::Wish<'a>>>,
-    /// Whether that user cancels a job, where another would have it stand still.
-    pub cancels_to_mend: bool,
+    pub habit: Habit,
     /// By job.
     checkers: Vec<Checker<'a>>,
     availability: Availability,
@@ -140,7 +141,7 @@ impl<'a> World<'a> {
             storage: Storage::new(log_length),
             mishaps: Mishaps::new(scenario),
             mends: BTreeMap::new(),
-            cancels_to_mend: false,
+            habit: Habit::Pauses,
             checkers: scenario
                 .workloads
                 .iter()
