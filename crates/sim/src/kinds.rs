@@ -17,6 +17,8 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
         ($($kind:ident)*) => { $(registry.add::<Timed<general::$kind>>();)* };
     }
     add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Tail Fork Deal Switch Gather Select Merge);
+    let fork = *registry.get("fork").expect("it has just been added");
+    registry.add_entry(kahn_process::KindEntry { name: "users_fork", runs_other_code: true, ..fork });
     registry.add::<Timed<Churn>>().mark_built_in().add::<Outside>().trust_all();
     Arc::new(registry)
 });

@@ -43,15 +43,23 @@ fn mend_often(habit: Habit, change: impl Fn(&mut Scenario) + Sync) -> Tally {
     tally
 }
 
+fn replace_kind(scenario: &mut Scenario, old: &str, new: &str) {
+    for Workload { network, graph, .. } in &mut scenario.workloads {
+        let kinds = network.processes.iter_mut().map(|process| &mut process.kind);
+        let kinds = kinds.chain(graph.processes.iter_mut().map(|process| &mut process.kind));
+        kinds.filter(|kind| *kind == old).for_each(|kind| *kind = new.into());
+    }
+}
+
+#[test]
+fn branches_of_users_code_end_and_are_mended() {
+    let tally = mend_often(Habit::Pauses, |scenario| replace_kind(scenario, "fork", "users_fork"));
+    assert!(tally.count("mends that changed output") > 0, "no mend changed any output:\n{tally}");
+}
+
 #[test]
 fn users_sinks_write_the_same_bytes_in_every_run() {
-    let tally = mend_often(Habit::Pauses, |scenario| {
-        for Workload { network, graph, .. } in &mut scenario.workloads {
-            let kinds = network.processes.iter_mut().map(|process| &mut process.kind);
-            let kinds = kinds.chain(graph.processes.iter_mut().map(|process| &mut process.kind));
-            kinds.filter(|kind| *kind == "sink").for_each(|kind| *kind = "outside".into());
-        }
-    });
+    let tally = mend_often(Habit::Pauses, |scenario| replace_kind(scenario, "sink", "outside"));
     assert!(tally.count("mends that changed output") > 0, "no mend changed any output:\n{tally}");
     assert!(tally.count("growths: for the log") > 0, "every queue held its sink back:\n{tally}");
 }
