@@ -39,3 +39,5 @@ Found by earlier testers (models): K16, K18 and K20.
 - **Cause:** It fired only if its permit covered the most that it had declared, or all that had arrived, and more had always arrived during the commit.
 - **Fix:** Its read phase is then tried first, and it fires if that stays within the permit.
 - **Cost:** Such a firing's `read` is called twice.
+- **Test of what is left:** `tests/bugs/operator/slow_start_of_own_sink_outlives_its_run.py`, which is expected to fail. For a worker that is still connected it could be fixed: the worker would report a `start` that
+  outlives its run, and the job's next `Fresh` would wait for it. That was not built, and it would let a `start` that never returns hold the job until its worker is restarted.

@@ -21,6 +21,7 @@ fn has_late_initial(workload: &Workload) -> bool {
 
 /// How that user goes about it.
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[allow(dead_code, reason = "only drills have the other habits")]
 pub enum Habit {
     Pauses,
     /// The job is cancelled, where another would have it stand still.
