@@ -16,3 +16,4 @@
 - **Test:** `test_a_global_whose_name_is_computed_is_sent` and `test_a_global_that_was_not_sent_fails_by_name`, which both failed before.
 - **Cost:** The names of a script's globals are part of a stage that calls `globals`. If they differ at another submission, that is another network.
 - **What is left:** `type(it)` and `is` cannot be intercepted, so a stage that only asks those of an unsent global gets another answer than in its script.
+- **What failed:** At first `isinstance` counted as a use, so a search of `globals()` for functions failed on any bystander, as a new tester (a model) showed. The stand-in now knows its class: `tests/bugs/clients/search_of_globals_fails_on_a_bystander.py`.

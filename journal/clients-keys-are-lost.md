@@ -6,3 +6,7 @@
 - **Fix:** After unpacking, every table is asked for its own keys. If one is lost, the stage is unpacked again, with classes that begin with the methods of the first try. If one is still lost, it is refused.
 - **Test:** `tests/bugs/clients/table_keyed_by_own_objects_loses_its_keys.py`, and `test_classes_are_as_they_were_defined`.
 - **What failed:** Rehashing in place was the first idea, but a `frozenset` cannot be changed.
+
+## The fix refused a sparse matrix
+
+A new tester (a model) showed that the check used a subclass's own `for` and `in`. It now uses those of `dict` and `set`: `tests/bugs/clients/sparse_matrix_is_refused.py`.

@@ -187,3 +187,18 @@ def test_restored_functions_are_themselves_unless_their_variables_have_changed()
 
 def closure(function):
     return [cell.cell_contents for cell in function.__closure__ or ()]
+
+
+@pytest.mark.xfail(reason="the object comes back as the constant, and the array as a copy", strict=True)
+def test_an_object_and_the_state_go_on_sharing_an_array():
+    class Scaler:
+        def __init__(self):
+            self.gains = np.ones(2)
+
+    stage = stage_of(list)
+    stage.scaler = Scaler()
+    instance = Instance(pack(stage)[0])
+    instance.open()
+    instance.state.scaler, instance.state.gains = instance.stage.scaler, instance.stage.scaler.gains
+    instance.restore(instance.save())
+    assert instance.state.scaler.gains is instance.state.gains

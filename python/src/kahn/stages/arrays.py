@@ -36,11 +36,15 @@ class Arrays:
         }
         return Arrays(shared) if shared else None
 
+    def owners(self) -> set[int]:
+        """The `id`s of the arrays whose memory has been met."""
+        return {*self._spans, *self._shared}
+
     def reduce(self, value: Array | np.void) -> Any:
         view = np.asarray(value)
         if view.nbytes == 0:
             return NotImplemented
-        owner, buffer = (value, None) if type(value) is np.ndarray and value.base is None else _owner_of(view)
+        owner, buffer = (value, None) if type(value) is np.ndarray and value.base is None else owner_of(view)
         if id(owner) in self._shared or buffer is not None:
             return self._as_view(value, owner, buffer)
         # A masked array's own pickle has only a soft copy of its mask.
@@ -49,7 +53,7 @@ class Arrays:
         if isinstance(mask := getattr(value, "_mask", None), np.ndarray) and isinstance(
             value, np.ma.MaskedArray
         ):
-            if id(_owner_of(mask)[0]) in self._shared:
+            if id(owner_of(mask)[0]) in self._shared:
                 return self._as_view(value, owner, buffer)
             self.reduce(mask)
         self._spans.setdefault(id(owner), (owner, []))[1].append(
@@ -127,7 +131,7 @@ class _Blank:
         return np.zeros, (self._size, "u1")
 
 
-def _owner_of(view: Array) -> tuple[Array, Any]:
+def owner_of(view: Array) -> tuple[Array, Any]:
     """The array that a view was cut from, and the buffer of Python's that that lies in, if it can change."""
     owner, step = view, view.base
     while step is not None and not isinstance(step, bytearray | array.array):

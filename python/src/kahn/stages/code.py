@@ -28,7 +28,7 @@ class Code:
         """By the id with which each was packed."""
         self.functions = [made for made in unpacker.made if isinstance(made, FunctionType)]
         for function in self.functions:
-            mark_unsent(function.__globals__)
+            mark_unsent(function.__globals__, self.classes.values())
         self._parts: dict[Name, Any] = {}
         # No `id` among the names may pass to another object.
         self._kept: list[object] = []

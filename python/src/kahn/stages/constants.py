@@ -5,17 +5,31 @@ import contextlib
 import enum
 import itertools
 import pickle
+import random
 import zlib
+from collections.abc import Iterable
 from types import FunctionType, SimpleNamespace
 from typing import Any
 
 import numpy as np
 
+from .arrays import owner_of
 from .code import Code
 from .outside import attributes_of, values_of
 
 Place = tuple[str | int, ...]
 """The name of a global or an attribute, and then the keys and numbers that lead from there to an object."""
+
+CONTAINERS = (
+    dict,
+    list,
+    set,
+    bytearray,
+    collections.deque,
+    SimpleNamespace,
+    random.Random,
+    np.random.Generator,
+)
 
 MOST_ITEMS = 200_000
 MOST_CONSTANTS = 20_000
@@ -33,6 +47,8 @@ class Constants:
         self._places: dict[int, Place] = {}
         if code:
             self._find(collections.deque(((name,), value) for (name, _), value in values_of(code)))
+        # By a constant's `id`: the arrays and containers that it holds, by theirs. An object would rather stay itself.
+        self._parts: dict[int, dict[int, object]] = {}
         self._first = {id(it): self._contents(it) for it in self._objects.values()}
         self._by_sum: dict[tuple[object, int | None], list[object]] = collections.defaultdict(list)
         for it in self._objects.values():
@@ -80,17 +96,22 @@ class Constants:
             contents.dump(_data_of(value))
         except Exception:  # noqa: BLE001
             return None, []
+        self._parts[id(value)] = contents.parts if isinstance(value, FunctionType) else {}
         return contents.crc, contents.held
 
     def has(self, value: object) -> bool:
         return id(value) in self._places
 
-    def unchanged(self) -> dict[int, tuple[Place, int | None]]:
-        """The arguments of `find`, by the object's `id`."""
+    def parts(self, keys: Iterable[int]) -> set[int]:
+        """The `id`s of what these constants hold that can change."""
+        return {part for key in keys for part in self._parts[key]}
+
+    def unchanged(self, copied: set[int]) -> dict[int, tuple[Place, int | None]]:
+        """The arguments of `find`, by the object's `id`. One that holds something which is `copied` would be parted from it."""
         holders, changed = collections.defaultdict(list), []
         for value in self._objects.values():
             checksum, held = first = self._first[id(value)]
-            if checksum is None or self._contents(value) != first:
+            if checksum is None or self._contents(value) != first or copied & self._parts[id(value)].keys():
                 changed.append(id(value))
             for other in held:
                 holders[other].append(id(value))
@@ -135,6 +156,7 @@ class _Contents(pickle.Pickler):
         self._names, self._places, self._bytes = names, places, 0
         self.crc = 0
         self.held: list[int] = []
+        self.parts: dict[int, object] = {}
 
     def write(self, data: Any) -> None:
         self._count(memoryview(data).nbytes)
@@ -154,4 +176,13 @@ class _Contents(pickle.Pickler):
             return 0
         if isinstance(value, np.ndarray):
             self._count(value.nbytes // 2)
+            if value.flags.writeable:
+                owner, _ = owner_of(value)
+                self.parts[id(owner)] = owner
+        elif id(value) not in self._names and (
+            isinstance(value, CONTAINERS)
+            or id(type(value)) in self._names
+            and not isinstance(value, tuple | enum.Enum)
+        ):
+            self.parts[id(value)] = value
         return repr(self._names[id(value)][:2]) if id(value) in self._names else None

@@ -2,6 +2,9 @@
 times. Those that it seems to look up are, and any other is there by name and fails the stage that uses it."""
 
 import dis
+import sys
+import types
+from collections.abc import Iterable
 from types import CodeType, FunctionType
 from typing import Any, NoReturn
 
@@ -10,7 +13,7 @@ from ..errors import StageError
 UNSENT = "__unsent__"
 
 OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
-USES = """getattribute setattr call bool int float complex index str repr format hash len iter contains getitem setitem
+USES = """setattr call bool int float complex index str repr format hash len iter contains getitem setitem
 eq ne lt le gt ge neg pos abs invert round fspath enter exit"""
 
 
@@ -42,7 +45,9 @@ def reflected(function: FunctionType, stages_texts: set[str]) -> dict[str, objec
         or isinstance(value, FunctionType | type)
         and name.startswith(texts)
     }
-    return sent | {UNSENT: sorted(name for name in names if not _is_interpreters(name))}
+    return sent | {
+        UNSENT: {name: _lineage(names[name]) for name in sorted(names) if not _is_interpreters(name)}
+    }
 
 
 def _is_interpreters(name: str) -> bool:
@@ -50,18 +55,45 @@ def _is_interpreters(name: str) -> bool:
     return name.startswith("__") or name.startswith("_") and name.strip("_i0123456789") == ""
 
 
-def mark_unsent(names: dict[str, Any]) -> None:
-    for name in names.get(UNSENT, []):
-        names.setdefault(name, Unsent(name))
+def _lineage(value: object) -> str:
+    """The names of its class and of that one's bases."""
+    return " ".join(map(_name_of, type(value).__mro__))
+
+
+def _name_of(kind: type) -> str:
+    return f"{kind.__module__}:{kind.__qualname__}"
+
+
+def mark_unsent(names: dict[str, Any], classes: Iterable[type]) -> None:
+    """`classes` are the stage's own."""
+    unsent = names.get(UNSENT, {})
+    known = {
+        _name_of(kind): kind
+        for kind in [*vars(types).values(), *classes]
+        if unsent and isinstance(kind, type)
+    }
+    for name, lineage in unsent.items():
+        names.setdefault(name, Unsent(name, lineage, known))
 
 
 class Unsent:
-    def __init__(self, name: str) -> None:
-        object.__setattr__(self, "name", name)
+    def __init__(self, *facts: object) -> None:
+        object.__setattr__(self, "facts", facts)
+
+    def __getattribute__(self, attribute: str) -> object:
+        """It answers `isinstance`, with the nearest of its classes that the stage could name."""
+        if attribute != "__class__":
+            _fail(self)
+        _, lineage, known = object.__getattribute__(self, "facts")
+        for name in lineage.split():
+            module, _, title = name.partition(":")
+            if isinstance(kind := known.get(name) or getattr(sys.modules.get(module), title, None), type):
+                return kind
+        return object
 
 
-def _fail(unsent: Unsent, *_: object, **__: object) -> NoReturn:
-    name = object.__getattribute__(unsent, "name")
+def _fail(unsent: Unsent, *_arguments: object, **_keywords: object) -> NoReturn:
+    name, *_ = object.__getattribute__(unsent, "facts")
     raise StageError(
         f"the global `{name}` was found through `globals()`, but is not sent to workers; "
         "put what the stage looks up in a dict, and use that"

@@ -30,9 +30,15 @@ class Gone(Exception):
 
 
 def dumps(value: object, code: Code, constants: Constants) -> bytes:
-    _Saver(file := io.BytesIO(), code, constants, arrays := Arrays()).dump(value)
+    copied: set[int] = set()
+    while True:
+        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := Arrays(), copied)).dump(value)
+        if not (more := saver.copied_parts() - copied):
+            break
+        copied |= more
+    del saver
     if shared := arrays.again():
-        _Saver(file := io.BytesIO(), code, constants, shared).dump(value)
+        _Saver(file := io.BytesIO(), code, constants, shared, copied).dump(value)
     return file.getvalue()
 
 
@@ -51,11 +57,19 @@ class _Part:
 
 
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays) -> None:
+    def __init__(
+        self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays, copied: set[int]
+    ) -> None:
         super().__init__(file)
+        self._copied = copied
         self._names, self._constants, self._arrays = code.names, constants, arrays
         self._unchanged: dict[int, tuple[Place, int | None]] | None = None
         self._sets: dict[int, Ordered] = {}
+
+    def copied_parts(self) -> set[int]:
+        """What it has saved, though a constant holds it too."""
+        parts = self._constants.parts(self._unchanged or {})
+        return parts and parts & {*self.memo.copy(), *self._arrays.owners(), *self._sets}
 
     def persistent_id(self, value: Any) -> object:
         """The only hook that sees a set."""
@@ -68,7 +82,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             return _Part, (name,)
         if self._constants.has(value):
             if self._unchanged is None:
-                self._unchanged = self._constants.unchanged()
+                self._unchanged = self._constants.unchanged(self._copied)
             if reference := self._unchanged.get(id(value)):
                 place, checksum = reference
                 return _constant, (kind_of(value), checksum, *place)

@@ -74,8 +74,13 @@ class Unpacker(pickle.Unpickler):
 
     def lost_key(self) -> type | None:
         """The type of a key that its own dict or set does not find."""
-        tables = [it for it in self.memo.copy().values() if issubclass(type(it), dict | set | frozenset)]
-        return next((type(key) for table in tables for key in table if key not in table), None)
+        # A subclass may mean anything by `for` and `in`.
+        kinds: list[Any] = [dict, set, frozenset]
+        tables = [
+            (kind, it) for it in self.memo.copy().values() for kind in kinds if issubclass(type(it), kind)
+        ]
+        lost = (key for kind, it in tables for key in kind.__iter__(it) if not kind.__contains__(it, key))
+        return next(map(type, lost), None)
 
     def persistent_load(self, built: object) -> object:
         return built
