@@ -177,8 +177,7 @@ class _Contents(pickle.Pickler):
         if isinstance(value, np.ndarray):
             self._count(value.nbytes // 2)
             if value.flags.writeable:
-                owner, _ = owner_of(value)
-                self.parts[id(owner)] = owner
+                self.parts |= {id(it): it for it in owner_of(value) if it is not None}
         elif id(value) not in self._names and (
             isinstance(value, CONTAINERS)
             or id(type(value)) in self._names
