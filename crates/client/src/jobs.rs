@@ -8,6 +8,7 @@ use kahn_network::{ChannelSpec, Graph, GraphChannel, GraphProcess, Network, Proc
 use kahn_process::Registry;
 use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission};
 
+use crate::earlier::is_earlier_form;
 use crate::{Client, bad_input};
 
 impl Client {
@@ -91,12 +92,18 @@ impl Client {
         let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
         // It changes no output, and the job keeps its own.
         new.lockstep = old.lockstep;
+        let is_earlier = is_earlier_form(&old, &new);
+        let own_graph = is_earlier.then(|| job.submission.resolve(&old, registry)).transpose()?;
+        let graph = own_graph.as_ref().unwrap_or(graph);
         // Earlier builds stored paths as they were given.
-        let conflict = if old != new && old != *as_given {
+        let conflict = if old != new && old != *as_given && !is_earlier {
             Some(format!("a different network: {}", difference(&old, &new)))
         } else {
             let mut kinds = submission.kinds.iter().filter(|_| !job.state.is_final());
-            let changed = kinds.find(|&(kind, version)| job.submission.kinds.get(kind) != Some(version));
+            let changed = kinds.find(|&(kind, version)| {
+                job.submission.kinds.get(kind).is_some_and(|own| own != version)
+                    && job.submission.stand_in(kind, registry).is_none()
+            });
             changed.map(|(kind, _)| format!("another version of the kind `{kind}`"))
         };
         if let Some(conflict) = conflict {

@@ -20,6 +20,7 @@ mod client;
 mod damage;
 mod demand;
 mod destination;
+mod earlier;
 mod export;
 mod freeing;
 mod history;

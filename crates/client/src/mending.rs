@@ -38,8 +38,8 @@ impl Client {
         let kept = earlier.processes.iter().filter(|process| !is_afresh(&process.name));
         let mut network = network.with_file_sums(kept, registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
-        let (graph, json) = (network.resolve(registry).map_err(bad_input)?, Bytes::from(network.to_json()));
-        let old = &job.submission;
+        let (old, json) = (&job.submission, Bytes::from(network.to_json()));
+        let graph = old.with_stand_ins(&network, registry).resolve(registry).map_err(bad_input)?;
         let folder = format!("{}/mends/{:016x}", old.folder, fastrand::u64(..));
         let mut new = Submission::new(folder, &network, &json, &graph, registry);
         if (old.network.crc, &old.kinds, &old.code) == (new.network.crc, &new.kinds, &new.code)
@@ -63,7 +63,8 @@ impl Client {
     }
 
     async fn graph(&self, job: &Job, registry: &Registry) -> Result<Graph> {
-        if let Some(graph) = self.stored_graph(job).await? {
+        if let Some(mut graph) = self.stored_graph(job).await? {
+            job.submission.use_stand_ins(&mut graph, registry);
             return Ok(graph);
         }
         job.submission

@@ -20,7 +20,8 @@ impl Client {
         if !submission.can_set {
             return Err(bad_input(format!("job `{name}` was submitted by a kahn without `set`")));
         }
-        let graph = self.network(self.job(name)?).await?.resolve(registry).map_err(bad_input)?;
+        let network = self.network(self.job(name)?).await?;
+        let graph = submission.with_stand_ins(&network, registry).resolve(registry).map_err(bad_input)?;
         let first = std::sync::atomic::AtomicUsize::new(0);
         self.change_job(name, |job| {
             if job.state.is_final() {

@@ -18,10 +18,10 @@ pub struct Player {
 /// How far a stream has been played. The default is its start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
-    played: u64,
-    position: Position,
+    pub(crate) played: u64,
+    pub(crate) position: Position,
     /// The real samples on both sides of the next output. The reader is already past them.
-    margins: Vec<i8>,
+    pub(crate) margins: Vec<i8>,
 }
 
 impl Progress {

@@ -45,6 +45,16 @@ pub struct Masking {
     solved: VecDeque<Token>,
 }
 
+impl WeightMask {
+    /// What a mask leaves of the token of weights with this number.
+    pub(super) fn masked(&self, mut row: Token, mask: &[u8], number: u64) -> Result<Token> {
+        let kept = mask.chunks(self.band.channels).nth(number as usize % self.antennas);
+        let kept = kept.context("the mask has too few antennas")?;
+        row.make_mut().iter_mut().zip(kept).for_each(|(weight, kept)| *weight &= kept);
+        Ok(row)
+    }
+}
+
 impl Kind for WeightMask {
     const NAME: &str = "weight_mask";
     const KEEPS_TIME: bool = true;
@@ -103,10 +113,7 @@ impl Kind for WeightMask {
             state.masks = [held, summed].map(|mask| Token::from_slice(&mask));
         }
         for (port, mask) in [WEIGHTS, SUMMED].into_iter().zip(&state.masks) {
-            let kept = mask.chunks(self.band.channels).nth(state.rows as usize % self.antennas);
-            let (kept, mut row) = (kept.context("the mask has too few antennas")?, row.clone());
-            row.make_mut().iter_mut().zip(kept).for_each(|(weight, kept)| *weight &= kept);
-            writes.write(port, row);
+            writes.write(port, self.masked(row.clone(), mask, state.rows)?);
         }
         state.rows += 1;
         Ok(())

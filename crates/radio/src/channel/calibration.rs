@@ -25,7 +25,7 @@ const LONGEST_POOL: f32 = 300.0;
 
 /// The integrations since the last ripe fit, summed.
 #[derive(Serialize, Deserialize)]
-struct Pool {
+pub struct Pool {
     sums: Sums,
     /// The gains that the sums are divided by.
     applied: Token<Cf32>,
@@ -42,9 +42,9 @@ pub struct Integration<'a> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Calibration {
-    pub estimates: Estimates,
-    pool: Option<Pool>,
+pub struct Calibration<E = Estimates> {
+    pub estimates: E,
+    pub pool: Option<Pool>,
 }
 
 impl Calibration {

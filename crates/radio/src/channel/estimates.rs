@@ -12,6 +12,9 @@ use crate::elements::Quality;
 use crate::median;
 use crate::units::{MOST_POWER, SOLUTION_DELAY};
 
+pub mod fourth;
+pub mod second;
+
 /// A gain is good once its relative variance is this low: an error of 10%.
 pub const GOOD: f32 = Quality::GOOD_ERROR * Quality::GOOD_ERROR;
 
@@ -148,6 +151,9 @@ pub struct Estimates {
     doubt: f32,
     /// Those of an integration.
     seconds: f32,
+    /// Set while it works as version 4 of the solver did.
+    #[serde(skip)]
+    pub lags: Option<fourth::Lags>,
 }
 
 impl Estimates {
@@ -199,10 +205,13 @@ impl Estimates {
             let turn = phase_of(usable().map(|(old, fit)| old.gain * fit.gain.conj()).sum());
             turn.or(phase_of(usable().map(|(_, fit)| fit.gain.conj()).sum())).unwrap_or(Complex32::ONE)
         });
-        for (estimate, fit) in self.antennas.make_mut().iter_mut().zip(&mut fits) {
+        for (antenna, (estimate, fit)) in self.antennas.make_mut().iter_mut().zip(&mut fits).enumerate() {
             if let Some(fit) = fit.as_mut().filter(|fit| fit.variance.is_finite()) {
                 fit.gain *= turn;
-                estimate.take_in(fit, seconds);
+                match &mut self.lags {
+                    None => estimate.take_in(fit, seconds),
+                    Some(lags) => lags.take_in(antenna, estimate, fit, seconds),
+                }
             }
         }
         true
@@ -282,11 +291,15 @@ impl Estimates {
     pub fn solutions(&self) -> Vec<Solution> {
         let is_calibrated = self.antennas.iter().any(Estimate::was_good);
         let known = self.antennas.iter().filter(|estimate| estimate.is_known());
-        let excess = Excess::shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
+        let shared = if self.lags.is_some() { fourth::shared_excess } else { Excess::shared };
+        let excess = shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
-        let solution = |estimate: &Estimate| {
+        let solution = |(antenna, estimate): (usize, &Estimate)| {
             let (gain, of_drift) = self.coming(estimate);
-            let bias = estimate.excess.bias(excess) + of_drift;
+            let bias = match &self.lags {
+                None => estimate.excess.bias(excess) + of_drift,
+                Some(lags) => lags.bias(antenna, estimate, excess),
+            };
             let variance = estimate.variance_now(0.0) + bias * estimate.gain.norm_sqr();
             let distance = (estimate.gain - 1.0).norm_sqr();
             if !estimate.is_known() {
@@ -311,7 +324,7 @@ impl Estimates {
                 }
             }
         };
-        self.antennas.iter().map(solution).collect()
+        self.antennas.iter().enumerate().map(solution).collect()
     }
 }
 

@@ -23,14 +23,14 @@ use crate::{Description, Faults, Position, Sample, Selection};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cursor {
     /// The first byte that is not used up.
-    offset: u64,
+    pub offset: u64,
     /// The end of the last frame that was in order, and the slot after it.
-    last_end: u64,
-    next_slot: i64,
+    pub last_end: u64,
+    pub next_slot: i64,
     /// The end of the last frame that was out of order. Most gaps have none to look back for.
-    misplaced_end: u64,
+    pub misplaced_end: u64,
     /// From where to where the last run of frames lies whose clock was wrong.
-    mistimed: [u64; 2],
+    pub mistimed: [u64; 2],
 }
 
 impl Cursor {

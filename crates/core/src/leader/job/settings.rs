@@ -20,6 +20,8 @@ use kahn_retry::Backoff;
 use super::roster::Roster;
 use crate::leader::scope::Scope;
 
+mod upgrade;
+
 /// How often a pause asks about the replay, and how long a step waits for the work of the last.
 const REPLAY_POLL: Time = 200 * MILLISECOND;
 
@@ -29,6 +31,8 @@ pub(super) struct Settings {
     /// How many the shards have been told.
     told: usize,
     holding: Holding,
+    /// How many there will be once the last upgrade that it asked for is in the log. It is the most once none is left.
+    upgraded: usize,
     /// The shards that are past their replay.
     replayed: BTreeSet<Slot>,
     ask_at: Time,
@@ -79,6 +83,9 @@ impl Settings {
     /// Tells the shards of the changes whose positions are in the log, and holds the processes of the others.
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         self.make(scope, roster, graph);
+        if self.told == scope.job.settings.len() && self.told >= self.upgraded {
+            self.upgraded = if upgrade::ask_for_next(scope, graph) { self.told + 1 } else { usize::MAX };
+        }
         if self.told < scope.job.settings.len() && scope.io.now >= self.holding.due_at {
             self.hold(scope, roster, graph);
         }
@@ -166,7 +173,8 @@ impl Settings {
     }
 }
 
-/// In lockstep, all the processes of all these changes get the same position.
+/// In lockstep, all the processes of all these changes get the same position. An upgrade's count other tokens,
+/// and have their own.
 fn choose(
     job: &Job,
     graph: &Graph,
@@ -178,8 +186,16 @@ fn choose(
         (id, earlier.chain(job.settings_reached.get(&id).copied()).fold(hold, u64::max))
     };
     let open = BTreeMap::from_iter(holds.iter().map(least).filter(|&(_, position)| position < u64::MAX));
-    let common = open.values().copied().max().filter(|_| job.submission.lockstep);
+    let changes = &job.settings[numbers];
+    let last =
+        |change: &SettingChange| change.targets(graph).filter_map(|(id, _)| open.get(&id).copied()).max();
+    let of_users = changes.iter().filter(|change| !upgrade::is_upgrade(change, graph)).filter_map(last).max();
     let positions = |change: &SettingChange| {
+        let common = if upgrade::is_upgrade(change, graph) {
+            last(change)
+        } else {
+            of_users.filter(|_| job.submission.lockstep)
+        };
         let own = |(id, process): (_, &kahn_network::GraphProcess)| {
             open.get(&id).map(|&own| (process.name.clone(), common.unwrap_or(own)))
         };
@@ -192,5 +208,5 @@ fn choose(
             _ => Positions::Each(each),
         }
     };
-    job.settings[numbers].iter().map(positions).collect()
+    changes.iter().map(positions).collect()
 }
