@@ -10,4 +10,5 @@
 
 **Test.** `a_long_run_of_junk_is_searched_only_as_its_time_is_played`.
 
-**Not done.** Junk that was put between frames that follow each other is still scanned at once, since the next frame is needed at once.
+**Junk between frames that follow each other** must be searched before the block can be played. A firing now searches 4 MiB more of it, and writes nothing if that finds no frame. How far it got is kept
+outside the state, since it changes no sample, so a restored process searches that run again. `long_junk_between_two_frames_takes_many_firings` shows it.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use crate::reader::attempt;
 use crate::{Description, Faults, Position, REAL_MARGIN, Reader, Sample, real_to_complex};
 
 /// Plays a stream.
@@ -54,10 +55,11 @@ impl Player {
 
     /// Fills `samples`, and moves `progress` past them.
     pub fn play(&self, progress: &mut Progress, samples: &mut [Sample]) -> Result<()> {
-        self.play_with_holes(progress, samples).map(drop)
+        while attempt(progress, |progress| self.play_with_holes(progress, samples))?.is_none() {}
+        Ok(())
     }
 
-    /// The same, and tells about where in `samples` the file has holes.
+    /// An [`attempt`] at the same, which tells about where in `samples` the file has holes.
     pub(crate) fn play_with_holes(
         &self,
         progress: &mut Progress,

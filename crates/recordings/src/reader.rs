@@ -19,6 +19,31 @@ pub(crate) const RUN_BYTES: usize = 128 << 10;
 /// A longer hole needs much data beyond it, or is taken for a corrupt timestamp, which could stand for years of zeros.
 pub(crate) const LONGEST_GAP_SECONDS: u32 = 60;
 
+/// A read has searched its share of a long run of junk. It gets further each time that it is made from the same position.
+#[derive(Debug)]
+pub(crate) struct StillSearching;
+
+impl std::fmt::Display for StillSearching {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("the next frame has not been found yet")
+    }
+}
+
+/// Makes one try at a read. If that is [`StillSearching`], it gives `None` and leaves `place` as it was.
+pub(crate) fn attempt<P: Clone, T>(
+    place: &mut P,
+    read: impl FnOnce(&mut P) -> Result<T>,
+) -> Result<Option<T>> {
+    let before = place.clone();
+    match read(place) {
+        Err(error) if error.is::<StillSearching>() => {
+            *place = before;
+            Ok(None)
+        }
+        done => done.map(Some),
+    }
+}
+
 /// Which stream of a recording to read, and how.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Selection {
@@ -155,10 +180,11 @@ impl Reader {
     /// Fills `samples` from `position`, and moves it past them. Samples that are missing, flagged invalid
     /// or beyond the end are zero.
     pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<()> {
-        self.read_with_holes(position, samples).map(drop)
+        while attempt(position, |position| self.read_with_holes(position, samples))?.is_none() {}
+        Ok(())
     }
 
-    /// The same, and tells which of `samples` the file lacks.
+    /// An [`attempt`] at the same, which tells which of `samples` the file lacks.
     pub(crate) fn read_with_holes(
         &self,
         position: &mut Position,

@@ -11,7 +11,7 @@ use kahn_process::earlier::Version;
 use kahn_process::prelude::*;
 use kahn_process::{FileGuard, FileSum};
 
-use crate::reader::BUFFER_BYTES;
+use crate::reader::{BUFFER_BYTES, attempt};
 use crate::vdif::Cursor;
 use crate::{BLOCK_SAMPLES, Faults, Player, Position, Progress, Reader, Sample, Selection};
 
@@ -231,7 +231,9 @@ impl Kind for Recording {
         ensure!(self.is_same_file(state), "{} {REPLACED}", self.path.display());
         state.checksum = Some(self.player().description().checksum);
         let mut block = Token::zeroed(BLOCK_SAMPLES);
-        let holes = self.player().play_with_holes(&mut state.progress, block.make_mut())?;
+        let play = |progress: &mut Progress| self.player().play_with_holes(progress, block.make_mut());
+        // A long run of junk takes many firings, so that it holds up neither the thread nor checkpoints.
+        let Some(holes) = attempt(&mut state.progress, play)? else { return Ok(()) };
         self.check_files()?;
         if let Some(least) = self.least_gap.map(usize::from) {
             for hole in holes {

@@ -208,12 +208,13 @@ impl<'a> Edge<'a> {
         self.outdoing(mark, |anchor| anchor.reach > mark.reach + GAP_PER_FRAME).is_some()
     }
 
-    /// The innermost anchor that is ahead of a frame. But if the frames on both sides of that anchor are in step, it
+    /// The innermost anchor that is ahead of a frame. But if frames on both sides of that anchor are in step, it
     /// is the wrong one.
     fn outdoing(&self, mark: Mark, is_ahead: impl Fn(&Mark) -> bool) -> Option<Mark> {
         let anchors = self.anchors_within(mark);
         let index = anchors.iter().position(is_ahead)?;
-        let is_wrong = index > 0 && (anchors[index - 1].forecast() - mark.forecast()).abs() <= GAP_PER_FRAME;
+        let is_wrong =
+            anchors[..index].iter().any(|inner| (inner.forecast() - mark.forecast()).abs() <= GAP_PER_FRAME);
         (!is_wrong).then_some(anchors[index])
     }
 }

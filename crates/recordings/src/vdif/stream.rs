@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
@@ -15,7 +16,7 @@ use super::extent::{self, Extent};
 use super::file::{Frame, Frames, find_format};
 use super::packet::VTP_BYTES;
 use super::thread::{REORDER_FRAMES, Thread};
-use crate::reader::check_choice;
+use crate::reader::{StillSearching, check_choice};
 use crate::source_file::SourceFile;
 use crate::{Description, Faults, Position, Sample, Selection};
 
@@ -50,6 +51,8 @@ pub(crate) struct Stream {
     channel: usize,
     extent: Range<i64>,
     first_offset: u64,
+    /// From where to where long runs of junk have been searched. This only saves doing so again.
+    searched: Mutex<BTreeMap<u64, u64>>,
 }
 
 impl Stream {
@@ -86,7 +89,18 @@ impl Stream {
             checksum: file.checksum,
             files: vec![(file.path.clone(), file.bytes)],
         };
-        Ok((Self { file, format, thread, channel: selection.channel, extent, first_offset }, description))
+        Ok((
+            Self {
+                file,
+                format,
+                thread,
+                channel: selection.channel,
+                extent,
+                first_offset,
+                searched: Mutex::default(),
+            },
+            description,
+        ))
     }
 
     /// Unpacks the frames that overlap `samples`, and gives the parts that they filled.
@@ -164,18 +178,20 @@ impl Stream {
             let mut until = (cursor.last_end + wanted + JUNK_BYTES).max(cursor.offset).min(self.file.bytes);
             let mut frame = frames.next(cursor.offset, until)?;
             if frame.is_none() && !self.holds_only_later_frames(&mut frames.headers(), cursor, until)? {
-                (frame, until) = (frames.next(cursor.offset, u64::MAX)?, self.file.bytes);
+                (frame, until) = (self.search_on(frames, cursor.offset, until)?, self.file.bytes);
             }
             let skipped = frame.map_or(until, |frame| frame.offset) - cursor.offset;
             faults.junk_bytes += if skipped == VTP_BYTES as u64 { 0 } else { skipped };
             cursor.offset += skipped;
             let Some(frame) = frame else { return Ok(None) };
             let placed = self.place(&frame).filter(|_| frame.offset >= self.first_offset);
-            if let Some((slot, _)) = placed
+            // A wrong clock's times may lie beyond the recording's ends.
+            let timed = |frame: &Frame| Some((self.thread.slot(&frame.header)? - self.extent.start, *frame));
+            if let Some((slot, _)) = timed(&frame).filter(|_| frame.offset >= self.first_offset)
                 && slot != cursor.next_slot
                 && cursor.last_end > cursor.misplaced_end
             {
-                let clock = Clock { thread: &self.thread, place: &|frame| self.place(frame) };
+                let clock = Clock { thread: &self.thread, place: &timed };
                 let error = slot - self.slot_in_step(cursor, &frame);
                 if let Some(end) = clock.end_of_fault(&mut frames.headers(), (slot, frame), error)? {
                     cursor.mistimed = [frame.offset, end];
@@ -206,6 +222,18 @@ impl Stream {
             }
             cursor.offset = frame.end();
         }
+    }
+
+    /// The frame that ends a run of junk, of which `start..until` is known. Each call searches only so much more of it.
+    fn search_on(&self, frames: &mut Frames, start: u64, until: u64) -> Result<Option<Frame>> {
+        let mut searched = self.searched.lock().expect("no search panics");
+        let from = searched.entry(start).or_insert(until);
+        let frame = frames.next(*from, *from + JUNK_BYTES)?;
+        if frame.is_none() && *from + JUNK_BYTES < self.file.bytes {
+            *from += JUNK_BYTES;
+            bail!(StillSearching);
+        }
+        Ok(frame)
     }
 
     /// Whether the rest of the file can wait, because no slot is left or because the first frames that show at doubling

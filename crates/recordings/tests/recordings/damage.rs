@@ -263,3 +263,45 @@ fn a_long_run_of_junk_is_searched_only_as_its_time_is_played() {
         assert!(played == expected && position.faults().junk_bytes == junk.len() as u64);
     }
 }
+
+#[test]
+fn a_wrong_clock_is_known_though_frames_are_lost_during_it() {
+    for error in [20, -20, 100, -100, PER_SECOND, -PER_SECOND] {
+        let scattered = Vec::from_iter((1010..1600).step_by(70));
+        for lost in
+            [vec![1000], vec![1599], vec![1000, 1001, 1598, 1599], Vec::from_iter(1585..1591), scattered]
+        {
+            let mistimed =
+                |slot| if lost.contains(&slot) { Vec::new() } else { frame(timed(0, slot + error), slot) };
+            let night = Night::new(1).with(1000..1600, mistimed);
+            night.assert_loses(1000..1600, &format!("an error of {error}, and the loss of {lost:?}"));
+        }
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_known_though_its_times_pass_an_end() {
+    for (wrong, error) in [(2300..2900, PER_SECOND), (100..700, -PER_SECOND)] {
+        let night = Night::new(1).with(wrong.clone(), |slot| frame(timed(0, slot + error), slot));
+        night.assert_loses(wrong, &format!("an error of {error}"));
+    }
+}
+
+#[test]
+fn losses_and_repeats_at_random_are_no_wrong_clock() {
+    for seed in 0..100 {
+        let (mut night, mut random) = (Night::new(1), Random(seed));
+        let mut expected = Vec::from_iter((0..FRAMES).map(Some));
+        for at in (300..2700).step_by(200) {
+            let slots = at..at + 1 + random.below(30);
+            if random.below(2) == 0 {
+                night.turns[slots.clone()].fill(Vec::new());
+                expected[slots].fill(None);
+            } else {
+                night.turns[slots.end - 1] =
+                    [&night.turns[slots.end - 1][..], &night.turns[slots.clone()].concat()].concat();
+            }
+        }
+        assert!(night.play().0 == expected, "seed {seed}");
+    }
+}
