@@ -60,7 +60,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K51 | A temporary error is retried for ever | No bug: the job is paused, and names the stage | `a_temporary_error_is_a_stall_and_any_other_fails` |
 | K52 | An overloaded machine misses the time limits | No bug: they are promised for cores to spare, and the bytes stay right | |
 | K53 | Waiting workers hold up `init` | Fixed, on a model of the store | `six_hundred_waiting_workers_soon_leave_the_store_room` |
-| K54 | Long junk is scanned in one firing | Fixed, but open, with no test, for junk between frames that follow each other | `a_long_run_of_junk_is_searched_only_as_its_time_is_played` |
+| K54 | Long junk is scanned in one firing | Fixed | `a_long_run_of_junk_is_searched_only_as_its_time_is_played`, `long_junk_between_two_frames_takes_many_firings` |
 | K55 | `--no-detection` can hang | No bug: a flag asks for it | |
 | K56 | Two unexplained failures of older builds | Closed as not reproducible: neither was kept, or has been seen again, so no test can be written to fail | |
 | K57 | The full array cannot be carried through a night | Open: a miss of speed, in the README | |
@@ -84,6 +84,6 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K75 | A leader's date moves paced sources | No bug: only timing changes | `clocks_and_garbage` |
 | K76 | `drain` fails as the leader dies | Fixed. SIGTERM still doesn't ask whether jobs fit, since its sender will kill the worker anyway | `known/drain_as_the_leader_dies` |
 | K77 | A cancelled job cannot be mended | Open. A fix saved more of the old code's output, and was taken out | `leads/cancelled_job_cannot_be_mended`\* |
-| K78 | An observation doesn't resume after an upgrade | Open | `operator/observation_does_not_resume_after_an_upgrade`\* |
+| K78 | An observation doesn't resume after an upgrade | Fixed from df82f81 on | `operator/observation_does_not_resume_after_an_upgrade` |
 | K79 | Some waits grow with the cluster | Open: a miss of speed, in the README | |
 | K80 | Slurm's first node ends the night; S3 takes no object over 5 GiB | No bug: limits of Slurm and of S3, which the manual states. The job stays, and resumes | |

@@ -6,7 +6,7 @@ from _science import *
 
 OLD = os.environ["OLD"]
 ANTENNAS, BLOCKS, INTEGRATION, CHANNELS = 6, 160, 8, 64
-WORKER = "worker --store store --threads 2 --memory 1GiB".split()
+WORKER = ["worker", "--store", "store", "--threads", "2", "--memory", "1GiB"]
 
 with folder() as here:
     gains = np.exp(1j * np.random.default_rng(2).uniform(-3, 3, 2 * ANTENNAS))
