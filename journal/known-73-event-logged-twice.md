@@ -5,4 +5,4 @@
 - **Cause:** A worker keeps a finding until it hears that the log has it, and tells the next leader again, which could not know that it was a repeat.
 - **Fix:** The number of each worker's last finding is logged with what follows from it. A leader takes from a repeat only the stall that lasts.
 - **Test:** `tests/bugs/leads/event_is_logged_twice.py`.
-- **Cost and limits:** One more short change in the log for each finding. If a burst fills a record just between an event and its number, and the leader dies before the next, that one is still repeated.
+- **Cost and limits:** One more short change in the log for each finding. A record is cut before a finding, and not within it (`a_finding_is_not_parted_from_its_number`). One with more events than a record holds, about 1,000 growths, must be cut, so some of those are repeated if the leader dies just then. Its test is expected to fail.

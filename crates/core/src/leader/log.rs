@@ -96,6 +96,24 @@ impl Commits {
         self.actions.push((run, action));
     }
 
+    /// Where to cut, at or before `count`, so that a finding's events go with its number, which tells a new leader that
+    /// it is a repeat. One that fills a record by itself is cut all the same.
+    fn before_finding(&self, count: usize) -> usize {
+        let is_told = |change: &&Change| {
+            matches!(change, Change::Job(_, JobChange::InRun(_, RunChange::Event(_) | RunChange::Stalled(_))))
+        };
+        let (taken, rest) = self.changes.split_at(count);
+        let next = rest.iter().find(|change| !is_told(change));
+        match count - taken.iter().rev().take_while(is_told).count() {
+            start @ 1..
+                if matches!(next, Some(Change::Job(_, JobChange::InRun(_, RunChange::Heard(..))))) =>
+            {
+                start
+            }
+            _ => count,
+        }
+    }
+
     /// As many changes as fit in a record, and at least one. The actions go with the last.
     fn take(&mut self) -> (Vec<Change>, Vec<(RunId, OnCommit)>) {
         let mut bytes = 0;
@@ -103,7 +121,7 @@ impl Commits {
             bytes += ledger::encode(change).len();
             bytes > RECORD_BYTES
         });
-        let count = overflow.map_or(self.changes.len(), |count| count.max(1));
+        let count = overflow.map_or(self.changes.len(), |count| self.before_finding(count).max(1));
         // A job's last endings have had no survey, so a stop must find all of them in the log or none.
         let is_ending = |change: &&Change| {
             matches!(change, Change::Job(_, JobChange::InRun(_, RunChange::EndSink { .. })))
@@ -340,5 +358,37 @@ impl Log {
                 );
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_protocol::ledger::Stall;
+
+    use super::*;
+
+    /// Whether the record that takes the first of a finding's changes takes its number too.
+    fn is_kept_whole(bytes_before: usize, changes: usize) -> bool {
+        let (changes_so_far, backlog, actions) = Default::default();
+        let mut commits =
+            Commits { changes: changes_so_far, backlog, actions, is_urgent: false, last_run: 1 };
+        let stall = RunChange::Stalled(Some(Stall { sink: 0, cause: "x".repeat(1000), since: 0.0 }));
+        let finding = std::iter::repeat_n(stall, changes).chain([RunChange::Heard(1, 1)]);
+        for change in [RunChange::Hold("x".repeat(bytes_before))].into_iter().chain(finding) {
+            commits.push("job", JobChange::InRun(1, change));
+        }
+        let first = commits.take().0;
+        first.len() == 1 && commits.take().0.len() == changes + 1 || first.len() == changes + 2
+    }
+
+    #[test]
+    fn a_finding_is_not_parted_from_its_number() {
+        assert!((RECORD_BYTES - 4000..RECORD_BYTES).step_by(100).all(|before| is_kept_whole(before, 2)));
+    }
+
+    #[test]
+    #[should_panic(expected = "it is parted")]
+    fn a_finding_that_overfills_a_record_is_not_parted_from_its_number() {
+        assert!(is_kept_whole(0, RECORD_BYTES / 1000 + 1), "it is parted");
     }
 }
