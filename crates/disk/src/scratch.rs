@@ -3,8 +3,9 @@
 //! They lie in files that have no names, so a crash leaves nothing to clear away. Nothing is synced.
 
 use std::fs::File;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -59,6 +60,15 @@ impl Space {
     /// What the files take of the file system.
     pub fn taken(&self) -> u64 {
         self.taken.load(SeqCst)
+    }
+
+    /// A number that is the same for all processes of this machine whose spaces are on this file system, and how much
+    /// more they may take of it together.
+    pub fn file_system(&self) -> io::Result<(u64, u64)> {
+        let (system, mut id) = (rustix::fs::statvfs(&self.directory)?, DefaultHasher::new());
+        let boot = std::fs::read("/proc/sys/kernel/random/boot_id")?;
+        (boot, self.directory.metadata()?.dev()).hash(&mut id);
+        Ok((id.finish(), (system.f_bavail * system.f_frsize).saturating_sub(SPARED_BYTES)))
     }
 
     /// Refuses a write of this length if, with so much of it still to come, too little would be left.

@@ -13,6 +13,7 @@ use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
 use crate::assignment::Assignment;
+use crate::budget::FileSystem;
 use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
 use crate::finding::Chain;
@@ -118,6 +119,8 @@ pub struct Status {
     pub disk_room: u64,
     /// The same if it had lent none.
     pub disk: u64,
+    /// What its disk is on.
+    pub file_system: Option<FileSystem>,
     /// Its resident size.
     pub resident: u64,
     /// It wants no more runs, and exits once it has none.

@@ -10,7 +10,7 @@ use kahn_disk::scratch::{Bounce, NoRoom, Reader, Scrap, Scratch, Space};
 use kahn_ingest::Service;
 use kahn_process::Filling;
 use kahn_process::engine::Batch;
-use kahn_protocol::budget::{Account, Budget};
+use kahn_protocol::budget::{Account, Budget, FileSystem};
 use kahn_protocol::ledger::RunId;
 use kahn_shard::{ChunkId, DiskReply, DiskRequest, Order};
 
@@ -92,6 +92,7 @@ impl Spiller {
 
     fn offer(&self) {
         let (disk, taken) = (&self.budget.disk, self.space.taken());
+        disk.set_file_system(self.space.file_system().ok().map(|(id, free)| FileSystem { id, free, taken }));
         // Loans count tokens' weight, but files also have their lengths, whole pages, and parts that are yet to be freed.
         let overhead = taken.saturating_sub(disk.used());
         let (most, is_recalled) = self.holder.lend(disk.lent() + overhead, taken);

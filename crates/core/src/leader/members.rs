@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::light::{PartId, PartSummary};
@@ -194,6 +195,23 @@ impl Members {
 
     pub fn note_listening(&mut self, link: Link, listening: Listening) {
         self.by_link.get_mut(&link).expect("only members report").profile.listening = listening;
+    }
+
+    /// Gives a member's [`shared_disk`](kahn_network::placement::Host::shared_disk), as it is now or `if_emptied` of
+    /// all backlogs. Statuses differ in age, so the least free space counts.
+    pub fn shared_disks(&self, if_emptied: bool) -> impl Fn(&Member) -> Option<(u64, u64)> + use<> {
+        let mut systems = BTreeMap::<u64, Vec<(u64, u64)>>::new();
+        for Member { status, .. } in self.by_link.values() {
+            let Some(FileSystem { id, free, taken }) = status.file_system else { continue };
+            let (room, freed) = if if_emptied { (status.disk, taken) } else { (status.disk_room, 0) };
+            // Room beyond the free space is in files that only this member can reuse.
+            systems.entry(id).or_default().push((free, room.saturating_sub(free).max(freed)));
+        }
+        let rooms = BTreeMap::from_iter(systems.into_iter().filter(|(_, on)| on.len() > 1).map(|(id, on)| {
+            let free = on.iter().map(|&(free, _)| free).min().unwrap_or(0);
+            (id, free + on.iter().map(|&(_, own)| own).sum::<u64>())
+        }));
+        move |member| member.status.file_system.and_then(|FileSystem { id, .. }| Some((id, *rooms.get(&id)?)))
     }
 
     pub fn note_status(&mut self, now: Time, link: Link, status: Status, usages: &[(RunId, Usage)]) {

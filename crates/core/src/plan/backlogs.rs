@@ -10,7 +10,7 @@ use kahn_protocol::checkpoint::TokenSpan;
 use kahn_protocol::plan::{Beyond, WorkerPlan};
 
 use super::memory::{footprint, lasting_memory, reservations};
-use super::packing::{Load, Packings, Room, Unit};
+use super::packing::{Load, Packings, Rooms, Unit};
 use super::planner::Weights;
 use super::{Layout, Planner};
 
@@ -41,8 +41,6 @@ impl Planner<'_> {
             Vec::from_iter(self.plan_restoring(wish, &least).ok()?.0.places.iter().map(|place| place.slot));
         let worker = |set: &Together| usual[set[0].reader as usize].worker as usize;
         let staying = Vec::from_iter(sets.iter().map(worker));
-        let rooms =
-            Vec::from_iter(self.hosts.iter().map(|host| Room { disk: host.disk, memory: host.memory }));
         let packings = |memory: Vec<u64>| {
             let memory = self.with_tokens(memory, &least);
             let mut of_groups = BTreeMap::<&str, u64>::new();
@@ -56,7 +54,7 @@ impl Planner<'_> {
                 loads: set.iter().map(|backlog| backlog.load).collect(),
                 usual: worker(set),
             };
-            Packings::new(sets.iter().map(unit).collect(), rooms.clone()).take(MOST_PACKINGS)
+            Packings::new(sets.iter().map(unit).collect(), Rooms::new(self.hosts)).take(MOST_PACKINGS)
         };
         let guesses = [reservations(self.graph, true), lasting_memory(self.graph)];
         self.plan_packed(&sets, &staying, Some(&usual)).or_else(|| {
@@ -88,11 +86,11 @@ impl Planner<'_> {
         workers: &[usize],
         wish: Option<&[Slot]>,
     ) -> Option<(Layout, Vec<WorkerPlan>)> {
-        let mut disks = Vec::from_iter(self.hosts.iter().map(|host| host.disk));
+        let mut rooms = Rooms::new(self.hosts);
         let (mut on_disks, mut bound) = (vec![], vec![None; self.graph.processes.len()]);
         for (set, &worker) in sets.iter().zip(workers) {
             bound[set[0].reader as usize] = Some(worker);
-            on_disks.extend(set.iter().filter(|backlog| backlog.load.takes_disk(&mut disks[worker])));
+            on_disks.extend(set.iter().filter(|backlog| rooms.take_disk(worker, backlog.load)));
         }
         let (layout, mut plans) =
             Planner { bound: &bound, ..*self }.plan_restoring(wish, &self.restoring(&on_disks)).ok()?;

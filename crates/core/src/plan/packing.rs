@@ -1,15 +1,64 @@
 //! A search for the ways in which backlogs fit workers' disks and memory.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use kahn_network::placement::Host;
 
 /// Bin packing has no quick answer in general, so the search ends after looking at so many places.
 const MOST_STEPS: usize = 1 << 20;
 
 /// What a worker has left.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Room {
-    pub disk: u64,
-    pub memory: u64,
+struct Room {
+    disk: u64,
+    memory: u64,
+    /// The file system that it shares with others.
+    shares: Option<u64>,
+}
+
+/// What all workers have left.
+pub(super) struct Rooms {
+    workers: Vec<Room>,
+    file_systems: BTreeMap<u64, u64>,
+}
+
+impl Rooms {
+    pub fn new(hosts: &[Host]) -> Self {
+        let room =
+            |host: &Host| Room { disk: host.disk, memory: host.memory, shares: host.shared_disk.map(|(id, _)| id) };
+        Self {
+            workers: hosts.iter().map(room).collect(),
+            file_systems: hosts.iter().filter_map(|host| host.shared_disk).collect(),
+        }
+    }
+
+    /// A backlog goes to a worker's disk whenever that has the room. Returns whether it had.
+    pub fn take_disk(&mut self, worker: usize, load: Load) -> bool {
+        let Room { disk, shares, .. } = &mut self.workers[worker];
+        let shared = shares.and_then(|id| self.file_systems.get_mut(&id));
+        let fits = load.disk <= *disk && shared.as_ref().is_none_or(|shared| load.disk <= **shared);
+        if fits {
+            [disk].into_iter().chain(shared).for_each(|room| *room -= load.disk);
+        }
+        fits
+    }
+
+    /// Returns whether it fits. If not, the worker's room must be [reset](Self::reset).
+    fn take(&mut self, worker: usize, unit: &Unit) -> bool {
+        let in_memory = unit.loads.iter().filter(|&&load| !self.take_disk(worker, load));
+        let needed = unit.memory + in_memory.map(|load| load.or_memory).sum::<u64>();
+        let memory = &mut self.workers[worker].memory;
+        memory.checked_sub(needed).map(|left| *memory = left).is_some()
+    }
+
+    /// Gives a worker back the room that it had.
+    fn reset(&mut self, worker: usize, room: Room) {
+        let left = std::mem::replace(&mut self.workers[worker], room);
+        if let Some(shared) = room.shares.and_then(|id| self.file_systems.get_mut(&id)) {
+            *shared += room.disk - left.disk;
+        }
+    }
 }
 
 /// What a backlog takes of a disk, or else of memory.
@@ -17,13 +66,6 @@ pub(super) struct Room {
 pub(super) struct Load {
     pub disk: u64,
     pub or_memory: u64,
-}
-
-impl Load {
-    /// It goes to a disk whenever that has the room.
-    pub fn takes_disk(self, room: &mut u64) -> bool {
-        room.checked_sub(self.disk).map(|left| *room = left).is_some()
-    }
 }
 
 /// Backlogs that must share a worker.
@@ -35,18 +77,10 @@ pub(super) struct Unit {
     pub usual: usize,
 }
 
-impl Unit {
-    fn leaves(&self, Room { mut disk, memory }: Room) -> Option<Room> {
-        let in_memory = self.loads.iter().filter(|load| !load.takes_disk(&mut disk));
-        let needed = self.memory + in_memory.map(|load| load.or_memory).sum::<u64>();
-        Some(Room { disk, memory: memory.checked_sub(needed)? })
-    }
-}
-
 /// Gives a worker for each unit, in every way that fits. Earlier units are the last to leave their usual workers.
 pub(super) struct Packings {
     units: Vec<Unit>,
-    rooms: Vec<Room>,
+    rooms: Rooms,
     /// The workers, from the largest disk down.
     order: Vec<usize>,
     /// For each unit that has a place: which of its choices that was, and the room that it found.
@@ -57,9 +91,9 @@ pub(super) struct Packings {
 }
 
 impl Packings {
-    pub fn new(units: Vec<Unit>, rooms: Vec<Room>) -> Self {
-        let mut order = Vec::from_iter(0..rooms.len());
-        order.sort_by_key(|&worker| Reverse(rooms[worker]));
+    pub fn new(units: Vec<Unit>, rooms: Rooms) -> Self {
+        let mut order = Vec::from_iter(0..rooms.workers.len());
+        order.sort_by_key(|&worker| Reverse(rooms.workers[worker]));
         Self { units, rooms, order, taken: vec![], choice: 0, steps: 0 }
     }
 
@@ -71,7 +105,8 @@ impl Packings {
     fn back_up(&mut self) -> Option<()> {
         let (choice, room) = self.taken.pop()?;
         let worker = self.worker(self.taken.len(), choice);
-        (self.rooms[worker], self.choice) = (room, choice + 1);
+        self.rooms.reset(worker, room);
+        self.choice = choice + 1;
         Some(())
     }
 }
@@ -93,13 +128,16 @@ impl Iterator for Packings {
                 continue;
             }
             let (worker, room_of) =
-                (self.worker(unit, choice), |choice| self.rooms[self.worker(unit, choice)]);
+                (self.worker(unit, choice), |choice| self.rooms.workers[self.worker(unit, choice)]);
+            let room = room_of(choice);
             // A worker with the same room as one that has been tried would do no better.
-            let is_repeat = choice > 0 && [room_of(0), room_of(choice - 1)].contains(&self.rooms[worker]);
+            let is_repeat = choice > 0 && [room_of(0), room_of(choice - 1)].contains(&room);
             self.choice += 1;
-            if let Some(left) = self.units[unit].leaves(self.rooms[worker]).filter(|_| !is_repeat) {
-                self.taken.push((choice, std::mem::replace(&mut self.rooms[worker], left)));
+            if !is_repeat && self.rooms.take(worker, &self.units[unit]) {
+                self.taken.push((choice, room));
                 self.choice = 0;
+            } else {
+                self.rooms.reset(worker, room);
             }
         }
         None
@@ -110,11 +148,23 @@ impl Iterator for Packings {
 mod tests {
     use super::*;
 
-    fn first(backlogs: &[u64], rooms: &[(u64, u64)]) -> Option<Vec<usize>> {
+    fn first_on(backlogs: &[u64], hosts: &[Host]) -> Option<Vec<usize>> {
         let unit =
             |&bytes: &u64| Unit { memory: 1, loads: vec![Load { disk: bytes, or_memory: bytes }], usual: 0 };
-        let rooms = rooms.iter().map(|&(disk, memory)| Room { disk, memory }).collect();
-        Packings::new(backlogs.iter().map(unit).collect(), rooms).next()
+        Packings::new(backlogs.iter().map(unit).collect(), Rooms::new(hosts)).next()
+    }
+
+    fn first(backlogs: &[u64], rooms: &[(u64, u64)]) -> Option<Vec<usize>> {
+        let host = |&(disk, memory): &(u64, u64)| Host { disk, ..Host::new(1, memory, 1.0) };
+        first_on(backlogs, &Vec::from_iter(rooms.iter().map(host)))
+    }
+
+    #[test]
+    fn a_file_system_that_workers_share_counts_once() {
+        let host = |id| Host { disk: 100, shared_disk: Some((id, 130)), ..Host::new(1, 9, 1.0) };
+        assert_eq!(first_on(&[70, 60], &[7, 7].map(host)), Some(vec![0, 1]));
+        assert_eq!(first_on(&[70, 61], &[7, 7].map(host)), None);
+        assert_eq!(first_on(&[70, 61, 60, 60], &[7, 7, 8, 8].map(host)), Some(vec![0, 2, 3, 1]));
     }
 
     #[test]

@@ -163,6 +163,7 @@ impl Worker {
             room: self.budget.room(),
             disk: self.budget.disk.limit().max(self.budget.disk.used()),
             disk_room: self.budget.disk.room_for(Claim::Needed),
+            file_system: self.budget.disk.file_system(),
             resident: self.budget.resident(),
             store: self.access.status(now),
             usages: self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect(),

@@ -30,6 +30,8 @@ pub struct Host {
     pub memory: u64,
     /// Bytes of its disk that restored backlogs may take.
     pub disk: u64,
+    /// If other hosts' disks are on its file system: a number for that, and the bytes that all may take together.
+    pub shared_disk: Option<(u64, u64)>,
     /// The speed of each thread, relative to other hosts': above 0.
     pub speed: f64,
     /// The CPU seconds that its machine spends on a byte to or from another worker.
@@ -45,6 +47,7 @@ impl Host {
             threads,
             memory,
             disk: 0,
+            shared_disk: None,
             speed,
             crossing: LOOPBACK_SECONDS_PER_BYTE,
             listening: Listening::default(),

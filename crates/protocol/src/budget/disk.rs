@@ -1,11 +1,24 @@
 //! The room on a worker's disk that backlogs may borrow.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
 
 use super::{Budget, Claim};
 use crate::finding::DiskUse;
+
+/// The file system under a worker's disk. Other workers may count on the same free space.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FileSystem {
+    /// The same for all workers that are on it.
+    pub id: u64,
+    /// How much more they may take together.
+    pub free: u64,
+    /// What this worker's backlogs have taken.
+    pub taken: u64,
+}
 
 /// What a worker's disk can lend to queues, and what it has. Without a disk that is nothing.
 #[derive(Debug, Default)]
@@ -18,6 +31,7 @@ pub struct DiskRoom {
     exists: AtomicBool,
     is_failing: AtomicBool,
     calls_to_repay: AtomicU64,
+    file_system: Mutex<Option<FileSystem>>,
 }
 
 impl DiskRoom {
@@ -27,6 +41,16 @@ impl DiskRoom {
         self.is_recalled.store(is_recalled, SeqCst);
         self.exists.store(true, SeqCst);
         self.is_failing.store(false, SeqCst);
+    }
+
+    /// Records what the disk is on.
+    pub fn set_file_system(&self, file_system: Option<FileSystem>) {
+        *self.file_system.lock().expect("no holder panics") = file_system;
+    }
+
+    /// What the disk is on, if that is known.
+    pub fn file_system(&self) -> Option<FileSystem> {
+        *self.file_system.lock().expect("no holder panics")
     }
 
     /// Lends no more until the next offer, since it is full or has failed.

@@ -18,7 +18,7 @@ use std::sync::{Mutex, OnceLock};
 use serde::{Deserialize, Serialize};
 
 pub use self::account::Account;
-pub use self::disk::{DiskRoom, Loan};
+pub use self::disk::{DiskRoom, FileSystem, Loan};
 pub use self::excess::Excess;
 pub use self::staging::Staged;
 use self::staging::Staging;

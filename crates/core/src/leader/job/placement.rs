@@ -167,6 +167,7 @@ impl Placement {
     }
 
     pub fn hosts(&self, scope: &Scope, chosen: &Chosen) -> Vec<Host> {
+        let shared_disk = scope.members.shared_disks(false);
         let host = |(&(link, member), speed): (&(Link, &Member), f64)| {
             let leading = if link == Link::Own { scope.members.leading_bytes() } else { 0 };
             let taken = member.other_runs(scope.run).map(|share| share.reserved).sum::<u64>() + leading;
@@ -182,6 +183,7 @@ impl Placement {
                 Host {
                     listening: member.profile.listening.clone(),
                     disk: member.status.disk_room,
+                    shared_disk: shared_disk(member),
                     ..Host::new(member.profile.threads, memory, speed)
                 },
                 scope.io.now,
@@ -539,7 +541,7 @@ impl Placement {
     fn lacks_only_disks(chosen: &Chosen, planner: &Planner) -> bool {
         let emptied = |((_, member), host): (&(Link, &Member), &Host)| {
             let known = member.most_disk.filter(|&most| most > 0 || member.profile.set_aside == 0);
-            Host { disk: known.unwrap_or(u64::MAX), ..host.clone() }
+            Host { disk: known.unwrap_or(u64::MAX), shared_disk: None, ..host.clone() }
         };
         let hosts = Vec::from_iter(chosen.iter().zip(planner.hosts).map(emptied));
         hosts.iter().any(|host| host.disk > 0) && Planner { hosts: &hosts, ..*planner }.plan(None).is_ok()
@@ -552,11 +554,13 @@ impl Placement {
         planner: &Planner,
         wish: Option<&[Slot]>,
     ) -> Result<(), Unfit> {
+        let shared_disk = scope.members.shared_disks(true);
         let whole = |(&(link, member), host): (&(Link, &Member), &Host)| {
             let leading = scope.members.leading.get(scope.name).filter(|_| link == Link::Own);
             Host {
                 memory: member.profile.memory.saturating_sub(leading.copied().unwrap_or(0)),
                 disk: member.disk,
+                shared_disk: shared_disk(member),
                 ..host.clone()
             }
         };
