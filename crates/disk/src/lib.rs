@@ -68,6 +68,8 @@ struct Files {
     buffer: Buffer,
     /// What others may take of its size, and what they have taken of the file system for that.
     lent: (u64, u64),
+    /// The most that they have had room for since the disk was opened.
+    most_room: u64,
 }
 
 /// A directory that one process has to itself.
@@ -76,14 +78,14 @@ pub struct Disk {
     /// Locked.
     directory: File,
     id: u64,
-    size: u64,
+    size: Option<u64>,
     capacity: AtomicU64,
     files: Mutex<Files>,
 }
 
 impl Disk {
     /// Opens a directory that is new, empty, or a disk of this cluster, and passes on each entry that it has, oldest
-    /// first. Its files may take `size` bytes, which by default is four fifths of what they could.
+    /// first. Its files may take `size` bytes, which by default is four fifths of the most that they have had room for.
     pub fn open(
         path: &Path,
         cluster: &str,
@@ -99,8 +101,10 @@ impl Disk {
             usage.extend(number.map(|number: u32| (number, Usage::default())));
         }
         let next = usage.keys().last().map_or(0, |last| last + 1);
-        let files = Files { usage, open: None, next, buffer: Buffer::new(WRITE_BYTES), lent: (0, 0) }.into();
-        let mut disk = Self { path: path.into(), directory, id, size: 0, capacity: 0.into(), files };
+        let files =
+            Files { usage, open: None, next, buffer: Buffer::new(WRITE_BYTES), lent: (0, 0), most_room: 0 }
+                .into();
+        let disk = Self { path: path.into(), directory, id, size, capacity: 0.into(), files };
         let mut files = disk.files.lock().expect("no holder panics");
         for (&number, usage) in &mut files.usage {
             let segment = disk.segment(number);
@@ -108,10 +112,8 @@ impl Disk {
                 .scan(&mut found)
                 .with_context(|| format!("cannot read {}", segment.path.display()))?;
         }
-        let room = disk.room(&files)?;
+        disk.measure(&mut files)?;
         drop(files);
-        disk.size = size.unwrap_or(room / 5 * 4);
-        disk.measure(&disk.files.lock().expect("no holder panics"))?;
         Ok(disk)
     }
 
@@ -134,15 +136,14 @@ impl Disk {
     pub fn lend(&self, lent: u64, used: u64) -> Result<u64> {
         let files = &mut *self.files.lock().expect("no holder panics");
         files.lent = (lent, used);
-        self.measure(files)?;
-        Ok(self.size.min(self.room(files)?))
+        self.measure(files)
     }
 
     /// Appends labels with their bytes, and returns once they are durable. After an error, or a crash meanwhile,
     /// any of them may be found later, but none is found damaged.
     pub fn append(&self, entries: &[Entry]) -> Result<Vec<Place>> {
         let files = &mut *self.files.lock().expect("no holder panics");
-        let longest = (self.size / SEGMENTS_PER_DISK).clamp(SEGMENT_BYTES.0, SEGMENT_BYTES.1);
+        let longest = (self.size(files) / SEGMENTS_PER_DISK).clamp(SEGMENT_BYTES.0, SEGMENT_BYTES.1);
         let (number, file, start) = match files.open.take().filter(|(.., end)| *end < longest) {
             Some(open) => open,
             None => {
@@ -175,24 +176,28 @@ impl Disk {
         files.open.take_if(|(number, ..)| *number == segment);
         files.usage.remove(&segment);
         fs::remove_file(self.segment(segment).path)?;
-        self.measure(files)
+        self.measure(files).map(drop)
     }
 
     fn segment(&self, number: u32) -> Segment {
         Segment { path: self.path.join(format!("{number:010}.{EXTENSION}")), disk: self.id, number }
     }
 
-    /// The most that its files could take of the file system.
-    fn room(&self, files: &Files) -> Result<u64> {
-        let system = rustix::fs::fstatvfs(&self.directory)?;
-        let used: u64 = files.usage.values().map(|usage| usage.file_bytes).sum();
-        Ok((used + files.lent.1 + system.f_bavail * system.f_frsize).saturating_sub(SPARED_BYTES))
+    fn size(&self, files: &Files) -> u64 {
+        self.size.unwrap_or(files.most_room / 5 * 4)
     }
 
-    fn measure(&self, files: &Files) -> Result<()> {
+    /// Sets the capacity. Returns the most that its files and scratch files can take together.
+    fn measure(&self, files: &mut Files) -> Result<u64> {
+        let system = rustix::fs::fstatvfs(&self.directory)?;
+        let used: u64 = files.usage.values().map(|usage| usage.file_bytes).sum();
+        let room = used + system.f_bavail * system.f_frsize;
+        // Scratch files may have been freed since they were counted, so they are left out here.
+        files.most_room = files.most_room.max(room.saturating_sub(SPARED_BYTES));
+        let most = self.size(files).min((room + files.lent.1).saturating_sub(SPARED_BYTES));
         let overhead = files.usage.values().map(|usage| usage.file_bytes - usage.entry_bytes).sum::<u64>()
             + files.lent.0;
-        self.capacity.store(self.size.min(self.room(files)?).saturating_sub(overhead), Relaxed);
-        Ok(())
+        self.capacity.store(most.saturating_sub(overhead), Relaxed);
+        Ok(most)
     }
 }
