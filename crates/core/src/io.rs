@@ -90,6 +90,8 @@ pub struct Stored {
     pub object: String,
     /// Their offset in it.
     pub start: u64,
+    /// Its length, with whatever was gathered into it.
+    pub object_bytes: u64,
 }
 
 impl Request {

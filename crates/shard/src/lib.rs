@@ -223,6 +223,9 @@ impl Shard {
             (Order::Restore(..) | Order::Arm, phase) => {
                 assert!(matches!(phase, Phase::Failed), "a shard is restored once")
             }
+            (Order::SaveAgain { committed, from }, _) => {
+                self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.save_again(cx, committed, &from))
+            }
             (Order::Disk(reply), _) => self.take_disk_reply(reply),
             (Order::Saved(saving), _) => self.end_saving(*saving),
             (Order::Permit(permit), _) => self.take_permit(permit),

@@ -1,6 +1,9 @@
 //! What a shard hears and says.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
 
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
@@ -119,6 +122,13 @@ pub enum Order {
     Arm,
     /// Something that the leader tells every shard.
     Directive(Directive),
+    /// The next checkpoint keeps only some of a committed one's tokens.
+    SaveAgain {
+        /// The committed checkpoint.
+        committed: u64,
+        /// By the process that saved them and their channel: the start of the first piece that is not kept.
+        from: Arc<BTreeMap<(ProcessId, ChannelId), u64>>,
+    },
     /// An answer from the worker's disk.
     Disk(crate::DiskReply),
     /// The answer to [`Report::Save`].
@@ -160,7 +170,7 @@ pub enum Report {
     },
     /// Call [`Saving::save`] on another thread.
     Save(Box<Saving>),
-    /// This checkpoint keeps the last one's pieces of a channel, from a token index on.
+    /// This checkpoint keeps the last one's pieces of a channel that have certain tokens.
     Keep {
         /// The checkpoint.
         number: u64,
@@ -168,8 +178,8 @@ pub enum Report {
         process: ProcessId,
         /// The channel.
         channel: ChannelId,
-        /// The first token needed.
-        first: u64,
+        /// The tokens' indexes.
+        tokens: Range<u64>,
     },
     /// It has reported all its pieces of this checkpoint.
     CheckpointDone {

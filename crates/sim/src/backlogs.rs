@@ -128,7 +128,12 @@ pub fn draw_standing(random: &mut Rng) -> Scenario {
     scenario
 }
 
-fn with_faults(random: &mut Rng, workload: Workload, machines: u32, (memory, disk): (u64, u64)) -> Scenario {
+pub fn with_faults(
+    random: &mut Rng,
+    workload: Workload,
+    machines: u32,
+    (memory, disk): (u64, u64),
+) -> Scenario {
     let quarters: &[u64] = if machines > 1 && random.u32(..3) == 0 { &[0, 1, 2, 4] } else { &[4] };
     let machine = |_| Hardware {
         threads: pick(random, &[1, 2]),

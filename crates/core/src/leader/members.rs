@@ -207,10 +207,11 @@ impl Members {
             // Room beyond the free space is in files that only this member can reuse.
             systems.entry(id).or_default().push((free, room.saturating_sub(free).max(freed)));
         }
-        let rooms = BTreeMap::from_iter(systems.into_iter().filter(|(_, on)| on.len() > 1).map(|(id, on)| {
-            let free = on.iter().map(|&(free, _)| free).min().unwrap_or(0);
-            (id, free + on.iter().map(|&(_, own)| own).sum::<u64>())
-        }));
+        let rooms =
+            BTreeMap::from_iter(systems.into_iter().filter(|(_, on)| on.len() > 1).map(|(id, on)| {
+                let free = on.iter().map(|&(free, _)| free).min().unwrap_or(0);
+                (id, free + on.iter().map(|&(_, own)| own).sum::<u64>())
+            }));
         move |member| member.status.file_system.and_then(|FileSystem { id, .. }| Some((id, *rooms.get(&id)?)))
     }
 

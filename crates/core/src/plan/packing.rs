@@ -25,8 +25,11 @@ pub(super) struct Rooms {
 
 impl Rooms {
     pub fn new(hosts: &[Host]) -> Self {
-        let room =
-            |host: &Host| Room { disk: host.disk, memory: host.memory, shares: host.shared_disk.map(|(id, _)| id) };
+        let room = |host: &Host| Room {
+            disk: host.disk,
+            memory: host.memory,
+            shares: host.shared_disk.map(|(id, _)| id),
+        };
         Self {
             workers: hosts.iter().map(room).collect(),
             file_systems: hosts.iter().filter_map(|host| host.shared_disk).collect(),

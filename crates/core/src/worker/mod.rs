@@ -2,6 +2,7 @@
 //! leader. A run goes on while there is no leader, and keeps what the next one must be told.
 
 mod access;
+mod kept;
 mod light;
 mod outbox;
 mod pacing;
@@ -235,8 +236,8 @@ impl Worker {
                 run.uploads.add_piece(io, number, process, tokens, piece, staged)
             }
             Report::Save(saving) => io.act(Action::Save(id, thread, saving)),
-            Report::Keep { number, process, channel, first } => {
-                run.uploads.keep(number, process, channel, first)
+            Report::Keep { number, process, channel, tokens } => {
+                run.uploads.keep(number, process, channel, tokens)
             }
             Report::CheckpointDone { home: Home::Light, number, fed } => run.light.finish_shard(number, fed),
             Report::CheckpointDone { home: Home::Durable, number, fed } => {
@@ -445,6 +446,10 @@ impl Run {
             Directive::Checkpoint { number, committed, .. } => {
                 self.outbox.note_checkpoint(number);
                 self.uploads.begin_part(number, committed);
+                let from = Arc::new(self.uploads.kept.note_committed(committed));
+                if !from.is_empty() {
+                    self.order(io, id, || Order::SaveAgain { committed, from: from.clone() });
+                }
             }
             Directive::Abandon(number) => self.uploads.abandon_part(number),
             Directive::Survey { .. } => {

@@ -5,6 +5,7 @@
 //! While one fails, no later one is put: it could not be saved, and might take the last room in the store.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use kahn_network::{ChannelId, ProcessId};
@@ -19,6 +20,7 @@ use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
+use super::kept::Kept;
 use super::pacing::Pacing;
 use super::pack::Pack;
 use super::states::{LargeStates, Split};
@@ -71,10 +73,7 @@ pub(super) struct Uploads {
     ended: Vec<(ProcessId, SinkPosition, Ending)>,
     open: Option<OpenPart>,
     pub states: LargeStates,
-    /// The saved tokens of the last part that was finished, and of the last that was committed.
-    finished: (u64, Vec<PieceEntry>),
-    /// In order of queue.
-    committed: Vec<PieceEntry>,
+    pub kept: Kept,
     in_order: VecDeque<Upload>,
 }
 
@@ -103,8 +102,7 @@ impl Uploads {
             ended: vec![],
             open: None,
             states: LargeStates::default(),
-            finished: (0, vec![]),
-            committed: vec![],
+            kept: Kept::default(),
             in_order: VecDeque::new(),
         }
     }
@@ -132,10 +130,6 @@ impl Uploads {
 
     pub fn begin_part(&mut self, number: u64, committed: u64) {
         self.output_folder = output_folder(&self.folder, self.run, committed);
-        if self.finished.0 == committed {
-            self.committed = std::mem::take(&mut self.finished).1;
-            self.committed.sort_by_key(queue_of);
-        }
         self.states.begin(number, committed, format!("{}-{}", self.group(number), self.worker));
         self.open = Some(OpenPart { number, unfinished_shards: self.shards, ..OpenPart::default() });
     }
@@ -187,14 +181,9 @@ impl Uploads {
         }
     }
 
-    pub fn keep(&mut self, number: u64, process: ProcessId, channel: ChannelId, first: u64) {
+    pub fn keep(&mut self, number: u64, process: ProcessId, channel: ChannelId, tokens: Range<u64>) {
         if let Some(open) = self.open.as_mut().filter(|current| current.number == number) {
-            let start = self.committed.partition_point(|entry| queue_of(entry) < (process, channel));
-            let entries =
-                self.committed[start..].iter().take_while(|entry| queue_of(entry) == (process, channel));
-            let is_needed =
-                |entry: &&PieceEntry| entry.tokens.as_ref().is_some_and(|tokens| tokens.indexes.end > first);
-            open.entries.extend(entries.filter(is_needed).cloned());
+            open.entries.extend(self.kept.pieces((process, channel), tokens));
         }
     }
 
@@ -211,10 +200,11 @@ impl Uploads {
         };
         upload.is_durable = true;
         match (&mut upload.news, reply) {
-            (Some(News::Output(Some(output), _)), Reply::Stored(Stored { object, start })) => {
+            (Some(News::Output(Some(output), _)), Reply::Stored(Stored { object, start, .. })) => {
                 (output.object, output.start) = (object, start);
             }
-            (Some(News::Part(part)), Reply::Stored(Stored { object, start })) => {
+            (Some(News::Part(part)), Reply::Stored(Stored { object, start, object_bytes })) => {
+                self.kept.note_object(object.clone(), part.number, object_bytes);
                 let manifest = &mut part.manifest;
                 (manifest.object, manifest.range) = (object, start..start + manifest.range.end);
                 checkpoint::locate(&mut part.pieces, manifest);
@@ -232,8 +222,7 @@ impl Uploads {
         let durable = std::iter::from_fn(|| self.in_order.pop_front_if(|upload| upload.is_durable));
         durable.filter_map(|upload| upload.news).inspect(|news| {
             if let News::Part(part) = news {
-                let tokens = part.pieces.iter().filter(|entry| entry.tokens.is_some());
-                self.finished = (part.number, tokens.cloned().collect());
+                self.kept.note_finished(part.number, &part.pieces);
             }
         })
     }
@@ -316,6 +305,7 @@ impl Uploads {
         }
         open.objects += 1;
         let pack = std::mem::take(&mut open.pack);
+        self.kept.note_object(name.clone(), open.number, pack.len);
         self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks }, None);
     }
 
@@ -368,8 +358,4 @@ impl OpenPart {
         self.bytes += self.pack.len - start;
         Extent { object: String::new(), range: start..self.pack.len, crc: crc.finalize() }
     }
-}
-
-fn queue_of(entry: &PieceEntry) -> (ProcessId, ChannelId) {
-    (entry.process, entry.tokens.as_ref().expect("only tokens are remembered").channel)
 }

@@ -73,5 +73,6 @@ impl Puts {
 
 async fn put_alone(store: &Store, name: &str, chunks: Vec<Bytes>, is_read_back: bool) -> Result<Stored> {
     let read_back = if is_read_back { ReadBack::Soon } else { ReadBack::Later };
-    Ok(Stored { object: store.put_unique(name, chunks, read_back).await?, start: 0 })
+    let object_bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+    Ok(Stored { object: store.put_unique(name, chunks, read_back).await?, start: 0, object_bytes })
 }

@@ -46,7 +46,7 @@ async fn objects_with(health: Health) -> usize {
             let bytes = Bytes::from(vec![worker.id as u8; 1 + worker.id as usize]);
             let gathering = Gathering { by, group: "out/".into(), window: SECOND };
             let put = worker.put(format!("out/{}", worker.id), vec![bytes.clone()], false, Some(gathering));
-            let Stored { object, start } = put.await.unwrap();
+            let Stored { object, start, .. } = put.await.unwrap();
             assert_eq!(store.get_range(&object, start..start + bytes.len() as u64).await.unwrap(), bytes);
             object
         });

@@ -3,6 +3,9 @@
 //! The reader saves those that it has received, and the writer the rest. No token leaves its queue before
 //! it is saved, so a checkpoint needs no memory but staging room.
 
+use std::collections::BTreeMap;
+
+use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::light::Home;
@@ -16,8 +19,7 @@ use crate::staging::Waiter;
 const LOGGED_WEIGHT: u64 = 16 << 10;
 /// A piece is at most this heavy, and a small part of the staging room: each thread may pass that by one.
 const PIECE_WEIGHT: u64 = 1 << 20;
-/// A lighter backlog is saved afresh. Kept, it would gain a piece in each checkpoint, and the lists of them would
-/// take more memory than the tokens.
+/// A lighter backlog is saved afresh, which costs less than to keep an older object for it.
 const KEPT_WEIGHT: u64 = 16 << 10;
 
 /// A queue's part in the checkpoint.
@@ -32,7 +34,7 @@ pub(super) struct QueueState {
     pub pending: Pending,
     has_asked: bool,
     awaits_staging: bool,
-    /// A checkpoint in which it saved tokens, and up to where.
+    /// A checkpoint in which it saved tokens, and up to where the next may keep them.
     saved: (u64, u64),
 }
 
@@ -99,6 +101,18 @@ impl Snapshots {
         self.effects.push_back(Effect::ReleaseQueue(index));
     }
 
+    /// See [`crate::Order::SaveAgain`].
+    pub fn save_again(&mut self, cx: &Context, committed: u64, from: &BTreeMap<(ProcessId, ChannelId), u64>) {
+        for (index, state) in
+            self.queues.iter_mut_enumerated().filter(|(_, state)| state.saved.0 == committed)
+        {
+            let end = &cx.channels[index];
+            if let Some(&first) = from.get(&(cx.processes[end.owner()].id, end.channel)) {
+                state.saved.1 = first;
+            }
+        }
+    }
+
     pub(super) fn begin_saving(&mut self, cx: &mut Context, index: QueueIndex) {
         let (state, end, queue) = (&mut self.queues[index], &cx.channels[index], cx.channels.queue(index));
         let mut next = queue.head();
@@ -109,7 +123,12 @@ impl Snapshots {
             && queue.weight() + cx.spills.stored(index) >= KEPT_WEIGHT
         {
             let (number, process) = (self.checkpoint.number, cx.processes[end.owner()].id);
-            cx.outbox.reports.push(Report::Keep { number, process, channel: end.channel, first: next });
+            cx.outbox.reports.push(Report::Keep {
+                number,
+                process,
+                channel: end.channel,
+                tokens: next..state.saved.1,
+            });
             next = state.saved.1;
         }
         state.pending = Pending::Saving { next, consumed_before: queue.consumed_weight() };

@@ -251,7 +251,7 @@ impl Checker<'_> {
         }
         let has_ended = |(source, _): &&(u32, u64)| snapshots[source].ending == Some(Ending::Ended);
         self.read_to.extend(checkpoint.fed.iter().filter(has_ended).copied());
-        let keeps_tokens = self.needed.intersection(&needed_before).next().is_some();
+        let kept = self.needed.intersection(&needed_before).count() as u64;
         for (id, sink) in &self.job().sinks {
             assert!(
                 snapshots[id].written.bytes <= sink.position.bytes,
@@ -261,7 +261,8 @@ impl Checker<'_> {
         }
         let is_merged = checkpoint.manifests[0].object.ends_with("-all");
         self.tally.add(if is_merged { "checkpoints merged" } else { "checkpoints" }, 1);
-        self.tally.add("checkpoints that keep earlier tokens", keeps_tokens.into());
+        self.tally.add("checkpoints that keep earlier tokens", (kept > 0).into());
+        self.tally.add("objects kept", kept);
         self.tally.add("checkpoints with tokens", (count > snapshots.len()).into());
     }
 

@@ -1,5 +1,6 @@
 //! Scenarios that are set up by hand, since a seed would hardly draw them. Every check of a seed applies.
 
+mod delays;
 mod detection;
 mod growth;
 mod mends;

@@ -167,7 +167,7 @@ impl World<'_> {
                 let start = bytes.len() as u64;
                 *bytes = [std::slice::from_ref(bytes), &chunks].concat().concat().into();
                 self.tally.add("puts that share an object", (start > 0).into());
-                return Reply::Stored(Stored { object, start });
+                return Reply::Stored(Stored { object, start, object_bytes: bytes.len() as u64 });
             }
             Request::Get { name, .. }
                 if name.contains("/checkpoints/")

@@ -203,6 +203,8 @@ impl World<'_> {
                     self.checker(run).note_restoring(now);
                     self.checker(run).note_restored(run, piece);
                     self.occasion(Occasion::Restore, Some(index));
+                } else if let Order::SaveAgain { from, .. } = &order {
+                    self.tally.add("queues told to save tokens again", from.len() as u64);
                 }
                 self.post(index, thread, Mail::Order(run, order));
             }
