@@ -36,7 +36,9 @@ def trial(room, kills):
                 time.sleep(5)
             found = outcome(c, net)
             failures = [e["cause"] for e in c.events() if e["event"] == "failure"]
-            print(f"room {room}, kills {kills}: {found or 'finished'}; {len(failures)} failures {failures[-1:]}")
+            print(
+                f"room {room}, kills {kills}: {found or 'finished'}; {len(failures)} failures {failures[-1:]}"
+            )
             return found
         finally:
             subprocess.run(["umount", "--lazy", volume])
