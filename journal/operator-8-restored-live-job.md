@@ -25,4 +25,4 @@ A restore of etcd alone no longer undoes a command.
 But a new tester (a model) showed that a feeder's full store never reached the leader, so used input filled the store and `feed` stood still for 289 s
 (`operator/used_input_fills_the_store_for_five_minutes.py`), and that a new leader forgot what a cancelled job kept. That was worse, so it was undone. It could never have covered workers' disks, where five minutes of the array are 5 TB.
 
-**Still open.** A checkpoint that the store loses is still fatal once input has been freed (K4, `operator/live_job_fails_without_its_checkpoint.py`). The log names only the last, and falling back to an earlier one across settings and mends was not attempted.
+A checkpoint that the store itself loses is [another bug](known-k4-lost-checkpoint.md).

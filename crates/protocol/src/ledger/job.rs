@@ -73,6 +73,9 @@ pub struct Job {
     pub pause: Option<super::Pause>,
     /// Its last checkpoint.
     pub checkpoint: Option<Checkpoint>,
+    /// The one that this replaced, if the job [cannot replay](Job::can_replay). It is kept, with the input after it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spare_checkpoint: Option<Checkpoint>,
     /// Its last light checkpoint, if that is the better one to restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub light: Option<LightCheckpoint>,
@@ -233,6 +236,7 @@ impl Job {
             strays: BTreeMap::new(),
             stopped_at: None,
             checkpoint: None,
+            spare_checkpoint: None,
             light: None,
             earlier_light: None,
             is_paced: false,
@@ -256,6 +260,16 @@ impl Job {
     /// The offset from which the sink with this number can be read.
     pub fn first_kept(&self, sink: ProcessId) -> u64 {
         self.sinks[&sink].freed.max(self.freed.get(&sink).copied().unwrap_or(0))
+    }
+
+    /// Whether it can always start again from its beginning. Live input is freed, and a mend leaves a network behind.
+    pub fn can_replay(&self) -> bool {
+        self.submission.live_sources.is_empty() && self.mends == 0
+    }
+
+    /// Whether it has given its last checkpoint up for the one before.
+    pub fn has_fallen_back(&self) -> bool {
+        self.spare_checkpoint.as_ref().map(id_of) > self.checkpoint.as_ref().map(id_of)
     }
 
     /// Where its sources end, once that is settled.
@@ -414,7 +428,7 @@ impl Job {
             RunChange::Heard(worker, number) => _ = self.heard.insert(*worker, *number),
             RunChange::WorkerDied => self.deaths += 1,
             RunChange::DropCheckpoint => {
-                (self.checkpoint, self.light, self.earlier_light) = (None, None, None)
+                (self.checkpoint, self.spare_checkpoint, self.light, self.earlier_light) = Default::default()
             }
             RunChange::Light(light) => {
                 self.deaths = if light.is_some() { 0 } else { self.deaths };
@@ -482,7 +496,12 @@ impl Job {
                 if checkpoint.run == self.run {
                     self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
                 }
-                (self.checkpoint, self.deaths) = (Some(checkpoint.clone()), 0);
+                let last = self.checkpoint.replace(checkpoint.clone());
+                if let Some(last) = last.filter(|last| id_of(last) != id_of(checkpoint) && !self.can_replay())
+                {
+                    self.spare_checkpoint = Some(last);
+                }
+                self.deaths = 0;
                 self.set_lights([self.light.clone(), self.earlier_light.clone()]);
             }
             RunChange::Reached(reached) => raise(&mut self.reached, reached),
@@ -507,10 +526,15 @@ impl Job {
                 (self.usage, self.light, self.earlier_light) = (Some(usage.clone()), None, None);
                 if state.is_final() {
                     (self.checkpoint, self.reached, self.settings_reached, self.used_up) = Default::default();
+                    self.spare_checkpoint = None;
                 }
             }
         }
     }
+}
+
+fn id_of(checkpoint: &Checkpoint) -> (RunId, u64) {
+    (checkpoint.run, checkpoint.number)
 }
 
 fn raise(furthest: &mut BTreeMap<ProcessId, u64>, reached: &[(ProcessId, u64)]) {

@@ -84,6 +84,7 @@ impl Job {
         self.end_pause(time);
         self.forget_lights();
         self.used_up.clear();
+        self.spare_checkpoint = None;
         (self.submission, self.checkpoint, self.archive) = (submission, checkpoint, None);
         (self.sinks, self.sink_numbers, self.deaths) = (sinks, sink_numbers, 0);
         (self.reached, self.settings_reached, self.mends) = (reached, settings_reached, self.mends + 1);

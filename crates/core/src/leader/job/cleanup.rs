@@ -32,6 +32,15 @@ impl Obsolete {
     }
 }
 
+/// What a committed checkpoint has made needless.
+struct Spent {
+    /// Its run and number, and how often the job had been mended.
+    by: (RunId, u64, u32),
+    used: BTreeMap<ProcessId, u64>,
+    over: BTreeSet<ProcessId>,
+    obsolete: Obsolete,
+}
+
 enum Step {
     Trim,
     /// The objects of tails, up to these offsets.
@@ -44,6 +53,8 @@ enum Step {
 #[derive(Default)]
 pub(super) struct Cleanup {
     requests: Requests<Step>,
+    /// If the job cannot replay, this goes only once that checkpoint is the spare one.
+    spent: Option<Spent>,
     /// The live sources that have come to their end, which the log may not know yet.
     ended_sources: BTreeSet<ProcessId>,
     /// A true deadlock may have dropped what they wrote.
@@ -117,7 +128,16 @@ impl Cleanup {
                 over.clear();
             }
         }
-        self.begin(scope, (&used, &over), Obsolete::Before(last.run, last.number, objects));
+        let (obsolete, mends) = (Obsolete::Before(last.run, last.number, objects), scope.job.mends);
+        let spent = Spent { by: (last.run, last.number, mends), used, over, obsolete };
+        let spare = scope.job.spare_checkpoint.as_ref().map(|spare| (spare.run, spare.number, mends));
+        let due = match scope.job.can_replay() {
+            true => Some(spent),
+            false => self.spent.replace(spent).filter(|earlier| Some(earlier.by) == spare),
+        };
+        if let Some(Spent { used, over, obsolete, .. }) = due {
+            self.begin(scope, (&used, &over), obsolete);
+        }
     }
 
     /// Now and then, deletes what tails have freed, once their followers have had time to read it.

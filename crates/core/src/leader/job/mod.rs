@@ -705,9 +705,20 @@ impl Job {
         }
     }
 
-    /// Starts again from the beginning, unless live input has been freed behind the checkpoint.
+    /// Goes back to the spare checkpoint, or else to the beginning, unless live input has been freed since.
     fn lose_checkpoint(&mut self, scope: &mut Scope, error: &str) {
         let cause = format!("its checkpoint cannot be read: {error}");
+        // The two change places. If both are lost they change back, for the user may yet put the newer one back.
+        if let Some(spare) = scope.job.spare_checkpoint.clone() {
+            self.manifests.forget(scope.io);
+            scope.commit(RunChange::Checkpoint(spare));
+            if !scope.job.has_fallen_back() {
+                return self.restart(
+                    scope,
+                    Interruption::Failure(format!("{cause}; it goes back to the one before")),
+                );
+            }
+        }
         if scope.job.mends > 0 {
             return self.fail(scope, format!("{cause}, and it had another network at its beginning"));
         }
