@@ -54,7 +54,7 @@ impl FileSum {
     /// Reads them all.
     pub fn of(file: &File, length: u64) -> io::Result<Self> {
         let stamp = file.metadata()?.into();
-        Ok(Self { length, sum: sum_of(&pieces_of(file, 0..length)?), stamp })
+        Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp })
     }
 
     /// Starts to check a file, which is read whole unless its stamp vouches for it.
@@ -126,14 +126,19 @@ fn shared_pieces(file: &File, stamp: Stamp, length: u64) -> io::Result<Vec<u32>>
     };
     let mut pieces = entry.lock().expect("no holder panics");
     if pieces.is_empty() {
-        *pieces = pieces_of(file, 0..length)?;
+        *pieces = all_pieces(file, length)?;
     }
     Ok(pieces.clone())
 }
 
-fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {
-    // A write through a mapping changes the stamp only if its page was clean. Some file systems cannot sync.
+/// From now on the stamp is trusted, but a write through a mapping changes it only if its page was clean.
+fn all_pieces(file: &File, length: u64) -> io::Result<Vec<u32>> {
+    // Some file systems cannot sync.
     _ = file.sync_data();
+    pieces_of(file, 0..length)
+}
+
+fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {
     let mut buffer = vec![0; BUFFER_BYTES as usize];
     let piece = |start: u64| {
         let (mut crc, end) = (crc32fast::Hasher::new(), bytes.end.min(start + PIECE_BYTES));
