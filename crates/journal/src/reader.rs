@@ -152,7 +152,14 @@ impl Reader {
                     failure.get_or_insert("its holders are being changed".into());
                 }
                 Ok(_) => {}
-                Err(error) => failure = Some(format!("{error:#}")),
+                Err(error) => {
+                    // Each one that is silent costs a wait, in which others may have taken over.
+                    self.known().helper.take_if(|helper| *helper == keeper);
+                    if !is_final && self.ends(cluster, epoch).await {
+                        return Ok(None);
+                    }
+                    failure = Some(format!("{error:#}"));
+                }
             }
         }
         match failure {

@@ -690,3 +690,20 @@ async fn no_listener_is_waited_for_while_the_others_have_every_frame_between_the
     }
     assert!(drill.job.lag() < Duration::from_secs(2));
 }
+
+/// Replacing two takes 7 s, since their side would win if they were only cut off. A reader may add one silence to that.
+#[tokio::test(start_paused = true)]
+async fn a_reader_follows_the_holders_that_replace_two_silent_ones() {
+    for (silent, most) in [(&[0][..], 6), (&[0, 1], 11), (&[1, 2], 11), (&[0, 2], 11)] {
+        let (drill, mut lag) = (Drill::new(1, 8, &[0, 1, 2]), Duration::ZERO);
+        drill.at(5).await;
+        drill.stop(silent);
+        silent.iter().for_each(|&machine| drill.sim.lock().machines[machine].is_silent = true);
+        for _ in 0..200 {
+            tokio::time::sleep(milliseconds(100)).await;
+            lag = lag.max(drill.job.lag());
+        }
+        assert!(lag < Duration::from_secs(most), "{silent:?}: {lag:?}");
+        drill.assert_whole(0..25).await;
+    }
+}
