@@ -4,6 +4,7 @@ mod backlogs;
 mod memory;
 mod packing;
 mod planner;
+mod sharing;
 mod sizing;
 #[cfg(test)]
 mod tests;

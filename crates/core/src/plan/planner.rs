@@ -77,8 +77,11 @@ impl Planner<'_> {
     /// Takes the wished slots if they fit. Backlogs go to disks only if memory cannot hold them.
     pub fn plan(&self, wish: Option<&[Slot]>) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let restored = self.restored_weights();
-        self.plan_restoring(wish, &restored)
-            .or_else(|Unfit(why)| self.plan_on_disks(wish).ok_or_else(|| Unfit(why + &self.disk_advice())))
+        self.plan_restoring(wish, &restored).or_else(|Unfit(why)| {
+            self.plan_on_disks(wish)
+                .or_else(|| self.plan_sharing(wish))
+                .ok_or_else(|| Unfit(why + &self.disk_advice()))
+        })
     }
 
     /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that doesn't fit
@@ -105,9 +108,18 @@ impl Planner<'_> {
         if self.restored_weights().is_empty() || idle.iter().all(|&bytes| bytes == 0) {
             return None;
         }
-        let larger = |(host, idle): (&Host, &u64)| Host { memory: host.memory + idle, ..host.clone() };
-        let hosts = Vec::from_iter(self.hosts.iter().zip(idle).map(larger));
-        let (layout, mut plans) = Planner { hosts: &hosts, ..*self }.plan(wish).ok()?;
+        self.overdrawing(idle, |planner| planner.plan(wish).ok())
+    }
+
+    /// Plans as if each worker had so much more memory, and has it overdraw what it lacks.
+    pub(super) fn overdrawing(
+        &self,
+        more: &[u64],
+        plan: impl FnOnce(&Planner) -> Option<(Layout, Vec<WorkerPlan>)>,
+    ) -> Option<(Layout, Vec<WorkerPlan>)> {
+        let larger = |(host, more): (&Host, &u64)| Host { memory: host.memory + more, ..host.clone() };
+        let hosts = Vec::from_iter(self.hosts.iter().zip(more).map(larger));
+        let (layout, mut plans) = plan(&Planner { hosts: &hosts, ..*self })?;
         for (plan, host) in plans.iter_mut().zip(self.hosts) {
             let reserved = plan.overhead + plan.shards.iter().map(|shard| shard.reserved).sum::<u64>();
             plan.overdraft = reserved.saturating_sub(host.memory);
@@ -154,7 +166,7 @@ impl Planner<'_> {
         memory
     }
 
-    fn slots(&self, memory: &[u64], hosts: &[Host]) -> Result<Vec<Slot>, Unfit> {
+    pub(super) fn slots(&self, memory: &[u64], hosts: &[Host]) -> Result<Vec<Slot>, Unfit> {
         placement::place_bound(self.graph, memory, hosts, self.bound).map_err(|error| {
             let advice = match &error {
                 DoesNotFit::NoWorkers => String::new(),
@@ -190,7 +202,7 @@ impl Planner<'_> {
         (reserved.saturating_add(promised), promised)
     }
 
-    fn lay_out(
+    pub(super) fn lay_out(
         &self,
         slots: &[Slot],
         restored: &Weights,

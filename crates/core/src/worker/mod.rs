@@ -504,7 +504,7 @@ impl Run {
         account.note_transient(plan.transient);
         io.act(Action::StartRun(id, std::mem::take(&mut plan.workers)));
         let phase = if plan.parts.is_empty() {
-            Phase::Restoring(Restore::new(std::mem::take(&mut plan.restore), budget.staging_limit()))
+            Phase::Restoring(Restore::new(plan, budget.staging_limit()))
         } else {
             Phase::RestoringLight(Restoring::new(plan))
         };

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
+use kahn_process::Buffer;
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_protocol::checkpoint::{Piece, PieceEntry};
 use kahn_protocol::ledger::{Extent, RunId};
+use kahn_protocol::plan::WorkerPlan;
 use kahn_shard::Order;
 
 use super::{Purpose, RunRequests};
@@ -37,7 +39,31 @@ pub(super) struct Fetch {
     _charge: Option<Staged>,
 }
 
+/// The long tokens that have been restored so far, by their checksums, if the run is overdrawn. Its plan counts on
+/// equal ones being kept once.
+pub(super) struct Copies(Option<BTreeMap<u32, Buffer>>);
+
+impl Copies {
+    pub fn new(plan: &WorkerPlan) -> Self {
+        // Those that go to a disk must not be kept.
+        let spills = plan.shards.iter().flat_map(|shard| &shard.ends).any(|end| end.restored_chunk > 0);
+        Self((plan.overdraft > 0 && !spills).then(BTreeMap::new))
+    }
+
+    pub fn decode(&mut self, bytes: &Bytes) -> Result<Piece> {
+        let mut piece = Piece::decode(bytes)?;
+        if let (Piece::Tokens { batch, .. }, Some(known)) = (&mut piece, &mut self.0) {
+            for token in batch.detach() {
+                let first = known.entry(crc32fast::hash(&token)).or_insert_with(|| token.clone());
+                batch.attach_next(if first[..] == token[..] { first.clone() } else { token });
+            }
+        }
+        Ok(piece)
+    }
+}
+
 pub(super) struct Restore {
+    copies: Copies,
     unasked: Vec<Fetch>,
     in_flight: usize,
     largest_fetch: u64,
@@ -47,9 +73,9 @@ pub(super) struct Restore {
 }
 
 impl Restore {
-    pub fn new(pieces: Vec<(u32, u32, PieceEntry)>, staging_limit: u64) -> Self {
+    pub fn new(plan: &mut WorkerPlan, staging_limit: u64) -> Self {
         let (mut snapshots, mut whole) = (BTreeMap::<Place, Vec<Extent>>::new(), vec![]);
-        for (thread, index, PieceEntry { tokens, extent, .. }) in pieces {
+        for (thread, index, PieceEntry { tokens, extent, .. }) in std::mem::take(&mut plan.restore) {
             match tokens {
                 Some(_) => whole.push((extent, Target::Piece((thread, index)))),
                 None => snapshots.entry((thread, index)).or_default().push(extent),
@@ -58,7 +84,14 @@ impl Restore {
         let large = snapshots.extract_if(.., |_, extents| extents.len() > 1).collect();
         whole.extend(snapshots.into_iter().map(|(place, mut only)| (only.remove(0), Target::Piece(place))));
         let largest_fetch = (staging_limit / 4).min(LARGEST_FETCH);
-        Self { unasked: fetches(whole, largest_fetch), in_flight: 0, largest_fetch, large, assembling: None }
+        Self {
+            copies: Copies::new(plan),
+            unasked: fetches(whole, largest_fetch),
+            in_flight: 0,
+            largest_fetch,
+            large,
+            assembling: None,
+        }
     }
 
     /// Asks for as much as there is room for. Returns whether everything has been delivered.
@@ -111,7 +144,7 @@ impl Restore {
         };
         let mut give = |(thread, index): Place, bytes: Bytes| -> Result<()> {
             let order =
-                Order::Restore(index, Piece::decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
+                Order::Restore(index, self.copies.decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
             io.act(Action::Order(run, thread, order));
             Ok(())
         };

@@ -188,20 +188,18 @@ fn a_standing_backlog_is_saved_once_and_restored_within_the_cap() {
 }
 
 /// Branches hold the same blocks until `p0` is fed. Their worker is killed once it has written them all for a
-/// checkpoint, and one with these further flags must finish the job.
-fn outlives_its_worker(mib: u64, (branches, bytes): (usize, u64), flags: &str) {
+/// checkpoint, and one with these further flags must finish the job. Each branch has so many stages.
+fn outlives_its_worker(mib: u64, (branches, stages, bytes): (usize, usize, u64), flags: &str) {
     let (mut draft, blocks) = (Draft::default(), bytes / 65_536);
     let gate = draft.add("live", "size = 8", &[]);
     let numbers = draft.add("count", &format!("tokens = {blocks}"), &[]);
     let numbers = draft.through_loop(numbers);
     let stream = draft.add("map", "size = 65536", &[numbers]);
     let [verdict, held] = draft.delay(stream, blocks);
+    let branch = |_| (0..stages).fold(held.clone(), |held, _| draft.add("slice", "skip = 0", &[held]));
+    let held = Vec::from_iter((0..branches).map(branch));
     let counts = [vec![1, 1], vec![blocks; branches]].concat();
-    let last = draft.add(
-        "zip",
-        &format!("counts = {counts:?}"),
-        &[vec![verdict, gate], vec![held; branches]].concat(),
-    );
+    let last = draft.add("zip", &format!("counts = {counts:?}"), &[vec![verdict, gate], held].concat());
     let scene = scene(&draft.saving(last));
     let worker = Worker::start(&scene, mib);
     scene.expect(0, "submit network.toml --workers 1");
@@ -219,12 +217,17 @@ fn outlives_its_worker(mib: u64, (branches, bytes): (usize, u64), flags: &str) {
 
 #[test]
 fn a_checkpoint_that_could_not_be_restored_is_not_committed() {
-    outlives_its_worker(128, (6, 19 * MIB), "");
+    outlives_its_worker(128, (6, 1, 19 * MIB), "");
+}
+
+#[test]
+fn a_checkpoint_whose_queues_share_their_tokens_is_restored() {
+    outlives_its_worker(128, (6, 0, 19 * MIB), "");
 }
 
 #[test]
 fn a_checkpoint_that_fills_a_worker_is_restored_on_one_with_a_disk() {
-    outlives_its_worker(128, (1, 93 * MIB), "--disk disk");
+    outlives_its_worker(128, (1, 0, 93 * MIB), "--disk disk");
 }
 
 #[test]

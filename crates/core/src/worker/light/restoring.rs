@@ -17,8 +17,10 @@ use kahn_shard::{Order, Output};
 use super::parts::{Contents, Failed, Parts};
 use super::unsaved::saved_positions;
 use crate::io::{Action, Io};
+use crate::worker::restore::Copies;
 
 pub(in crate::worker) struct Restoring {
+    copies: Copies,
     /// The parts that are not here yet, each with the call that asks for it and why earlier tries failed.
     awaited: Vec<(PartSource, Option<u64>, Option<Failed>)>,
     /// Those that are, each with its next fragment.
@@ -36,6 +38,7 @@ impl Restoring {
             shard.processes.iter().zip(0..).map(|(process, index)| (process.id, (shard.slot.thread, index)))
         });
         Self {
+            copies: Copies::new(plan),
             places: places.collect(),
             saved: saved_positions(plan).collect(),
             awaited: plan.parts.drain(..).map(|source| (source, None, None)).collect(),
@@ -91,7 +94,8 @@ impl Restoring {
             return self.resume_output(budget, process, written, &chunks);
         }
         let bytes = Bytes::from(chunks.concat());
-        let order = Order::Restore(index, Piece::decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
+        let order =
+            Order::Restore(index, self.copies.decode(&bytes)?, budget.stage_fetched(bytes.len() as u64));
         io.act(Action::Order(run, thread, order));
         Ok(())
     }
