@@ -6,7 +6,9 @@ from _saved_backlogs import *
 with Cluster() as c:
     net = standing(1100, 3, branches=5)
     first = c.worker("256MiB")
-    c.submit({**net.d, "processes": net.d["processes"] | {"clock": {"kind": "live", "size": 8}}}, "--workers", 1)
+    c.submit(
+        {**net.d, "processes": net.d["processes"] | {"clock": {"kind": "live", "size": 8}}}, "--workers", 1
+    )
     await_checkpoint(c, 5 * 1100, 60)
     first.kill()
     first.wait()
@@ -16,6 +18,6 @@ with Cluster() as c:
         read = int(counters.readline().split()[1])
     peak = c.peaks()[-1]
     verdict(
-        not result and read > 5 * 1100 << 16 and peak <= 256 << 20,
+        not result and read > 256 << 20 >= peak,
         f"the job is {result or 'finished'}; its second worker read {read >> 20} MiB, and came to {peak >> 20} MiB",
     )

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::ledger::{RunId, SinkPosition};
 use kahn_protocol::light::{Fragment, Item, PartSource};
 use kahn_protocol::plan::WorkerPlan;

@@ -1,0 +1,20 @@
+"""Five branches share a standing backlog of 69 MiB on a worker of 256 MiB with no disk, each behind a stage that passes it on. The leader
+cannot tell that a restore would hold it only once, so no checkpoint is committed while it stands. Right: one is."""
+
+from _standing import *
+
+with Cluster() as c:
+    c.worker("256MiB")
+    net = standing(1100, 3000, branches=5)
+    for channel in [it for it in net.d["channels"] if it["from"].startswith("split.")]:
+        stage = net.p(channel["from"].replace(".", ""), "slice")
+        net.c(channel["from"], stage)
+        channel["from"] = stage
+    c.submit(net, "--workers", 1)
+    end, said = time.time() + 240, ""
+    while "restore its backlog" not in said and time.time() < end:
+        time.sleep(0.5)
+        status = c.status()
+        assert status["state"] in ("waiting", "running", "paused"), status
+        said = status.get("no_checkpoint", "")
+    verdict(not said, said or "checkpoints go on")
