@@ -18,5 +18,5 @@ its writer's tokens still filled that.
 **Cost:** The backlog goes to the store, and again after each restart. A job with live input has no check that a directory store on the
 same disk has room for it, though its journal would have filled that disk too.
 
-**Notes:** Still not saved, but shown: a backlog that the workers could not restore, as with shared tokens and no disk (`shared_backlog_blocks_checkpoints.py`); one of more
+**Notes:** Still not saved, but shown: a backlog that the workers could not restore, as with tokens shared behind stages, and no disk (`passed_on_backlog_blocks_checkpoints.py`); one of more
 chunks than the lists of a checkpoint have memory for; and, with no live input, one that grows or takes over half of its disk.

@@ -45,7 +45,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K36 | A file system's snapshot passes for the store | Fixed | `operator/snapshot_of_a_file_system_changes_the_original` |
 | K37 | Repeated puts swamp the store | Fixed. The whole array has not been run again | `known/repeated_puts_swamp_the_store` |
 | K38 | A sink on a long chain stalls in silence | Fixed | `a_stall_is_reported_in_time_though_a_lap_of_its_chain_takes_seconds` |
-| K39 | A backlog on disk blocks checkpoints, mends and drains | Fixed, but open for a backlog that no checkpoint can hold | `core/standing_spill_blocks_checkpoints`, `known/standing_spill_blocks_drain_and_mend`, `core/shared_backlog_blocks_checkpoints`\* |
+| K39 | A backlog on disk blocks checkpoints, mends and drains | Fixed, but open for a backlog that no checkpoint can hold | `core/standing_spill_blocks_checkpoints`, `known/standing_spill_blocks_drain_and_mend`, `core/passed_on_backlog_blocks_checkpoints`\* |
 | K40 | MinIO holds jobs up for over 15 s | No bug of kahn's. The job says why | `store_serves_again`, `store_takes_writes_again` |
 | K41 | A job is paused for too long in the simulator | Fixed in one seed; in two [the check was wrong](core-paused-for-nothing.md) | `crates/sim/src/drills/rescues.rs` |
 | K42 | One starved machine puts a night behind | Open: a miss of speed, in the README | |
