@@ -196,7 +196,7 @@ fn outlives_its_worker(mib: u64, (branches, stages, bytes): (usize, usize, u64),
     let numbers = draft.through_loop(numbers);
     let stream = draft.add("map", "size = 65536", &[numbers]);
     let [verdict, held] = draft.delay(stream, blocks);
-    let branch = |_| (0..stages).fold(held.clone(), |held, _| draft.add("slice", "skip = 0", &[held]));
+    let branch = |_| (0..stages).fold(held, |held, _| draft.add("slice", "skip = 0", &[held]));
     let held = Vec::from_iter((0..branches).map(branch));
     let counts = [vec![1, 1], vec![blocks; branches]].concat();
     let last = draft.add("zip", &format!("counts = {counts:?}"), &[vec![verdict, gate], held].concat());
