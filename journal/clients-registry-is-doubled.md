@@ -6,3 +6,4 @@
 - **Fix:** The user's own hooks, those of metaclasses too, are passed over while a packed class is made.
 - **Test:** `tests/bugs/clients/registry_of_subclasses_is_doubled.py`, and `test_classes_are_as_they_were_defined`.
 - **Cost:** A hook that registers its class with an installed package no longer does so on workers. Do that in `open`.
+- **What failed:** That broke a hook which called `numbers.Real.register`, as a new tester (a model) showed. Registrations with `numbers` and `collections.abc` now travel with the class: `tests/bugs/clients/hook_no_longer_registers_a_class.py`.

@@ -202,3 +202,13 @@ def test_an_object_and_the_state_go_on_sharing_an_array():
     instance.state.scaler, instance.state.gains = instance.stage.scaler, instance.stage.scaler.gains
     instance.restore(instance.save())
     assert instance.state.scaler.gains is instance.state.gains
+
+
+def test_a_restored_table_is_looked_up_by_its_index():
+    from astropy.table import Table
+
+    instance = Instance(pack(stage_of(list))[0])
+    instance.state.table = Table({"key": [3, 1], "gain": [0.5, 2.0]})
+    instance.state.table.add_index("key")
+    instance.restore(instance.save())
+    assert instance.state.table.loc[1]["gain"] == 2

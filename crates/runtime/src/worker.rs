@@ -111,12 +111,16 @@ async fn budget(config: &WorkerConfig, journal: &Journal, address: SocketAddr) -
 
 /// Refuses the disk of the store of which this one is a copy, or the reverse.
 pub fn check_disk(directory: &Path, store: &Store) -> Result<()> {
+    let names = store.names();
     let has_moved = |location: &str| {
         let is_empty = |mut entries: std::fs::ReadDir| entries.next().is_none();
-        Path::new(location).is_absolute()
-            && std::fs::read_dir(location).map_or_else(|error| error.kind() == ErrorKind::NotFound, is_empty)
+        let is_gone =
+            std::fs::read_dir(location).map_or_else(|error| error.kind() == ErrorKind::NotFound, is_empty);
+        let leads_here = std::fs::canonicalize(location)
+            .is_ok_and(|path| names.iter().any(|name| path == Path::new(name)));
+        Path::new(location).is_absolute() && (is_gone || leads_here)
     };
-    kahn_disk::check_store(directory, &store.names(), has_moved)
+    kahn_disk::check_store(directory, &names, has_moved)
         .with_context(|| format!("{} cannot be this worker's disk", directory.display()))
 }
 

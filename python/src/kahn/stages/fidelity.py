@@ -3,9 +3,12 @@
 A job resumes only if its stage is packed as it was, so each repair is made only for a stage that needs it.
 """
 
+import abc
 import collections
+import collections.abc
 import dis
 import enum
+import numbers
 import pickle
 from types import CellType, FunctionType
 from typing import Any
@@ -14,8 +17,11 @@ import numpy as np
 
 from .ports import In, Out
 from .reflection import with_inner
+from .unpacking import REGISTRIES
 
 Reduced = tuple[Any, ...]
+
+STANDARD_ABCS = [getattr(module, name) for module in (numbers, collections.abc) for name in module.__all__]
 
 
 class Needs:
@@ -53,12 +59,19 @@ class Needs:
         if is_listed or self._has_mixins:
             attributes |= _repeated(kind)
         attributes = (_as_declared if is_listed else _ports_as_declared)(attributes, kind)
+        if registries := [it for it in STANDARD_ABCS if any(ref() is kind for ref in _registered(it))]:
+            attributes[REGISTRIES] = registries
         if issubclass(kind, enum.Enum) and len(kind.__members__) > len(kind):
             # cloudpickle takes only those that iteration gives, which aliases are not.
             members = {name: member.value for name, member in kind.__members__.items()}
             arguments = (*arguments[:3], members, *arguments[4:])
             attributes = {name: it for name, it in attributes.items() if name not in members}
         return make, arguments, (attributes, slots), *rest
+
+
+def _registered(base: type) -> Any:
+    """Weak references to the classes that have been registered with it."""
+    return abc._get_dump(base)[0]  # type: ignore[attr-defined]
 
 
 def _repeated(kind: type) -> dict[str, object]:
@@ -93,7 +106,7 @@ def _ports_as_declared(attributes: dict[str, Any], owner: type) -> dict[str, Any
 def with_attributes(value: Any) -> Any:
     """The pickles of NumPy's arrays and of a `defaultdict` lack the attributes of a subclass's object."""
     kind, attributes = type(value), getattr(value, "__dict__", None)
-    owner = next(base for base in kind.__mro__ if "__reduce__" in vars(base))
+    owner = next(base for base in kind.__mro__ if vars(base).keys() & {"__reduce__", "__reduce_ex__"})
     is_usual = owner in (np.ndarray, collections.defaultdict)
     if not (attributes and is_usual) or kind.__module__.startswith("numpy"):
         return NotImplemented

@@ -17,7 +17,22 @@ def is_table(value: object) -> bool:
     )
 
 
+def _can_share(table: Any) -> bool:
+    """An index is tied to its very columns, and a subclass may take other arguments."""
+    plain = sys.modules["astropy.table"].Table
+    return is_table(table) and not table.indices and type(table).__init__ is plain.__init__
+
+
 def reduce(table: Any) -> tuple[Any, ...]:
+    if not _can_share(table):
+        return (
+            object.__new__,
+            (type(table),),
+            (table.__getstate__(), table.primary_key),
+            None,
+            None,
+            _fill_copy,
+        )
     # Other objects that serve as columns leave their link to the table behind when they are sliced.
     columns = {name: it if _is_column(it) else it[:] for name, it in table.columns.items()}
     return object.__new__, (type(table),), (columns, table.meta), None, None, _fill
@@ -27,10 +42,10 @@ def _is_column(value: object) -> bool:
     return isinstance(value, getattr(sys.modules.get("astropy.table.column"), "BaseColumn", ()))
 
 
-def own_attributes(view: object) -> dict[str, object]:
-    """Those of an array. A column's weak links to its table and to itself are made again."""
+def own_attributes(view: Any) -> dict[str, object]:
+    """Those of an array. A column's weak links are made again, unless its table would copy it: then they fail the save."""
     attributes = dict(getattr(view, "__dict__", {}))
-    if _is_column(view):
+    if _is_column(view) and (view.parent_table is None or _can_share(view.parent_table)):
         attributes.pop("info", None)
         attributes["_parent_table"] = None
     return attributes
@@ -42,3 +57,8 @@ def _fill(table: Any, parts: tuple[dict[str, object], object]) -> None:
     for name, column in columns.items():
         if isinstance(column, np.ma.MaskedArray):
             table[name]._mask = np.ma.getmask(column)
+
+
+def _fill_copy(table: Any, parts: tuple[object, object]) -> None:
+    table.__setstate__(parts[0])
+    table.primary_key = parts[1]

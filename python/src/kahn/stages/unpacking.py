@@ -18,6 +18,10 @@ CLASS_MAKERS = {"_make_skeleton_class", "_make_skeleton_enum"}
 """cloudpickle's. The last argument but one is an id under which it shares the class within an interpreter."""
 
 
+REGISTRIES = "__registered_with__"
+"""The attribute in which a packed class lists the abstract classes that it was registered with."""
+
+
 def unpack(packed: bytes) -> "Unpacker":
     unpacker = Unpacker(packed, {})
     if unpacker.lost_key():
@@ -27,6 +31,9 @@ def unpack(packed: bytes) -> "Unpacker":
             raise StageError(
                 f"a dict or set with a `{kind.__name__}` as a key would not find it on workers; build it in `open`"
             )
+    for made in unpacker.classes.values():
+        for base in vars(made).get(REGISTRIES, []):
+            base.register(made)
     return unpacker
 
 
