@@ -3,6 +3,6 @@
 - **Found by:** The project's own notes (K74).
 - **How it showed:** A put was held up in a proxy until the job had been removed. Nothing named its object, or ever deleted it.
 - **Cause:** `rm` waits 2 s for late puts, and a put can take any time. Its sender may be dead by then.
-- **Fix:** The leader notes each folder that leaves the log, and empties it again after 2 s, and then after twice as long each time, for about a day. A folder's name is never used twice.
+- **Fix:** The log keeps the last 32 folders that `rm` has emptied. Each leader empties them again after 2 s, and then after twice as long each time, for about a day. A folder's name is never used twice.
 - **Test:** `tests/bugs/operator/late_put_outlives_rm.py`.
-- **Cost and limits:** 16 listings for each removed job. The notes end with the leader, so it takes a late put and a change of leader together to leave an object.
+- **Cost and limits:** 16 listings for each removed job and each leader.

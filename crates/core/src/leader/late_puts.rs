@@ -2,7 +2,7 @@
 //!
 //! A put may be held up on its way for any time, and its sender may be gone by then. No other job ever gets the folder.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, VecDeque};
 
 use kahn_protocol::ledger::Ledger;
 use kahn_protocol::time::{SECOND, Time};
@@ -15,8 +15,8 @@ const LONGEST_REST: Time = 24 * 3600 * SECOND;
 
 #[derive(Default)]
 pub(super) struct LatePuts {
-    /// The jobs' folders, with those that `rm` has yet to empty, at this index of the log.
-    known: (u64, BTreeSet<String>),
+    /// The emptied folders that the log last had.
+    known: VecDeque<String>,
     /// By when each is next looked in, with the rest before that.
     removed: BTreeMap<(Time, String), Time>,
     requests: Requests<()>,
@@ -32,14 +32,10 @@ impl LatePuts {
     }
 
     pub fn advance(&mut self, io: &mut Io, ledger: &Ledger) {
-        let (index, known) = &mut self.known;
-        let folders = || ledger.jobs.values().map(|job| &job.submission.folder).chain(ledger.removed.keys());
-        if std::mem::replace(index, ledger.index) != ledger.index
-            && (folders().count() != known.len() || !folders().all(|folder| known.contains(folder)))
-        {
-            let earlier = std::mem::replace(known, folders().cloned().collect());
-            let gone = earlier.into_iter().filter(|folder| !known.contains(folder));
-            self.removed.extend(gone.map(|folder| ((io.now + FIRST_REST, folder), FIRST_REST)));
+        if self.known != ledger.emptied {
+            let new = ledger.emptied.iter().filter(|folder| !self.known.contains(folder));
+            self.removed.extend(new.map(|folder| ((io.now + FIRST_REST, folder.clone()), FIRST_REST)));
+            self.known.clone_from(&ledger.emptied);
         }
         self.requests.retry(io);
         if self.requests.pending().next().is_none()

@@ -11,7 +11,7 @@ mod requests;
 mod strays;
 mod tails;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -30,6 +30,8 @@ use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.
 pub const LEDGER_VERSION: u32 = 6;
+
+const MOST_EMPTIED: usize = 32;
 
 /// Drawn at random at each start of a worker or a client.
 pub type WorkerId = u64;
@@ -62,6 +64,9 @@ pub struct Ledger {
     /// The folders of removed jobs that may still hold objects, each with its job's name.
     #[serde(default)]
     pub removed: BTreeMap<String, String>,
+    /// The last few that have been emptied. A put may yet arrive there.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub emptied: VecDeque<String>,
     /// The last records that no leader wrote.
     #[serde(default)]
     pub requests: Requests,
@@ -136,8 +141,13 @@ impl Ledger {
                         self.forgotten.remove(folder);
                     }
                 }
-                Change::Emptied(folder) => drop(self.removed.remove(folder)),
+                Change::Emptied(folder) => {
+                    self.emptied.extend(self.removed.remove_entry(folder).map(|(folder, _)| folder));
+                    self.emptied.drain(..self.emptied.len().saturating_sub(MOST_EMPTIED));
+                }
                 Change::Restore(run) => {
+                    // The objects may be from before they were removed, and wanted.
+                    self.emptied.clear();
                     self.last_run = self.last_run.max(*run);
                     self.jobs.values_mut().for_each(Job::spare_strays);
                 }

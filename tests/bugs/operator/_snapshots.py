@@ -1,0 +1,40 @@
+"""A store on a loop device, which needs root, is copied block by block while its job writes a file with `write_file`."""
+
+import os
+
+from _operators import Site, until
+
+
+def bytes_added_by_snapshot(is_beside):
+    """The snapshot is mounted beside the original or in its place, and fed other input."""
+    with Site() as site:
+        disk, elsewhere, file = site.dir / "disk", site.dir / "elsewhere", site.dir / "night.bin"
+        disk.mkdir(), elsewhere.mkdir()
+        site.run("truncate", "-s", "64M", "image")
+        site.run("mkfs.ext4", "-q", "image")
+        site.run("mount", "-o", "loop", "image", disk)
+        try:
+            store = disk / "store"
+            processes = {"sky": {"kind": "live", "size": 8}, "out": {"kind": "write_file", "path": str(file)}}
+            site.kahn(store, "submit", site.network("night", processes, [("sky", "out")]))
+            workers = site.workers(store, 1, "--allow-programs")
+            site.kahn(store, "feed", "night", "sky", "--keep-open", input=os.urandom(8000))
+            until(
+                lambda: site.status(store, "night")["live_sources"]["sky"]["trimmed"], 40, "a checkpoint", 0.5
+            )
+            site.kill(*workers)
+            site.run("umount", disk)
+            site.run("cp", "image", "snapshot")
+            if is_beside:
+                site.run("mount", "-o", "loop", "image", disk)
+                store = elsewhere / "store"
+            site.run("mount", "-o", "loop", "snapshot", store.parent)
+
+            site.kahn(store, "feed", "night", "sky", "--offset", 8000, input=os.urandom(8000))
+            site.workers(store, 1, "--allow-programs")
+            has_tried = lambda status: status["state"] == "finished" or "night.bin" in (status["cause"] or "")
+            until(lambda: has_tried(site.status(store, "night")), 60, "the snapshot's job runs")
+            return file.stat().st_size - 8000
+        finally:
+            site.kill(*site.children)
+            site.run("umount", disk, elsewhere, check=False)

@@ -1,0 +1,36 @@
+"""A proxy leads to an older copy of the bucket for a few seconds, with no call failing and no connection breaking.
+Right: all output that counts as saved is in the original."""
+
+from types import SimpleNamespace
+
+from _operators import *
+
+STORE = "s3://kahn/array"
+
+
+def trial():
+    with Site() as site:
+        etcd, original, older = Etcd(site).start(), Minio(site).start(), Minio(site, "older")
+        target = SimpleNamespace(port=original.port)
+        proxy = S3Proxy(target, lambda *_: None)
+        site.env["AWS_ENDPOINT_URL"] = proxy.url
+        site.kahn(STORE, "init", "--etcd", etcd.url)
+        processes = {"n": {"kind": "count", "rate": 1000}, "out": {"kind": "sink"}}
+        site.kahn(STORE, "submit", site.network("night", processes, [("n", "out")]))
+        site.kill(original.child)
+        site.run("cp", "-a", f"{original.data}/.", older.data)
+        older.start(), original.start()
+        site.env["AWS_ENDPOINT_URL"] = proxy.url
+
+        site.workers(STORE, 1)
+        until(lambda: site.saved(STORE, "night") > 40_000, 60, "some is saved", 0.5)
+        target.port = older.port
+        time.sleep(4)
+        target.port = original.port
+        site.kahn(STORE, "cancel", "night")
+        return site.kahn(STORE, "cat", "night", "out", check=False, timeout=15).returncode != 0
+
+
+verdict(
+    any(trial() for _ in range(3)) and "saved output is on the older copy alone", "all is in the original"
+)
