@@ -10,7 +10,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K1 | Short real-valued packets are dropped | Fixed | `short_real_frames_are_kept`, `holders/tiny_packets_are_dropped` |
 | K2 | A log restored from its last 3 s goes unnoticed | Fixed for what a command has acknowledged. Open for what a reader has seen | `operator/restore_of_the_last_seconds_goes_unnoticed`, `operator/restore_of_what_status_has_just_shown_goes_unnoticed`\* |
 | K3 | A restored log loses what came after it, and a live job then fails | Fixed: [the log catches up](operator-8-restored-live-job.md) | `operator/live_job_fails_after_etcd_is_restored`, `live/night_fails_after_etcd_is_restored` |
-| K4 | A live or mended job fails if its checkpoint is lost | Open | `operator/live_job_fails_without_its_checkpoint`\* |
+| K4 | A live or mended job fails if its checkpoint is lost | [Fixed for the newest](known-k4-lost-checkpoint.md). Open if both are lost | `operator/live_job_fails_if_its_newest_checkpoint_is_damaged`, `operator/live_job_fails_without_its_checkpoint`\* |
 | K5 | Nothing repairs a damaged object | No bug: the store broke its word. The damage is named, and is never read as data | `damage_is_never_data` |
 | K6 | Stores that don't sync lose objects in a power cut | No bug, for the same reason. The manual's set-up is tested | `directory_survives_power_cuts`, `four_minio_on_disks` |
 | K7 | A producer that dies ends a piped `feed` | No bug: a pipe cannot tell. `feed` can run the producer | `a_producer_that_dies_leaves_its_stream_open` |
