@@ -6,3 +6,4 @@ Seen once, at 27e37cc, while [the cost of listening](live-cost.md) was measured 
 yet to learn the time [was passed over](holders-9-heard-frames.md). That either was the cause is a guess.
 
 **Tried.** 20 runs with no fault, each of three workers on four cores, two antennas of 5 MB/s from `antenna-sim`, and a job that saves 3 s of them, at loads of 60 to 130. None had a gap.
+Nor had 25 runs of `observe --live --antennas 6 --seconds 4` on four cores, at loads of about 85.

@@ -99,4 +99,4 @@ Twelve antennas for 30 s on eight workers, in network namespaces, with two machi
 | 800 MB, which filled | 27% of frames, each placed by an event | the generators', given those gaps |
 
 The beams fell 9 to 10 s further behind in both. In the second, new holders took over within 4 s, and the job was paused again at 7 s.
-Why it lost so long has not been looked into.
+[A reader was slow to follow them](live-two-machines-cut-off.md).
