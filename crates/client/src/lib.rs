@@ -25,6 +25,7 @@ mod export;
 mod freeing;
 mod history;
 mod jobs;
+mod leftovers;
 mod mending;
 mod output;
 mod removal;

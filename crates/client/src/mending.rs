@@ -51,6 +51,7 @@ impl Client {
         let objects = [new.attach_graph(&graph), (new.network.object.clone(), json)];
         (new.folder, new.can_stop, new.can_set) = (old.folder.clone(), old.can_stop, old.can_set);
         let old_graph = self.graph(&job, registry).await?;
+        new.leftovers = self.leftovers(&graph, Some((&old_graph, old)), registry).await;
         let versions =
             [Version { graph: &old_graph, submission: old }, Version { graph: &graph, submission: &new }];
         let mut has_asked = false;

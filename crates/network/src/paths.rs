@@ -117,6 +117,11 @@ impl<'a> NamedFiles<'a> {
         Self(files)
     }
 
+    /// All of them.
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.0.keys().map(PathBuf::as_path)
+    }
+
     /// A process that names this file.
     pub fn user_of(&self, path: &Path) -> Option<&'a str> {
         self.0.get(&path.canonicalize().ok()?).copied()

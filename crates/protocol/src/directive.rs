@@ -136,6 +136,8 @@ pub enum Notice {
     Surveyed(Survey),
     /// A shard waits for this to be in the log.
     AskFor(Permit),
+    /// This sink begins to write outside the store, and has no `start` to clear away what is there.
+    ClearsNothing(ProcessId),
 }
 
 /// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.

@@ -296,7 +296,7 @@ impl Shard {
 
     /// Issues credit, and lets go of the messages that cannot wait until this time.
     fn flush(&mut self, until: Time, is_idle: bool) {
-        self.processes.damage.drain(..).for_each(|notice| self.outbox.notify(notice));
+        self.processes.notices.drain(..).for_each(|notice| self.outbox.notify(notice));
         self.attend_spills();
         self.channels.issue_credit(self.now, &mut self.outbox);
         self.outbox.release(self.now, until, is_idle);

@@ -168,6 +168,8 @@ impl Shard {
 
     fn start(&mut self, process: ProcessIndex, start: Start) -> anyhow::Result<()> {
         if self.processes.start(process, start)? {
+            // Before it can ask for a permit.
+            self.processes.notices.drain(..).for_each(|notice| self.outbox.notify(notice));
             self.channels.require_permits(self.processes[process].output(0));
             self.permits.sinks.push(process);
         }

@@ -211,6 +211,9 @@ pub struct Submission {
     /// The same for the processes that have settings.
     #[serde(default)]
     pub can_set: bool,
+    /// By name, the user's sinks that are likely to find earlier output where they write, each with the sign of that.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub leftovers: BTreeMap<String, String>,
 }
 
 impl Submission {
@@ -241,6 +244,7 @@ impl Submission {
             lockstep: network.lockstep,
             can_stop: true,
             can_set: true,
+            leftovers: BTreeMap::new(),
         }
     }
 

@@ -141,8 +141,8 @@ pub(crate) struct Processes {
     all: IndexVec<ProcessIndex, Process>,
     tallies: Vec<Tally>,
     firing: Option<ProcessIndex>,
-    /// What the leader has yet to be told of sources' gaps.
-    pub damage: Vec<kahn_protocol::directive::Notice>,
+    /// What the leader has yet to be told of what kinds have said or done.
+    pub notices: Vec<kahn_protocol::directive::Notice>,
 }
 
 impl Index<ProcessIndex> for Processes {
@@ -209,7 +209,7 @@ impl Processes {
                 open_outputs: plan.outputs.len(),
             }
         });
-        Self { all: all.collect(), tallies, firing: None, damage: Vec::new() }
+        Self { all: all.collect(), tallies, firing: None, notices: Vec::new() }
     }
 
     pub fn len(&self) -> usize {

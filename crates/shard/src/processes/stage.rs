@@ -119,11 +119,15 @@ impl Processes {
     pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<bool> {
         let has_own_start = self.call(index, |instance, _| is_defined(|| instance.start(start)))?;
         self.review_replay(index)?;
-        let process = &self.all[index];
-        Ok(process.is_own_sink
-            && (has_own_start
-                || process.has_own_open
-                || self.call(index, |instance, _| is_defined(|| instance.sync()))?))
+        let &super::Process { id, is_own_sink, has_own_open, .. } = &self.all[index];
+        if !is_own_sink || has_own_start {
+            return Ok(is_own_sink);
+        }
+        let has_own_sync = self.call(index, |instance, _| is_defined(|| instance.sync()))?;
+        if start == Start::Fresh && has_own_open && has_own_sync {
+            self.notices.push(Notice::ClearsNothing(id));
+        }
+        Ok(has_own_open || has_own_sync)
     }
 
     /// After a sink's firings.
@@ -144,7 +148,7 @@ impl Processes {
             && damage.gap_bytes > process.gaps_told.saturating_mul(factor)
         {
             process.gaps_told = damage.gap_bytes;
-            self.damage.push(Notice::Damaged(process.id, damage.gap_bytes, damage.cause));
+            self.notices.push(Notice::Damaged(process.id, damage.gap_bytes, damage.cause));
         }
         Ok(())
     }

@@ -319,6 +319,14 @@ impl Run {
             }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
+            Notice::ClearsNothing(sink) => {
+                let (sink, sign) = scope.job.submission.leftovers.get_key_value(&name(sink))?;
+                let cause = format!(
+                    "sink `{sink}` would keep earlier output, since it has no `start` to clear that away, and {sign}; give \
+                     its kind one, which may be empty if that output is to stay"
+                );
+                return Some(Outcome::Failed { cause, is_temporary: false, is_sink: false });
+            }
             Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
             Notice::Damaged(source, lost, cause) => {
                 let (told, name) = (self.gaps_told.entry(source).or_default(), name(source));
