@@ -5,6 +5,13 @@
 - **Cause:** Only `start` tells a sink that a run is a reference.
 - **Fix:** A sink that has its own `open` and `sync`, and no `start`, is refused before it fires.
 - **Test:** `a_sink_that_cannot_tell_a_reference_run_never_fires_in_one` in `crates/network/tests/network/reference.rs`.
-- **What failed, and what is left:** Such a sink still keeps an earlier job's rows, since kahn cannot know where it writes.
-  Refusing it in jobs would break sinks that key their rows and need no `start`.
-- **Test of what is left:** `tests/bugs/operator/sink_without_start_keeps_an_earlier_jobs_rows.py`, which is expected to fail.
+
+## It kept an earlier job's rows
+
+- **How it showed:** A job of 4 tokens left 8 rows, with exit 0.
+- **Fix:** A submission notes each sign that a user's sink will find earlier output: a file that a parameter names is not empty, or another job had the same sink. If a worker then finds that it has no `start`, the job fails before the sink has a permit.
+  The client cannot find that out itself, since it would have to call `start`, which may delete.
+- **Test:** `tests/bugs/operator/sink_without_start_keeps_an_earlier_jobs_rows.py`, and the control of `sink_without_start_keeps_a_removed_jobs_rows.py`.
+- **Cost:** A sink that keys its rows, or whose parameter names a file that it only reads, needs an empty `start`.
+- **What is left:** With no path among its parameters, and the earlier job removed or in another store, nothing that kahn can see differs from a first run. That second script shows it, and is expected to fail.
+  Only refusing every such sink would close it, and that would break the first release's example, which has none.

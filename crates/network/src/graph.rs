@@ -147,10 +147,28 @@ impl Graph {
         &self,
         first: impl IntoIterator<Item = ProcessId>,
     ) -> std::collections::BTreeSet<ProcessId> {
+        self.follow(first, |process| &process.outputs, |channel| channel.reader)
+    }
+
+    /// These processes, and all whose tokens can reach them.
+    pub fn upstream_of(
+        &self,
+        last: impl IntoIterator<Item = ProcessId>,
+    ) -> std::collections::BTreeSet<ProcessId> {
+        self.follow(last, |process| &process.inputs, |channel| channel.writer)
+    }
+
+    fn follow(
+        &self,
+        first: impl IntoIterator<Item = ProcessId>,
+        channels: fn(&GraphProcess) -> &[ChannelId],
+        far_end: fn(&GraphChannel) -> ProcessId,
+    ) -> std::collections::BTreeSet<ProcessId> {
         let (mut found, mut pending) = (std::collections::BTreeSet::new(), Vec::from_iter(first));
         while let Some(id) = pending.pop() {
             if found.insert(id) {
-                pending.extend(self.process(id).outputs.iter().map(|&output| self.channel(output).reader));
+                pending
+                    .extend(channels(self.process(id)).iter().map(|&channel| far_end(self.channel(channel))));
             }
         }
         found

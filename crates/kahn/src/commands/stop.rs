@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use kahn_client::ledger::{Job, JobState};
 use kahn_client::{Client, NO_WORKER, Shortfall, Shortfalls};
@@ -67,6 +67,14 @@ impl Stop {
                     "the stop is recorded, and job `{name}` finishes when it next runs ({cause})"
                 ))?;
                 return Ok(Exit::Success);
+            } else if let Some(channel) =
+                client.job(name)?.stopping.as_ref().and_then(|it| it.looping.as_ref())
+                && status.state == JobState::Running
+            {
+                bail!(
+                    "the sources of job `{name}` have ended, but it goes on, since tokens still go round the loop through {channel}\n\
+                     if that will end, use `kahn wait {name}`; if not, `kahn cancel {name}`"
+                );
             }
             client.poll(name).await?;
         }

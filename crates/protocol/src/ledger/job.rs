@@ -322,7 +322,7 @@ impl Job {
             }
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
-                let blank = Stopping { asked_at: time, fed: BTreeMap::new(), positions: None };
+                let blank = Stopping { asked_at: time, fed: BTreeMap::new(), positions: None, looping: None };
                 let stopping = self.stopping.get_or_insert(blank);
                 for (&source, &bytes) in fed.iter().filter(|_| stopping.positions.is_none()) {
                     stopping.fed.entry(source).or_insert(bytes);
@@ -358,6 +358,7 @@ impl Job {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
                 (self.run, self.stall) = (*run, None);
                 self.heard.clear();
+                self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);
                 self.pause(time);
             }
             JobChange::Died(worker) if is_live => {
@@ -519,6 +520,9 @@ impl Job {
                 if let Some(stopping) = &mut self.stopping {
                     stopping.positions.get_or_insert_with(|| positions.clone());
                 }
+            }
+            RunChange::Looping(channel) => {
+                self.stopping.iter_mut().for_each(|stopping| stopping.looping.clone_from(channel))
             }
             RunChange::Event(event) => self.recent.events.push(event.clone()),
             RunChange::Stop { state, cause, usage } => {

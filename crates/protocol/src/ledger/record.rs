@@ -167,6 +167,8 @@ pub enum RunChange {
     SettingAt(usize, Positions),
     /// The sources with these names end here.
     EndSourcesAt(BTreeMap<String, StopPosition>),
+    /// As in [`Stopping::looping`].
+    Looping(Option<String>),
     /// Something happened.
     Event(Event),
     /// The job stops.
@@ -364,6 +366,9 @@ pub struct Stopping {
     pub fed: BTreeMap<ProcessId, u64>,
     /// Where the sources end, by name, once the leader has chosen that. It never changes.
     pub positions: Option<BTreeMap<String, StopPosition>>,
+    /// A channel of a loop that goes on in this run with no more from the sources, so that the job may never end.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub looping: Option<String>,
 }
 
 /// Where a source ends.

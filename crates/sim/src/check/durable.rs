@@ -157,6 +157,7 @@ impl Checker<'_> {
                     "settings that changed output",
                 );
             }
+            RunChange::Looping(_) => self.tally.add("loops that go on after a stop", 1),
             RunChange::Swept(_) => self.tally.add("runs swept", 1),
             RunChange::DropCheckpoint => {
                 assert!(self.checkpoint_lost_until > 0, "a checkpoint that can be read is dropped");

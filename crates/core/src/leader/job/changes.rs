@@ -15,6 +15,7 @@ use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
 
 use super::joins::Joins;
+use super::loops::Loops;
 use super::roster::Roster;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
@@ -45,6 +46,8 @@ pub(super) struct Changes {
     ask_again_at: Time,
     /// Set once a stop begins to choose.
     joins: Option<Joins>,
+    /// Set once the sources are told where they end.
+    loops: Option<Loops>,
     found: Survey,
     /// What waits for the survey under way, and for the next.
     covered: Pending,
@@ -65,7 +68,7 @@ impl Changes {
         let Some(positions) = scope.job.stop_positions().filter(|_| self.progress != Progress::Told) else {
             return;
         };
-        self.progress = Progress::Told;
+        (self.progress, self.loops) = (Progress::Told, Some(Loops::new(graph, scope.io.now)));
         let mut by_worker = vec![BTreeMap::new(); roster.layout.workers.len()];
         for (name, position) in positions {
             let source = graph.find(name).expect("the positions were chosen for this network");
@@ -119,7 +122,9 @@ impl Changes {
         let is_choosing = job.stopping.is_some()
             && !job.awaits_fed()
             && matches!(self.progress, Progress::Replaying | Progress::Replayed);
-        let is_due = is_choosing && scope.io.now >= self.ask_again_at || !self.uncovered.is_empty();
+        let is_due = is_choosing && scope.io.now >= self.ask_again_at
+            || !self.uncovered.is_empty()
+            || self.loops.as_ref().is_some_and(|loops| scope.io.now >= loops.due_at);
         if self.unanswered > 0 || !is_due {
             return;
         }
@@ -135,7 +140,7 @@ impl Changes {
                 || self.covered.iter().any(is_checkpoint));
         let watched = match is_choosing && self.progress == Progress::Replaying {
             true => self.joins.get_or_insert_with(|| Joins::new(job, graph, scope.io.now)).watched(),
-            false => vec![],
+            false => self.loops.as_mut().map_or(vec![], |loops| loops.watch(scope.io.now)),
         };
         roster.direct(scope.io, &Directive::Survey { holds: self.holds, with_settings, watched });
     }
@@ -150,8 +155,11 @@ impl Changes {
         if self.unanswered > 0 {
             return;
         }
-        let Survey { mut reached, mut settings_reached, is_replaying, standings } =
+        let Survey { mut reached, mut settings_reached, is_replaying, mut standings } =
             std::mem::take(&mut self.found);
+        if let Some(loops) = &mut self.loops {
+            loops.review(scope, graph, std::mem::take(&mut standings));
+        }
         let is_early = self.progress == Progress::Replaying
             && (is_replaying
                 || self

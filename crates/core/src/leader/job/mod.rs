@@ -18,6 +18,7 @@ mod joins;
 mod lifecycle;
 mod light;
 mod loading;
+mod loops;
 mod manifests;
 mod moves;
 mod order;

@@ -1,0 +1,88 @@
+//! Noticing a loop that goes on by itself after a stop has ended the sources.
+//!
+//! It may be an iteration that will end, so it is never cut. But nothing can tell, so whoever waits for the stop is told.
+//! A loop that only drains is told from it by *laps*: in one, each channel that is read at all is read as far as it had
+//! been written, and tokens go round. Any token from outside starts the count again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::{ChannelId, Graph, ProcessId};
+use kahn_protocol::directive::Standing;
+use kahn_protocol::ledger::RunChange;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+
+use crate::leader::scope::Scope;
+
+/// It has gone round this often and for this long.
+const LAPS: u32 = 20;
+const PATIENCE: Time = 5 * SECOND;
+/// Between surveys, whose answers grow with the loop.
+const GAP: Time = 100 * MILLISECOND;
+const GAP_PER_CHANNEL: Time = 10 * MICROSECOND;
+
+pub(super) struct Loops {
+    /// The processes on loops, and between them.
+    members: BTreeSet<ProcessId>,
+    gap: Time,
+    pub due_at: Time,
+    /// How they stood when this lap began.
+    marks: BTreeMap<ProcessId, Standing>,
+    laps: u32,
+    since: Time,
+}
+
+impl Loops {
+    pub fn new(graph: &Graph, now: Time) -> Self {
+        let feedback = || graph.channels.iter().filter(|channel| channel.feedback);
+        let mut members = graph.downstream_of(feedback().map(|channel| channel.reader));
+        let before = graph.upstream_of(feedback().map(|channel| channel.writer));
+        members.retain(|id| before.contains(id));
+        let channels: usize = members.iter().map(|&id| graph.process(id).inputs.len()).sum();
+        let gap = GAP + channels as Time * GAP_PER_CHANNEL;
+        let due_at = if members.is_empty() { NEVER } else { now + gap };
+        Self { members, gap, due_at, marks: BTreeMap::new(), laps: 0, since: now }
+    }
+
+    /// The processes that a survey should ask about.
+    pub fn watch(&mut self, now: Time) -> Vec<ProcessId> {
+        if now < self.due_at {
+            return vec![];
+        }
+        self.due_at = now + self.gap;
+        self.members.iter().copied().collect()
+    }
+
+    /// Takes its answers.
+    pub fn review(&mut self, scope: &mut Scope, graph: &Graph, found: Vec<(ProcessId, Standing)>) {
+        let (found, now) = (BTreeMap::from_iter(found), scope.io.now);
+        if found.is_empty() || !found.keys().eq(&self.members) {
+            return;
+        }
+        let marks = if self.marks.is_empty() { &found } else { &self.marks };
+        let read = |standings: &BTreeMap<ProcessId, Standing>, channel: ChannelId| {
+            let channel = graph.channel(channel);
+            standings[&channel.reader].read[channel.reader_port as usize]
+        };
+        let inputs = self.members.iter().flat_map(|&id| &graph.process(id).inputs).copied();
+        let moved = Vec::from_iter(inputs.filter(|&input| read(&found, input) != read(marks, input)));
+        let is_inside = |&input: &ChannelId| self.members.contains(&graph.channel(input).writer);
+        let is_passed = |&input: &ChannelId| {
+            let channel = graph.channel(input);
+            read(&found, input) >= marks[&channel.writer].written[channel.writer_port as usize]
+        };
+        let round = moved.iter().find(|&&input| graph.channel(input).feedback);
+        let is_fed = self.marks.is_empty() || !moved.iter().all(is_inside);
+        let mut looping = scope.job.stopping.as_ref().and_then(|stopping| stopping.looping.clone());
+        if is_fed || found.values().all(|standing| standing.is_over) {
+            (self.marks, self.laps, self.since, looping) = (found, 0, now, None);
+        } else if let Some(&round) = round.filter(|_| moved.iter().all(is_passed)) {
+            (self.marks, self.laps) = (found, self.laps + 1);
+            if self.laps >= LAPS && now >= self.since + PATIENCE {
+                looping.get_or_insert_with(|| graph.channel_name(round));
+            }
+        }
+        if scope.job.stopping.as_ref().is_some_and(|stopping| stopping.looping != looping) {
+            scope.commit(RunChange::Looping(looping));
+        }
+    }
+}
