@@ -44,6 +44,27 @@ def test_another_nights_products_are_not_replaced(empty, tmp_path):
     assert files() == before
 
 
+def test_an_older_copy_of_the_night_does_not_replace_its_products(empty, tmp_path):
+    def run_until(saved):
+        with empty.local_workers(1):
+            wait_until(lambda: job.status().sinks["beam_0"].saved_bytes > saved)
+        return job.status().sinks["beam_0"].saved_bytes
+
+    job = empty.submit(observation_network(empty, antennas=2, seconds=3000, pace=1))
+    early = run_until(0)
+    shutil.copytree(empty.store, tmp_path / "backup")
+    run_until(3 * early)
+    with empty.local_workers(1):
+        dawn(job, tmp_path / "out")
+    whole = (tmp_path / "out/beams/beam_0.fil").read_bytes()
+    backup = kahn.Cluster(tmp_path / "backup").job(job.name)
+    backup.cancel()
+    with pytest.raises(kahn.BadInput, match="another copy of that night"):
+        dawn(backup, tmp_path / "out")
+    dawn(job, tmp_path / "out")
+    assert (tmp_path / "out/beams/beam_0.fil").read_bytes() == whole
+
+
 def test_a_file_that_the_night_has_written_among_its_products_is_kept(empty, tmp_path):
     (file := tmp_path / "out/raw/own_0.bin").parent.mkdir(parents=True)
     network = observation_network(empty, antennas=2, seconds=0.5)

@@ -12,7 +12,6 @@ use crate::{bad_input, opening_error};
 
 /// A busy log is taken in batches.
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
-const MARKING_TIME: Duration = Duration::from_secs(1);
 const LONGEST_POLL: Duration = Duration::from_millis(500);
 
 /// A store, and the state of its cluster when the log was last read.
@@ -184,6 +183,17 @@ impl Client {
         &mut self,
         decide: impl Fn(&Self) -> Result<Option<Change>>,
     ) -> Result<bool> {
+        let is_changed = self.append(decide).await?;
+        if is_changed {
+            let marked = self.patience.retry(|| unless_full(self.store.mark_appends())).await;
+            marked
+                .context("the change is in the log, but the store has not confirmed it; see `kahn status`")?;
+        }
+        Ok(is_changed)
+    }
+
+    /// As [`Client::commit`], for news that nobody is told is safe, so it needs only the log. It returns whether there was any.
+    pub async fn append(&mut self, decide: impl Fn(&Self) -> Result<Option<Change>>) -> Result<bool> {
         self.refresh().await?;
         loop {
             let Some(change) = decide(self)? else { return Ok(false) };
@@ -206,15 +216,13 @@ impl Client {
                     continue;
                 }
             }
-            self.mark_appends().await;
             return Ok(true);
         }
     }
 
-    /// For a command that is about to exit: see [`Store::mark_appends`]. What it has appended stands even if this
-    /// fails, and a worker's next mark makes up for it.
-    pub async fn mark_appends(&self) {
-        _ = tokio::time::timeout(MARKING_TIME, self.store.mark_appends()).await;
+    /// Returns once a restore that lost any live input so far would be noticed. It comes before an exit with 0.
+    pub async fn confirm_input(&self) -> Result<()> {
+        Ok(Patience::ENDLESS.retry(|| unless_full(self.store.mark_logs())).await?)
     }
 
     /// Reads bytes that the log names, and checks them.
@@ -228,6 +236,11 @@ impl Client {
         extent.verify(&bytes)?;
         Ok(bytes)
     }
+}
+
+/// A full store takes no mark, and the commands that empty it must work all the same.
+async fn unless_full(marking: impl Future<Output = kahn_store::Result<()>>) -> kahn_store::Result<()> {
+    marking.await.or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
 }
 
 pub(crate) fn unix_time() -> f64 {

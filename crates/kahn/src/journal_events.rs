@@ -159,7 +159,7 @@ async fn report(
 async fn commit(client: &mut Client, job: &str, decide: impl Fn(&Client) -> Option<JobChange>) {
     let mut backoff = Backoff::default();
     while client
-        .commit(|client| Ok(decide(client).map(|change| Change::Job(job.into(), change))))
+        .append(|client| Ok(decide(client).map(|change| Change::Job(job.into(), change))))
         .await
         .is_err()
     {

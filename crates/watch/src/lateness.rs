@@ -1,9 +1,11 @@
 //! How many seconds a job is behind its clock or its live input.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::ledger::Job;
 use kahn_protocol::usage::{StageId, Usage};
+use petgraph::graphmap::DiGraphMap;
+use petgraph::visit::DfsPostOrder;
 
 use crate::Sample;
 use crate::lag::checkpointed;
@@ -21,7 +23,7 @@ pub struct Lateness<'a> {
     /// By live source, in the job's order.
     intakes: Vec<f64>,
     /// The links whose readers never waited for a token. A backlog before one that does is kept by design.
-    links: Vec<((StageId, StageId), f64)>,
+    links: BTreeMap<(StageId, StageId), f64>,
     /// The stages that a clock or live input drives.
     timed: BTreeSet<StageId>,
 }
@@ -42,7 +44,7 @@ impl<'a> Lateness<'a> {
             }
         };
         let is_timed = now.lag.lag_seconds.is_some() || now.sources().any(|source| !source.ended);
-        let (mut links, mut timed) = (vec![], BTreeSet::new());
+        let (mut links, mut timed) = (BTreeMap::new(), BTreeSet::new());
         if let (true, Some(usage), Some(before)) = (is_timed, &now.usage, &earlier.usage) {
             let seconds = (usage.mean_nanoseconds() as f64 / 1e9).max(1.0);
             let is_fed = |usage: &Usage, stage| usage.stages.get(stage).is_some_and(|it| it.reading == 0);
@@ -72,12 +74,15 @@ impl<'a> Lateness<'a> {
             })
     }
 
-    /// The latest source's lag, and the longest wait in a queue after it.
+    /// The latest source's lag, and the longest wait in the queues after it.
     pub fn total(&self, sample: &Sample) -> f64 {
         let sources =
             unread(self.job, sample).zip(&self.intakes).map(|(unread, intake)| unread as f64 / intake);
-        let queues = self.links.iter().filter_map(|((from, to), rate)| {
-            Some(sample.usage.as_ref()?.stages.get(from)?.outputs.get(to)?.queued_bytes as f64 / rate)
+        let stages = self.timed.iter().filter_map(|&id| Some((id, sample.usage.as_ref()?.stages.get(&id)?)));
+        let waits = stages.flat_map(|(from, stage)| {
+            stage.outputs.iter().map(move |(&to, queues)| {
+                (from, to, self.links.get(&(from, to)).map_or(0.0, |rate| queues.queued_bytes as f64 / rate))
+            })
         });
         // One late branch is lost in the sums of its stage.
         let branches = sample.usage.iter().flat_map(|usage| {
@@ -87,8 +92,23 @@ impl<'a> Lateness<'a> {
                 .flat_map(|stage| stage.outputs.values())
                 .map(move |it| f64::from(it.longest_backlog) * seconds)
         });
-        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + queues.chain(branches).fold(0.0, f64::max)
+        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max)
+            + branches.fold(longest_chain(waits), f64::max)
     }
+}
+
+/// The greatest sum of waits along a chain of links. One that feeds back ends its chain.
+fn longest_chain(waits: impl IntoIterator<Item = (StageId, StageId, f64)>) -> f64 {
+    let (graph, mut onwards) = (DiGraphMap::<_, f64>::from_edges(waits), BTreeMap::new());
+    let mut search = DfsPostOrder::empty(&graph);
+    for start in graph.nodes() {
+        search.move_to(start);
+        while let Some(stage) = search.next(&graph) {
+            let chains = graph.edges(stage).map(|(_, to, wait)| wait + onwards.get(&to).unwrap_or(&0.0));
+            onwards.insert(stage, chains.fold(0.0, f64::max));
+        }
+    }
+    onwards.into_values().fold(0.0, f64::max)
 }
 
 /// The paced and live sources, and all after them. Any other stage runs ahead until its queues are full.
@@ -117,4 +137,16 @@ fn unread(job: &Job, sample: &Sample) -> impl Iterator<Item = u64> {
 
 fn durable(sample: &Sample, source: &str) -> u64 {
     sample.journal.as_ref().and_then(|journal| journal.get(source)).map_or(0, |progress| progress.durable)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::longest_chain;
+
+    #[test]
+    fn waits_add_up_along_a_chain_and_not_across_branches_or_round_a_loop() {
+        assert_eq!(longest_chain([(2, 3, 9.0), (0, 1, 9.0), (1, 2, 0.0), (3, 4, 9.0)]), 27.0);
+        assert_eq!(longest_chain([(0, 1, 6.0), (0, 2, 7.0), (1, 3, 2.0), (2, 3, 0.0)]), 8.0);
+        assert_eq!(longest_chain([(0, 1, 1.0), (1, 2, 2.0), (2, 1, 4.0), (2, 2, 3.0)]), 7.0);
+    }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use axum::body::Bytes;
 use kahn_client::Client;
 use kahn_network::{Network, stage_of};
@@ -31,6 +31,8 @@ const MOST_VIEWS: usize = 16;
 pub struct Views {
     /// Each with its process's name.
     views: Vec<(String, Box<dyn View>)>,
+    /// How many more the network has.
+    left_out: usize,
     /// Views take turns, so a slow one never has more than one thread.
     memory: Arc<tokio::sync::Mutex<Memory>>,
     /// With when they were looked for.
@@ -65,15 +67,15 @@ struct Sight {
 impl Views {
     /// Returns `None` if the network has no view that this build knows.
     pub fn of(network: &Network, registry: &Registry) -> Option<Arc<Self>> {
-        let views = network.processes.iter().filter_map(|process| {
+        let mut all = network.processes.iter().filter_map(|process| {
             let view = match process.kind == "sink" && lines::SINKS.contains(&&*stage_of(&process.name)) {
                 true => Box::new(lines::Lines),
                 false => registry.view(&process.kind)?(&process.params).ok()?,
             };
             Some((process.name.clone(), view))
         });
-        let (views, (memory, alarms)) = (Vec::from_iter(views.take(MOST_VIEWS)), Default::default());
-        (!views.is_empty()).then(|| Arc::new(Self { views, memory, alarms }))
+        let (views, (memory, alarms)) = (Vec::from_iter(all.by_ref().take(MOST_VIEWS)), Default::default());
+        (!views.is_empty()).then(|| Arc::new(Self { views, left_out: all.count(), memory, alarms }))
     }
 
     /// The alarms as [`Views::read_alarms`] last found them, if that was lately.
@@ -149,7 +151,10 @@ impl Views {
             guarded(|| ask(&**view, &mut tails.reader(client, job, process)))
                 .with_context(|| format!("the view of `{process}`"))
         };
-        self.views.iter().map(ask).collect()
+        let count = MOST_VIEWS + self.left_out;
+        let rest = (self.left_out > 0)
+            .then(|| Err(anyhow!("only the first {MOST_VIEWS} of its {count} views are read")));
+        self.views.iter().map(ask).chain(rest).collect()
     }
 
     /// The work goes on even if the caller gives up. Its thread has no name, so a panic there ends only it.

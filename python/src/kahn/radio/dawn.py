@@ -10,6 +10,7 @@ import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from ..errors import BadInput, KahnError
 from ..job import Job
@@ -43,7 +44,7 @@ SMALL_FILES_BYTES = 2 << 20
 """For the picture, and files' headers."""
 
 LABEL = ".kahn-night"
-"""Says whose products a folder holds. They may be the only copy, so no other night's replace them."""
+"""Says whose products a folder holds, and how much of the night. They may be the only copy, so nothing less replaces them."""
 
 
 def end_night(job: Job, folder: Path) -> Observation:
@@ -85,15 +86,33 @@ def _check_folder(folder: Path, status: Status, manifest: Manifest | None) -> No
             pass
     if (folder / "raw/kahn-export.json").exists():
         raise BadInput(f"{folder / 'raw'} holds freed output, which nothing else may write over")
-    label = folder / LABEL
-    if label.read_text() != _night(status) if label.exists() else (folder / "raw/manifest.bin").exists():
-        raise BadInput(f"{folder} may hold the products of another night; use another folder")
+    _check_label(folder, status)
     needed = _room(status, manifest) if manifest else 0
     if status.stopped_at is None and needed > (free := shutil.disk_usage(folder).free):
         raise KahnError(
             f"the products may need {needed} bytes, and {folder} has room for {free}, so the job is left running. "
             "To try all the same, run `kahn stop` first"
         )
+
+
+def _check_label(folder: Path, status: Status) -> None:
+    if not (folder / LABEL).exists() and not (folder / "raw/manifest.bin").exists():
+        return
+    try:
+        held = dict(json.loads((folder / LABEL).read_text()))
+    except (FileNotFoundError, TypeError, ValueError):
+        held = {}
+    night = _night(status)
+    if any(held.get(key) != night[key] for key in ("job", "origin")):
+        raise BadInput(f"{folder} may hold the products of another night; use another folder")
+    for sink, before in held.get("saved", {}).items():
+        now = night["saved"].get(sink, before)
+        # A copy that has gone on past the night's end may have only gaps where the night had samples.
+        if now < before or (now > before and held["is_finished"]):
+            raise BadInput(
+                f"the products in {folder} were made from {before} bytes of `{sink}`, and this store has {now}, so it "
+                "is another copy of that night; use another folder"
+            )
 
 
 def _room(status: Status, manifest: Manifest) -> int:
@@ -115,9 +134,14 @@ def _room(status: Status, manifest: Manifest) -> int:
     return sum(left.values()) + beams + rest + uvh5 + SMALL_FILES_BYTES
 
 
-def _night(status: Status) -> str:
+def _night(status: Status) -> dict[str, Any]:
     """A name may be used again, but not with the same start."""
-    return json.dumps({"job": status.name, "origin": status.json["origin"]})
+    return {
+        "job": status.name,
+        "origin": status.json["origin"],
+        "is_finished": status.state == "finished",
+        "saved": {name: sink.saved_bytes for name, sink in status.sinks.items()},
+    }
 
 
 def _held_by_products(manifest: Manifest) -> set[str]:
@@ -135,7 +159,7 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
     from . import plots
 
     with replacing(folder / LABEL) as partial:
-        partial.write_text(_night(observation.status))
+        partial.write_text(json.dumps(_night(observation.status)))
     yield _write_candidates(observation, folder / "candidates.csv")
     if observation.integrations:
         plots.save(plots.draw(observation), folder / "sky.png")

@@ -111,7 +111,12 @@ fn open(settings: &DiskSettings, cluster: &str) -> Result<(Disk, Vec<(kahn_journ
     let keep =
         |label: &[u8], place| found.push(decode(label).map(|label| (label, machine::from_disk(place))));
     let disk = Disk::open(&settings.directory, cluster, settings.size, keep);
-    let opened = disk.and_then(|disk| Ok((disk, found.into_iter().collect::<Result<_>>()?)));
+    // A label has passed its checksum, so it is not damaged.
+    let found = found.into_iter().collect::<Result<_>>();
+    let found = found.context(
+        "it has entries in a format that this kahn does not know; use the newer one that wrote them",
+    );
+    let opened = disk.and_then(|disk| Ok((disk, found?)));
     opened.with_context(|| format!("{} cannot be this worker's disk", settings.directory.display()))
 }
 
@@ -130,6 +135,23 @@ async fn follow(array: Array, holder: Arc<Holder<Machine>>, maps: watch::Sender<
                 complaints.make(format_args!("cannot read the map of antennas: {error:#}"));
                 sleep(RETRY_AFTER).await;
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_with_a_later_format_of_label_or_kind_of_entry_is_refused_by_name() {
+        for label in [vec![2, 0, 0, 0], vec![1, 0, 0, 99]] {
+            let folder = tempfile::tempdir().unwrap();
+            let settings = DiskSettings { directory: folder.path().into(), size: Some(1 << 30) };
+            let entry = kahn_disk::Entry { checksum: None, label: label.into(), bytes: Default::default() };
+            open(&settings, "c").unwrap().0.append(&[entry]).unwrap();
+            let refusal = format!("{:#}", open(&settings, "c").err().unwrap());
+            assert!(refusal.contains("a format that this kahn does not know"), "{refusal}");
         }
     }
 }

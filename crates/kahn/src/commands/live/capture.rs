@@ -87,6 +87,7 @@ impl Capture {
         finished = until_final(&mut client, name) => finished,
         };
         unless_removed(&mut client, name, &folder, outcome).await?;
+        client.confirm_input().await?;
         client.refresh().await?;
         match client.job(name)? {
             job if job.stopping.is_some() => {

@@ -81,7 +81,6 @@ impl Feed {
             fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
             Some(news) = told => bail!(news),
         };
-        client.mark_appends().await;
         if let Some(&Unwanted(length)) = fed.as_ref().err().and_then(anyhow::Error::downcast_ref) {
             bail!(why_unwanted(&mut client, &journal, (name, source), length).await?);
         }
@@ -91,7 +90,8 @@ impl Feed {
         {
             bail!(news);
         }
-        unless_removed(&mut client, name, &folder, fed.map_err(blame)).await
+        unless_removed(&mut client, name, &folder, fed.map_err(blame)).await?;
+        client.confirm_input().await
     }
 
     async fn journal_input(
