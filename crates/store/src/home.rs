@@ -35,7 +35,7 @@ pub enum Claim {
     /// Check only that the log is there.
     Disregard,
     /// Replace it, which shuts out every process that has another key.
-    Replace,
+    Replace { may_have_moved: bool },
 }
 
 impl Home {
@@ -57,11 +57,12 @@ impl Home {
         let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
         let mut found =
             home.transact_unchecked(Transaction { success: look(), ..Transaction::default() }).await?;
-        if claim == Claim::Replace || (claim == Claim::IfUnclaimed && found.value(&key).is_none()) {
+        let replaces = matches!(claim, Claim::Replace { .. });
+        if replaces || (claim == Claim::IfUnclaimed && found.value(&key).is_none()) {
             let json = serde_json::to_vec(place).expect("a place is plain JSON");
             let record =
                 vec![Operation::put(&key, home.fingerprint.clone()), Operation::put(&place_key, json)];
-            let compare = Vec::from_iter((claim != Claim::Replace).then(|| Compare::absent(&key)));
+            let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
             let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
             found = home.transact_unchecked(transaction).await?;
         }

@@ -1,5 +1,8 @@
 //! Setting a store up, and changing where it is or what its key is.
 
+use std::path::PathBuf;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kahn_transport::Credentials;
 
@@ -9,10 +12,11 @@ use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
-use crate::log::{Copies, EtcdLog, Witness};
+use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, Witness};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
 use crate::origin::Lineage;
+use crate::privacy::{Outsiders, close};
 use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
 use crate::{Error, Log, Result, Store, http, s3};
 
@@ -48,6 +52,9 @@ impl Site {
             None => self.create(&root, &etcd).await?,
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
+        if let Root::Directory(path) = root.clone() {
+            off_thread(&self.location, move || Ok(close(&path, Outsiders::All))).await?;
+        }
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
             found = self.rewrite(&root, found, options.adoption).await?;
         }
@@ -156,21 +163,20 @@ impl Site {
             found.descriptor.credentials = Credentials::generate();
         }
         let mut found = self.save(root, found.descriptor, Save::Replace).await?;
-        let marks = self.marks(&mut objects.clone(), &mut found, Claim::Replace).await?;
+        let marks = self
+            .marks(&mut objects.clone(), &mut found, Claim::Replace { may_have_moved: is_elsewhere })
+            .await?;
         let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
 
-        let home = marks.as_ref().map(|marks| &*marks.home);
-        Lineage { place: &found.place, objects: &objects, home }.note_restore().await?;
+        let lineage = Lineage {
+            place: &found.place,
+            objects: &objects,
+            home: marks.as_ref().map(|marks| &*marks.home),
+        };
         if let (None, Root::Directory(path)) = (&marks, root) {
-            let (marks, witness) = (path.join(MARKS), Witness::new(path));
-            off_thread(&self.location, move || {
-                witness.forget()?;
-                let (own, named) = (marks.join(LOG), marks.join(NAMED_LOGS));
-                optional(std::fs::remove_file(&own).at(&own))?;
-                optional(std::fs::remove_dir_all(&named).at(&named))
-            })
-            .await?;
+            return self.restore_own_log(path.clone(), lineage, record).await.map(|()| found.clone());
         }
+        lineage.note_restore().await?;
         if let Some((lead, marks)) = lead.zip(marks.as_ref()) {
             lead.give_to(&marks.home).await?;
         }
@@ -182,6 +188,21 @@ impl Site {
             marks.accept().await?;
         }
         Ok(found)
+    }
+
+    /// The marks go last, so that a store whose restore was cut short is still refused.
+    async fn restore_own_log(&self, root: PathBuf, lineage: Lineage<'_>, record: Bytes) -> Result<()> {
+        let log = Arc::new(DirectoryLog::new(&root, LOG, None, Absence::Damage).disregarding_marks());
+        let copied = log.clone();
+        off_thread(&self.location, move || copied.remake_empty_folders()).await?;
+        lineage.note_restore().await?;
+        append(&Log::new(Backend::Directory(log), Guard::new(None, None), true), record).await?;
+        off_thread(&self.location, move || {
+            let (named, witness) = (root.join(MARKS).join(NAMED_LOGS), Witness::new(&root));
+            optional(std::fs::remove_dir_all(&named).at(&named))?;
+            witness.forget().map(|()| witness.mark())
+        })
+        .await
     }
 }
 

@@ -41,6 +41,7 @@ mod objects;
 mod origin;
 mod patience;
 mod place;
+mod privacy;
 mod repeats;
 mod s3;
 mod settings;

@@ -47,13 +47,18 @@ impl Site {
         // '0' is the byte after '/'.
         let (start, end) = (home.key("gateways/"), home.key("gateways0"));
         let run = |success| home.transact(Transaction { success, ..Transaction::default() });
-        match claim {
-            Claim::Disregard => return Ok(None),
-            Claim::Replace => drop(run(vec![Operation::delete(&start, &end)]).await?),
-            Claim::None | Claim::IfUnclaimed => {}
+        if claim == Claim::Disregard {
+            return Ok(None);
         }
         let listed = run(vec![Operation::range(&start, &end)]).await?;
-        let known = Vec::from_iter(listed.found().filter_map(|entry| entry.key.strip_prefix(&start)));
+        let mut known = Vec::from_iter(listed.found().filter_map(|entry| entry.key.strip_prefix(&start)));
+        // The others lead to the old place only if the store has left them all.
+        if claim == (Claim::Replace { may_have_moved: true })
+            && !own.iter().any(|url| known.contains(&&**url))
+        {
+            run(vec![Operation::delete(&start, &end)]).await?;
+            known.clear();
+        }
         let (mut proved, new): (Vec<_>, Vec<_>) =
             own.iter().map(String::as_str).partition(|url| known.contains(url));
         // Only a writer says where the original is.

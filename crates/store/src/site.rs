@@ -20,6 +20,7 @@ use crate::mounts::Mounts;
 use crate::objects::Objects;
 use crate::origin::Lineage;
 use crate::place::Place;
+use crate::privacy::{Outsiders, close};
 use crate::settings::Settings;
 use crate::store::Parts;
 use crate::{Error, InitOptions, Log, Result, Store, etcd};
@@ -113,6 +114,19 @@ impl Site {
         if let (Some(_), Root::Directory(path)) = (&marks, root.clone()) {
             let cluster = found.descriptor.cluster.clone();
             off_thread(&self.location, move || Ok(Mounts::of_this_user().remember(&path, &cluster))).await?;
+        }
+        if let (None, Root::Directory(path)) = (&found.read_only, root.clone()) {
+            let has_log = marks.is_none();
+            off_thread(&self.location, move || {
+                if claim == Claim::IfUnclaimed {
+                    close(&path, Outsiders::BeyondItsGroup);
+                }
+                // If this fails, the log says which folder it lacks.
+                _ = has_log
+                    .then(|| DirectoryLog::new(&path, LOG, None, Absence::Damage).remake_empty_folders());
+                Ok(())
+            })
+            .await?;
         }
         let home = marks.as_ref().map(|marks| marks.home.clone());
         let guard = Guard::new(found.read_only.clone(), marks);

@@ -21,7 +21,7 @@ use crate::objects::{DISBELIEF, Objects};
 use crate::origin::Origin;
 use crate::place::Place;
 use crate::settings::Settings;
-use crate::site::{Root, Site};
+use crate::site::{MARKS, Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
 /// A shared file system may show another machine's files late.
@@ -171,7 +171,10 @@ impl Store {
     ///
     /// This is for collecting garbage, so it also names what crashed writers left half written.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>> {
-        self.0.objects.list(prefix).await
+        let mut names = self.0.objects.list(prefix).await?;
+        // A directory's own log keeps these among the objects.
+        names.retain(|name| name.split_once('/').is_none_or(|(folder, _)| folder != MARKS));
+        Ok(names)
     }
 
     /// Deletes what killed writers have left half written in a folder. A put that is under way there fails, and may be
@@ -267,13 +270,17 @@ impl Store {
         self.0.origin.get().is_some_and(|origin| origin.inherited.contains(folder))
     }
 
+    /// Whether `kahn init --restored` has been run on this very store.
+    pub fn is_restored(&self) -> bool {
+        self.0.origin.get().is_some_and(|origin| origin.is_restored)
+    }
+
     /// Its location, and then what it is known by: its directory's inode and its etcd servers. A copy has none of these,
     /// while one outlasts a rename, a restore or `init --moved`. Any copy may be put at the location, so that is among
     /// them only if a copy there would have needed `kahn init`.
     pub fn names(&self) -> Vec<String> {
         let (Place { location, inode, .. }, etcd) = (&self.0.place, &self.0.descriptor.etcd);
-        let is_restored = self.0.origin.get().is_some_and(|origin| origin.is_restored);
-        let is_adopted = is_restored || !etcd.is_empty() || inode.is_none();
+        let is_adopted = self.is_restored() || !etcd.is_empty() || inode.is_none();
         let (own, inode) =
             (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
         [location.clone()].into_iter().chain(own).chain(inode).chain(etcd.clone()).collect()

@@ -43,7 +43,7 @@ impl Label {
         };
         let mut names = job.split(|&byte| byte == 0).map(|name| String::from_utf8_lossy(name).into_owned());
         let job = names.next().unwrap_or_default();
-        let run = JobRun { job, number: word(&file, RUN_AT)?, store: names.collect(), is_inherited: false };
+        let run = JobRun { job, number: word(&file, RUN_AT)?, store: names.collect(), ..JobRun::default() };
         Ok(Some(Self { path, inode: file.metadata()?.ino(), file, run }))
     }
 

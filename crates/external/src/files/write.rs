@@ -92,6 +92,11 @@ impl WriteFile {
             return Err(anyhow::anyhow!("{cause} {label}").context(Temporary));
         }
         let is_new = progress.written == 0 && earlier.is_none();
+        if is_new && self.run.is_inherited && !self.run.is_restored && !self.path.try_exists()? {
+            let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
+                         to take its place, run `kahn init --restored`";
+            return Err(anyhow::anyhow!(cause).context(Temporary));
+        }
         if is_new && self.replace {
             ensure!(
                 !self.run.is_inherited || fs::metadata(&self.path).map_or(true, |file| file.len() == 0),

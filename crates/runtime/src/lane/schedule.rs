@@ -118,7 +118,13 @@ impl Schedule {
         match mail {
             Mail::Start(run, seed, workers, store) => {
                 let (job, is_inherited) = (seed.plan.folder.clone(), store.has_inherited(&seed.plan.folder));
-                let owner = ScopeOwner::new(JobRun { job, number: run, store: store.names(), is_inherited });
+                let owner = ScopeOwner::new(JobRun {
+                    job,
+                    number: run,
+                    store: store.names(),
+                    is_inherited,
+                    is_restored: store.is_restored(),
+                });
                 let hosted = Box::new(Hosted::new(run, seed, workers, owner.scope()));
                 self.stopped.extend(self.entries.insert(run, Entry::new(hosted, owner)));
             }

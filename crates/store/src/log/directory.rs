@@ -35,6 +35,7 @@ pub struct DirectoryLog {
     snapshots: PathBuf,
     staging: PathBuf,
     mark: Mark,
+    heeds_mark: bool,
     /// The logs that name objects have one.
     witness: Option<Witness>,
     /// The store's descriptor, and the key that it must hold, as text.
@@ -59,7 +60,29 @@ impl DirectoryLog {
         let key = descriptor.map(|descriptor| (store.join(descriptor::NAME), descriptor.key_text()));
         let witness =
             (path == LOG || path.starts_with(&format!("{NAMED_LOGS}/jobs/"))).then(|| Witness::new(store));
-        Self { root, records, snapshots, staging, mark, witness, key, absence }
+        Self { root, records, snapshots, staging, mark, heeds_mark: true, witness, key, absence }
+    }
+
+    /// The log as it is, however far it or the objects once came.
+    pub fn disregarding_marks(self) -> Self {
+        Self { heeds_mark: false, witness: None, ..self }
+    }
+
+    /// A record that it must have reached.
+    fn least(&self) -> u64 {
+        if self.heeds_mark { self.mark.get() } else { 0 }
+    }
+
+    /// Some tools copy no empty folders. This makes those that are missing, if the log is whole without them.
+    pub fn remake_empty_folders(&self) -> Result<()> {
+        let is_whole = match [&self.records, &self.snapshots, &self.staging].map(|folder| folder.exists()) {
+            [true, true, true] => return Ok(()),
+            [true, true, false] => true,
+            [true, false, _] => self.exists(1)?,
+            [false, true, _] => self.trimmed()? >= self.least().max(1),
+            [false, false, _] => false,
+        };
+        if is_whole { self.create() } else { Ok(()) }
     }
 
     /// Whether it has any record or snapshot.
@@ -125,7 +148,7 @@ impl DirectoryLog {
 
     /// Returns `None` if the log falls short of `seen`.
     pub fn read(&self, from: u64, seen: u64) -> Result<Option<Tail>> {
-        let mut least = self.mark.get();
+        let mut least = self.least();
         if self.absence == Absence::Emptiness && least == 0 && !self.root.exists() {
             return Ok(Some(Tail::default()));
         }

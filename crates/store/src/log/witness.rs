@@ -1,6 +1,6 @@
 //! Noticing that the objects or the logs beside them have gone back in time, while the others have not.
 //!
-//! Every few seconds, an append raises a count, in three steps: an empty folder `marks/begun/COUNT`, another
+//! Every few seconds, an append raises a count, in three steps: an empty file `marks/begun/COUNT`, another
 //! `objects/marks/COUNT`, and once those are durable, a note outside the objects. So the objects' count lies between
 //! the other two, unless one side has been put back.
 
@@ -43,7 +43,7 @@ impl Witness {
 
     /// Fails if either is older. The log goes on while the objects are only out of reach.
     pub fn check(&self) -> Result<()> {
-        // A listing can miss both the folder that comes and the one that goes.
+        // A listing can miss both the file that comes and the one that goes.
         let look = || self.compare().unwrap_or(Ok(0)).map(drop);
         unless_done_lately(&self.checked_at, || look().or_else(|_| look()).or_else(|_| look()))
     }
@@ -87,14 +87,17 @@ fn raise(folder: &Path, count: u64) -> Result<()> {
     if fs::create_dir(folder).is_ok() {
         sync_directory(folder.parent().expect("it is in the store"))?;
     }
-    fs::create_dir(folder.join(padded(count))).at(folder)?;
+    fs::File::create_new(folder.join(padded(count))).at(folder)?;
     sync_directory(folder)
 }
 
 fn drop_earlier(folder: &Path, count: u64) -> Result<()> {
     let mut earlier = indexes(folder)?.into_iter().filter(|&earlier| earlier < count);
-    earlier
-        .try_for_each(|earlier| optional(fs::remove_dir(folder.join(padded(earlier))).at(folder)).map(drop))
+    earlier.try_for_each(|earlier| {
+        let path = folder.join(padded(earlier));
+        // Earlier releases made folders.
+        optional(fs::remove_dir(&path).or_else(|_| fs::remove_file(&path)).at(folder)).map(drop)
+    })
 }
 
 fn unless_done_lately(done_at: &Mutex<Option<Instant>>, work: impl FnOnce() -> Result<()>) -> Result<()> {

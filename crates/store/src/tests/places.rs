@@ -1,6 +1,7 @@
 //! Stores that are not where, or not as new as, their log takes them to be.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use super::Fixture;
@@ -79,4 +80,52 @@ async fn a_store_among_other_files_deletes_none_of_them() {
         adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
         assert!(own.exists());
     }
+}
+
+#[tokio::test]
+async fn a_copy_without_empty_folders_is_whole_at_once_and_is_closed_to_others() {
+    for is_compacted in [false, true] {
+        let (fixture, elsewhere) = (Fixture::directory().await, tempfile::tempdir().unwrap());
+        append(&fixture.store, 1).await;
+        if is_compacted {
+            fixture.store.log().compact(1, "state".into()).await.unwrap();
+        }
+        let site = copy(fixture.directory.path(), elsewhere.path());
+        let mut mirror = Command::new("sh");
+        mirror.args(["-c", "find . -type d -empty -delete && chmod -R go+rX ."]).current_dir(&elsewhere);
+        assert!(mirror.status().unwrap().success());
+        let tail = site.open_existing().await.unwrap().log().read(1).await.unwrap();
+        assert_eq!(tail, fixture.store.log().read(1).await.unwrap());
+        append(&site.open().await.unwrap(), 2).await;
+        for part in ["kahn-store.json", "objects", "log", "marks"] {
+            assert_eq!(fs::metadata(elsewhere.path().join(part)).unwrap().mode() & 0o077, 0, "{part}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lost_folder_that_held_something_is_not_made_again() {
+    for folder in ["log/records", "log/snapshots"] {
+        let fixture = Fixture::directory().await;
+        append(&fixture.store, 1).await;
+        fixture.store.log().compact(1, "state".into()).await.unwrap();
+        append(&fixture.store, 2).await;
+        fs::remove_dir_all(fixture.directory.path().join(folder)).unwrap();
+        assert_says(fixture.reopen().await.log().read(1).await, "lost a folder");
+    }
+}
+
+#[tokio::test]
+async fn a_restore_that_ends_before_its_record_leaves_the_log_refused() {
+    let fixture = Fixture::directory().await;
+    append(&fixture.store, 1).await;
+    append(&fixture.store, 2).await;
+    let newest = fixture.directory.path().join("log/records").join(crate::log::padded(2));
+    fs::remove_file(&newest).unwrap();
+    fs::create_dir(&newest).unwrap();
+    let restore = || adopt(&fixture.site, Adoption::Restored("restored".into()));
+    restore().await.unwrap_err();
+    fs::remove_dir(&newest).unwrap();
+    assert_says(fixture.reopen().await.log().read(1).await, "record 2 is missing");
+    assert_eq!(restore().await.unwrap().log().read(1).await.unwrap().records, ["1", "restored"]);
 }
