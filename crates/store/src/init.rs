@@ -53,7 +53,11 @@ impl Site {
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
         if let Root::Directory(path) = root.clone() {
-            off_thread(&self.location, move || Ok(close(&path, Outsiders::All))).await?;
+            off_thread(&self.location, move || {
+                close(&path, Outsiders::All);
+                Ok(())
+            })
+            .await?;
         }
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
             found = self.rewrite(&root, found, options.adoption).await?;
