@@ -148,7 +148,7 @@ mod tests {
         for label in [vec![2, 0, 0, 0], vec![1, 0, 0, 99]] {
             let folder = tempfile::tempdir().unwrap();
             let settings = DiskSettings { directory: folder.path().into(), size: Some(1 << 30) };
-            let entry = kahn_disk::Entry { checksum: None, label: label.into(), bytes: Default::default() };
+            let entry = kahn_disk::Entry { checksum: None, label, bytes: Default::default() };
             open(&settings, "c").unwrap().0.append(&[entry]).unwrap();
             let refusal = format!("{:#}", open(&settings, "c").err().unwrap());
             assert!(refusal.contains("a format that this kahn does not know"), "{refusal}");
