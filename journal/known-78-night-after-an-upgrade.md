@@ -12,7 +12,7 @@
 **What was ruled out.** Replaying with today's code and flagging the seam: a pulse or a verdict that came out otherwise would put the dumps out of step for good. Keeping the old code for the whole night: its fluxes can be wrong, unflagged.
 
 **Test.** `operator/observation_does_not_resume_after_an_upgrade`, `science/upgraded_night_is_whole` (also run by hand with 665b144), `science/upgraded_live_night_goes_on`, and `earlier_versions_save_their_releases_bytes`.
-Four more whole nights of each release, with the stand-ins in place, were the same in every sink.
+Seven more whole nights of the two releases, with the stand-ins in place, were the same in every sink.
 
 **Cost.** About 400 lines of old solvers, which may not change by a bit. An integration or so after what was saved is still the old release's.
 

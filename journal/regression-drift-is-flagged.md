@@ -9,5 +9,6 @@
   steady gains by chance, so a vague line needs better odds. Taking the median lead from all gains made the X-Y phase jitter; that phase is now held on the followed gains. A smooth changeover magnified rounding, and missed the NumPy model's limit.
 - **Test:** `tests/bugs/science/stale_gains_pass_as_calibrated.py`, unchanged, and `drifts_are_followed`, whose seeds were not tuned on.
 - **Cost:** `gain_solver` has version 5, its state has 32 more bytes for each input, and the seeded sky's bytes change.
-- **Limits:** Swinging drifts, and those too slow to tell from noise, leave true errors at up to 1.4 of the stated ones, with up to 1.5% of baselines over four errors off. A jump of under 20% passes for two integrations:
+- **Limits:** Swinging drifts, and those too slow to tell from noise, leave true errors at up to 1.4 of the stated ones, with up to 1.5% of baselines over four errors off. A jump of under 20% passed for two integrations. From 10% on it now takes the weight, if one channel's fit shows it
+  (`a_jump_of_over_a_tenth_takes_the_weight_until_it_is_followed`). Flagging smaller ones would throw away data that counts as solved, and its error is saved before the jump can be known:
   `a_small_jump_is_flagged_until_it_is_followed` is expected to fail.

@@ -167,11 +167,13 @@ def _tie(products: Complex, weights: Real, priors: Real) -> tuple[Real, Complex]
 
 
 @np.errstate(all="ignore")
-def were_wrong(applied: Complex, quality: NDArray[np.void], new: Fit) -> NDArray[np.bool_]:
+def were_wrong(
+    applied: Complex, quality: NDArray[np.void], new: Fit, tolerance: float = 0.2
+) -> NDArray[np.bool_]:
     """Hindsight on one channel's applied gains."""
     stated, ratio = quality["error"].astype(float), new.gain / applied
     errors = np.sqrt(stated**2 + new.variance / abs(applied) ** 2)
-    allowed = np.maximum(0.2, np.where(stated > 0.1, 7, 5) * errors)
+    allowed = np.maximum(tolerance, np.where(stated > 0.1, 7, 5) * errors)
     is_judged = (quality["weight"] == 1) & np.isfinite(allowed) & (new.power > 0)
     voters, shared = is_judged & new.is_usable, np.sign(ratio)
     if np.count_nonzero(voters) >= 3:

@@ -5,12 +5,12 @@ use num_complex::Complex32;
 
 use super::band_check::Check;
 use super::estimates::{Estimates, is_usable};
-use super::hindsight::wrong_gains;
+use super::hindsight::{TOLERANCE, wrong_gains};
 use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
 use super::presence::Presence;
 use super::sky_model::ModelSource;
 use super::solution::Solution;
-use crate::elements::Cf32;
+use crate::elements::{Cf32, Quality};
 use crate::median;
 
 /// A fit is ripe once enough antennas have this relative variance: an error of 14%. Among noisier fits, only those that
@@ -48,9 +48,9 @@ pub struct Calibration<E = Estimates> {
 }
 
 impl Calibration {
-    /// Takes in an integration, and tells for each antenna whether the gain that was applied to it was wrong, with
+    /// Takes in an integration, and tells for each antenna the [`Solution::was_wrong`] of its applied gain, with
     /// what the band's check needs. If it `may_pool`, one that is too noisy is summed with the next ones first.
-    pub fn update(&mut self, integration: &Integration, may_pool: bool) -> Vec<(bool, Check)> {
+    pub fn update(&mut self, integration: &Integration, may_pool: bool) -> Vec<(u8, Check)> {
         let &Integration { measured, presence, model, applied, seconds } = integration;
         let gains = Vec::from_iter(applied.iter().map(|solution| solution.gain));
         self.estimates.pass(presence.iter().map(|&own| own.shared_with(own) > 0), seconds);
@@ -64,7 +64,8 @@ impl Calibration {
         }
         let (wrong, responses) = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
-            let wrong = wrong_gains(applied, &own);
+            let wrong =
+                [TOLERANCE, Quality::GOOD_ERROR].map(|tolerance| wrong_gains(applied, &own, tolerance));
             let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
             let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
             let trusted =
@@ -101,7 +102,13 @@ impl Calibration {
                 Check::new(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
             },
         );
-        wrong.into_iter().zip(checks).collect()
+        // A fit that was taken for interference casts no doubt. Version 4 of the solver had none.
+        let may_doubt = self.estimates.are_fresh().map(|is_fresh| is_fresh && self.estimates.lags.is_none());
+        let verdict = |((&is_wrong, &is_off), may_doubt): ((&bool, &bool), bool)| match is_wrong {
+            false if is_off && may_doubt => Solution::IN_DOUBT,
+            _ => is_wrong.into(),
+        };
+        wrong[0].iter().zip(&wrong[1]).zip(may_doubt).map(verdict).zip(checks).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use super::band_check::Doubts;
 use super::calibration::{Calibration, Integration};
 use super::estimates::{fourth, second};
 use super::gain_table::GainTable;
-use super::hindsight::wrong_gains;
+use super::hindsight::{TOLERANCE, wrong_gains};
 use super::least_squares::second::fits;
 use super::solution::Solution;
 use super::solver::{Solver, Solving};
@@ -53,7 +53,7 @@ impl Version for Solver2 {
             let &Integration { measured, presence, model, applied, seconds } = integration;
             let fits = fits(measured, presence, model).into_iter().zip(applied);
             let fits = Vec::from_iter(fits.map(|(fit, applied)| fit.map(|fit| fit.before(applied.gain))));
-            let wrong = wrong_gains(applied, &fits);
+            let wrong = wrong_gains(applied, &fits, TOLERANCE);
             estimates.update(fits, seconds);
             let judged =
                 |(solution, is_wrong): (_, bool)| Solution { was_wrong: is_wrong.into(), ..solution };

@@ -6,14 +6,14 @@ use super::estimates::{GOOD, is_usable, phase_of};
 use super::least_squares::{FEWEST_ANTENNAS, Fit};
 use super::solution::Solution;
 
-/// A gain that is off by less than this share is still of use, and drift stays well under it.
+/// A gain that is off by less than this share still leaves visibilities that are of use.
 pub const TOLERANCE: f32 = 0.2;
 
 /// By how many standard errors a good gain must be off, and a poor one, in whose place 1 was applied.
 pub const ERRORS: [f32; 2] = [5.0, 7.0];
 
-/// For each antenna, whether its fit contradicts a solved gain that was applied with weight.
-pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
+/// For each antenna, whether its fit contradicts a solved gain that was applied with weight, by over the `tolerance`.
+pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>], tolerance: f32) -> Vec<bool> {
     // The fit over the applied gain, and the square of how far that may be from the phase that all share.
     let residual = |(solution, fit): (&Solution, &Option<Fit>)| {
         let fit = fit.filter(|_| solution.quality.error.is_finite() && solution.quality.weight == 1)?;
@@ -22,7 +22,7 @@ pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
         let variance = stated + fit.variance / solution.gain.norm_sqr();
         Some((
             fit.gain / solution.gain,
-            (errors * errors * variance).max(TOLERANCE * TOLERANCE),
+            (errors * errors * variance).max(tolerance * tolerance),
             is_usable(&fit),
         ))
     };

@@ -14,8 +14,8 @@ pub struct Solution {
     pub gain: Complex32,
     /// How far it can be trusted.
     pub quality: Quality,
-    /// 1 if the integration that this was solved from showed its own applied gain to be wrong, and otherwise 0.
-    /// The gain table may raise a 0 to [`Solution::IN_DOUBT`].
+    /// 1 if the integration that this was solved from showed its own applied gain to be wrong, and otherwise 0
+    /// or [`Solution::IN_DOUBT`].
     pub was_wrong: u8,
     /// For the gain table. A solver of your own may leave it zero.
     pub check: Check,
@@ -30,7 +30,8 @@ impl Solution {
         check: Check::NONE,
     };
 
-    /// The band as a whole showed that the applied gain was wrong. The channel's visibilities have been saved.
+    /// The applied gain was off by too much to count as solved, or the band as a whole showed that it was wrong.
+    /// The channel's visibilities have been saved.
     pub const IN_DOUBT: u8 = 2;
 
     /// The same as it applies to this channel.

@@ -173,11 +173,7 @@ impl Kind for Solver {
                 state.cross_phase.hold(x, y);
             }
             Estimates::choose_phase(&mut estimates);
-            let judged = |(solution, (is_wrong, check)): (_, (bool, _))| Solution {
-                was_wrong: is_wrong.into(),
-                check,
-                ..solution
-            };
+            let judged = |(solution, (was_wrong, check))| Solution { was_wrong, check, ..solution };
             let all = estimates.iter().zip(wrong);
             all.map(|(own, wrong)| own.solutions().into_iter().zip(wrong).map(judged).collect()).collect()
         })

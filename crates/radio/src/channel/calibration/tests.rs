@@ -82,7 +82,7 @@ impl Scene {
         let word = [(1 << self.blocks) - 1];
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
         let integration = Integration { measured, presence, model, applied: &applied, seconds };
-        self.were_wrong = self.calibration.update(&integration, true).iter().map(|it| it.0).collect();
+        self.were_wrong = self.calibration.update(&integration, true).iter().map(|it| it.0 > 0).collect();
     }
 
     /// For each baseline that counts as calibrated: its flux over the true one, and its stated variance.
@@ -325,5 +325,21 @@ fn a_gain_that_drifts_is_within_its_stated_error_when_it_is_applied() {
         let ratio = mean(squares.split_off(20)).sqrt();
         println!("{radians} radians an integration: {ratio}");
         assert!((0.6..1.5).contains(&ratio) && scene.coming[0][0].quality.is_solved());
+    }
+}
+
+#[test]
+fn a_jump_of_over_a_tenth_takes_the_weight_until_it_is_followed() {
+    for (radians, lost) in [(0.0, 0), (0.13, 2), (0.18, 2), (1.0, 2)] {
+        let mut random = Rng::with_seed(1);
+        let mut scene =
+            Scene::new(&clusters(12, 1, 0.0, &mut random), vec![source(0.3, [0.0; 2])], 32, random);
+        (0..20).for_each(|_| _ = scene.integrate(3.0));
+        scene.gains[0] *= Complex32::cis(radians);
+        for integration in 0..10 {
+            scene.integrate(3.0);
+            assert_eq!(scene.were_wrong[0], integration < lost, "{radians} radians, after {integration}");
+            assert!(!scene.were_wrong[1..].contains(&true));
+        }
     }
 }
