@@ -8,6 +8,8 @@
 - **Cost:** A store with its own log that is moved to another file system is a copy, so its labels must be deleted.
 - **At the original's path,** a copy passed for a store that was restored in place. The location now counts only where `kahn init` has adopted the store: with `--restored`, or as every copy of a store with etcd must be.
   The test is `operator/copy_at_the_same_path_takes_over_the_originals_file.py`. So a backup that is put back without `--restored` now waits, and names the label.
-- **What is left:** A file system's snapshot has the original's inodes and bytes. At the original's path, nothing that a process can see tells it from the original, so run numbers alone decide.
+- **A file system's snapshot** has the original's inodes, which no longer count while the original is in sight on another device (`operator/snapshot_beside_the_original_takes_its_file.py`).
+- **What is left:** A snapshot that is mounted in the original's place is the same in every byte, inode and path, and device numbers don't outlast a mount. So no fix is possible, and run numbers alone decide.
+  `operator/snapshot_in_the_originals_place_takes_its_file.py` shows it, and is expected to fail.
 - **A copy that ran first** made the file and took the label, so the original was the one that waited. A job that came with a copy now makes no file until `init --restored`. The test is `operator/copy_that_runs_first_takes_the_file.py`.
   A backup that is restored beside the original has had that command, and still can: `operator/restored_backup_that_runs_first_takes_the_file.py` is expected to fail. Making every restored job wait would hold up the usual restore, whose original is gone.

@@ -81,7 +81,7 @@ impl WriteFile {
             && let Some(other) = label.run.store.first()
         {
             ensure!(
-                self.run.store.iter().skip(1).any(|name| label.run.store.contains(name)),
+                self.run.is_in_store_of(&label.run),
                 "this job writes it from another copy of the store, which was at {other}; if that is no longer used, delete {}",
                 label.path().display()
             );

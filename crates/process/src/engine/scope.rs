@@ -4,7 +4,10 @@
 //! run stops it can be killed, which frees a thread that is stuck waiting for it.
 
 use std::cell::RefCell;
+use std::fs;
 use std::hash::{BuildHasher, RandomState};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::{Arc, Weak};
 
 thread_local! {
@@ -25,6 +28,19 @@ pub struct JobRun {
     pub is_inherited: bool,
     /// Whether that has been adopted with `kahn init --restored`.
     pub is_restored: bool,
+}
+
+impl JobRun {
+    /// Whether its store is that of an earlier run, and no copy of it. It blocks.
+    pub fn is_in_store_of(&self, earlier: &Self) -> bool {
+        // A file system's snapshot has the inodes of the original, which may be in sight.
+        let device =
+            |run: &Self| Some(fs::metadata(Path::new(run.store.first()?).join("objects")).ok()?.dev());
+        let is_elsewhere = device(self).zip(device(earlier)).is_some_and(|(own, other)| own != other);
+        let mut names =
+            self.store.iter().skip(1).filter(|name| !(is_elsewhere && name.starts_with("inode ")));
+        names.any(|name| earlier.store.contains(name))
+    }
 }
 
 /// Its [`Scope`] ends when this is dropped.
