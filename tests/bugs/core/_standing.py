@@ -25,6 +25,15 @@ def standing(blocks, ticks, branches=1, name="j"):
     return n
 
 
+def passed_on(net):
+    """Puts a stage into each branch, behind which the leader cannot tell that they share their blocks."""
+    for channel in [it for it in net.d["channels"] if it["from"].startswith("split.")]:
+        stage = net.p(channel["from"].replace(".", ""), "slice")
+        net.c(channel["from"], stage)
+        channel["from"] = stage
+    return net
+
+
 def until(is_so, seconds, what):
     end = time.time() + seconds
     while not is_so():

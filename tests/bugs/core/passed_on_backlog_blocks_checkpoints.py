@@ -5,12 +5,7 @@ from _standing import *
 
 with Cluster() as c:
     c.worker("256MiB")
-    net = standing(1100, 3000, branches=5)
-    for channel in [it for it in net.d["channels"] if it["from"].startswith("split.")]:
-        stage = net.p(channel["from"].replace(".", ""), "slice")
-        net.c(channel["from"], stage)
-        channel["from"] = stage
-    c.submit(net, "--workers", 1)
+    c.submit(passed_on(standing(1100, 3000, branches=5)), "--workers", 1)
     end, said = time.time() + 240, ""
     while "restore its backlog" not in said and time.time() < end:
         time.sleep(0.5)

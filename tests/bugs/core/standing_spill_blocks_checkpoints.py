@@ -57,9 +57,9 @@ with Cluster() as c:
         verdict(False, f"after a kill: {status}, with peaks of {c.peaks()}")
 
 with Cluster() as c:
-    # Five branches share 69 MiB, which a restore would hold once for each.
+    # Five branches share 69 MiB, which the leader counts once for each.
     c.worker("256MiB")
-    c.submit(standing(1100, 3000, branches=5), "--workers", 1)
+    c.submit(passed_on(standing(1100, 3000, branches=5)), "--workers", 1)
     is_said = is_within(200, lambda: "restore its backlog" in c.status().get("no_checkpoint", ""))
     verdict(
         is_said,
