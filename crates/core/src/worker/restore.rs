@@ -39,9 +39,9 @@ pub(super) struct Fetch {
     _charge: Option<Staged>,
 }
 
-/// The long tokens that have been restored so far, by their checksums, if the run is overdrawn. Its plan counts on
+/// The long tokens that have been restored so far, by their hashes, if the run is overdrawn. Its plan counts on
 /// equal ones being kept once.
-pub(super) struct Copies(Option<BTreeMap<u32, Buffer>>);
+pub(super) struct Copies(Option<BTreeMap<[u8; 32], Buffer>>);
 
 impl Copies {
     pub fn new(plan: &WorkerPlan) -> Self {
@@ -54,8 +54,8 @@ impl Copies {
         let mut piece = Piece::decode(bytes)?;
         if let (Piece::Tokens { batch, .. }, Some(known)) = (&mut piece, &mut self.0) {
             for token in batch.detach() {
-                let first = known.entry(crc32fast::hash(&token)).or_insert_with(|| token.clone());
-                batch.attach_next(if first[..] == token[..] { first.clone() } else { token });
+                // All frames that end in their own CRC have the same one.
+                batch.attach_next(known.entry(blake3::hash(&token).into()).or_insert(token).clone());
             }
         }
         Ok(piece)
