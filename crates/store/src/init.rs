@@ -147,12 +147,13 @@ impl Site {
             )
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
-        let mut lead = None;
+        let (mut lead, mut goes_back) = (None, false);
         match (marks, &adoption) {
             (None, _) => {}
             // A log that cannot be read costs no key.
             (Some(marks), Some(Adoption::Restored(_))) => {
                 let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
+                goes_back = !found_lead.is_empty() && marks.show_a_backup().await?;
                 // No process may start on the log before it has caught up. This fails if none could anyway.
                 if !found_lead.is_empty() {
                     _ = marks.denounce().await;
@@ -181,8 +182,16 @@ impl Site {
             return self.restore_own_log(path.clone(), lineage, record).await.map(|()| found.clone());
         }
         lineage.note_restore().await?;
-        if let Some((lead, marks)) = lead.zip(marks.as_ref()) {
-            lead.give_to(&marks.home).await?;
+        if let Some((lead, marks)) = lead.filter(|lead| !lead.is_empty()).zip(marks.as_ref()) {
+            if goes_back {
+                Copies::new(marks.home.clone(), &objects).discard().await?;
+                tracing::warn!("a backup has been copied over the store, so the log stays as etcd's snapshot has it");
+            } else {
+                lead.give_to(&marks.home).await?;
+                tracing::warn!(
+                    "the log has caught up with the store's copy of it, so commands since etcd's snapshot still hold"
+                );
+            }
         }
         append(&unguarded(&found, &marks)?, record).await?;
         if let Some(marks) = marks {

@@ -7,7 +7,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
@@ -24,6 +24,9 @@ const LOOKS: usize = 3;
 /// A cluster that has a leader makes a mark within this.
 const MARKING_TIME: Duration = Duration::from_secs(4);
 
+/// A new mark waits no longer for the old ones to go.
+const TIDYING_TIME: Duration = Duration::from_secs(1);
+
 pub const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
                      copy them again with every worker stopped, or accept the loss with `kahn init --restored`";
 
@@ -39,6 +42,11 @@ struct Counts {
     in_store: u64,
     in_etcd: u64,
     is_store_behind: bool,
+}
+
+/// The store may have been made among somebody's own files.
+fn count_of(name: &str) -> Option<u64> {
+    name.parse().ok().filter(|&count| padded(count) == name)
 }
 
 impl Marks {
@@ -65,8 +73,7 @@ impl Marks {
         let (mut least, mut looks) = (None, 0);
         loop {
             let mut names = self.objects.list("").await?;
-            // The store may have been made among somebody's own files.
-            names.retain(|name| name.parse().is_ok_and(|count| padded(count) == *name));
+            names.retain(|name| count_of(name).is_some());
             let in_store = names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
             let (in_etcd, reached) = self.look().await?;
             let is_store_behind = in_store < *least.get_or_insert(reached);
@@ -129,10 +136,21 @@ impl Marks {
         let mut counts = self.checked_counts().await?;
         // Finishing another's step first keeps etcd at most one ahead.
         if counts.in_etcd > counts.in_store {
-            self.objects.put_again(&padded(counts.in_etcd), Vec::new()).await?;
+            self.put_again(counts.in_etcd).await?;
             counts.names.push(padded(counts.in_etcd));
         }
         self.count_up(counts.in_etcd + 1, counts).await
+    }
+
+    /// Whether a backup as old as etcd has been copied over the store: its mark is back, beside one that had replaced it.
+    pub async fn show_a_backup(&self) -> Result<bool> {
+        let (names, (in_etcd, reached)) = (self.objects.list("").await?, self.look().await?);
+        let counts = Vec::from_iter(names.iter().filter_map(|name| count_of(name)));
+        let is_back = counts.iter().any(|count| (reached..=in_etcd).contains(count));
+        let was_replaced = counts.iter().any(|&count| count > in_etcd && count != in_etcd + LEAP);
+        // A store that fails deletes keeps every mark.
+        let never_went = [1, 2].iter().all(|step| counts.contains(&(in_etcd + step)));
+        Ok(is_back && was_replaced && !never_went)
     }
 
     /// Takes etcd and the store to belong together, whichever is older.
@@ -157,12 +175,31 @@ impl Marks {
         let step = Transaction { compare: vec![unchanged], success, failure: Vec::new() };
         if !self.home.transact(step).await?.succeeded {
             // Another process has raised it since the look, but may never get further.
-            return self.objects.put_again(&padded(in_etcd + 1), Vec::new()).await;
+            return self.put_again(in_etcd + 1).await;
         }
-        self.objects.put(&padded(next), Vec::new()).await?;
+        self.unless_overtaken(next, self.objects.put(&padded(next), Vec::new()).await).await?;
         let compare = vec![Compare::text(&key, Relation::Equal, padded(next))];
         let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
         self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;
-        self.objects.delete_all(&names).await
+        // Only the highest mark counts, and the next step deletes what this one leaves.
+        let objects = self.objects.clone();
+        _ = timeout(TIDYING_TIME, tokio::spawn(async move { objects.delete_all(&names).await })).await;
+        Ok(())
+    }
+
+    async fn put_again(&self, count: u64) -> Result<()> {
+        self.unless_overtaken(count, self.objects.put_again(&padded(count), Vec::new()).await).await
+    }
+
+    /// Whoever makes a higher mark deletes this one, even in the midst of its put. The higher one serves as well.
+    async fn unless_overtaken(&self, count: u64, put: Result<()>) -> Result<()> {
+        let Err(error) = put else { return Ok(()) };
+        for _ in 0..LOOKS {
+            let Ok(whole) = self.objects.sizes("").await else { break };
+            if whole.keys().any(|name| count_of(name) > Some(count)) {
+                return Ok(());
+            }
+        }
+        Err(error)
     }
 }

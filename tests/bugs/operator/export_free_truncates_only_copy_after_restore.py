@@ -51,7 +51,7 @@ def trial(restore):
                 shutil.rmtree(store)
                 site.run("cp", "-a", "backup", store)
             elif restore == "etcd, with no copy to catch up from":
-                shutil.rmtree(store / "log/copies")
+                shutil.rmtree(store / "objects/marks/copies")
             site.kahn(store, "init", "--restored")
         export = site.kahn(store, "export", "night", "archive", "--free", check=False)
         left = archive.read_bytes()

@@ -19,7 +19,7 @@ def trial(restores, has_copies=True):
             ),
         )
         if not has_copies:
-            shutil.rmtree(store / "log/copies", ignore_errors=True)
+            shutil.rmtree(store / "objects/marks/copies", ignore_errors=True)
         if restores:
             etcd.restore()
             site.kahn(store, "init", "--restored")

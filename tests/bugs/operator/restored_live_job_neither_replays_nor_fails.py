@@ -28,7 +28,7 @@ def trial(with_objects, has_copies=True):
         site.kill(*workers)
         etcd.restore()
         if not has_copies:
-            shutil.rmtree(store / "log/copies")
+            shutil.rmtree(store / "objects/marks/copies")
         if with_objects:
             shutil.rmtree(store)
             site.run("cp", "-a", "backup", store)

@@ -2,6 +2,7 @@
 //!
 //! A snapshot of etcd names checkpoints and input that are deleted seconds later. So before anything is deleted, the
 //! store gets the logs as they then are, which no longer need it. All are read at one revision, so they agree.
+//! They lie within `objects/`, so that they go back in time with what they name.
 //!
 //! A copy is named `INDEX-REVISION-SINCE`: it has the keys that were put after the revision `SINCE`, up to `REVISION`,
 //! when the cluster's log ended at `INDEX`. One since 0 is whole, and replaces those that sort before it.
@@ -21,7 +22,7 @@ use crate::error::optional;
 use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use crate::home::Home;
 use crate::objects::Objects;
-use crate::site::{LOG, NAMED_LOGS};
+use crate::site::{MARKS, NAMED_LOGS, OBJECTS};
 use crate::{Error, Result};
 
 /// The folder of the named logs that matter only while their writers live. They are many and busy, and are not copied.
@@ -57,7 +58,7 @@ type Keys = BTreeMap<String, Bytes>;
 impl Copies {
     /// `objects` are all of the store's.
     pub fn new(home: Arc<Home>, objects: &Objects) -> Self {
-        Self { home, objects: objects.within(LOG).within("copies"), made: Mutex::default() }
+        Self { home, objects: objects.within(OBJECTS).within(MARKS).within("copies"), made: Mutex::default() }
     }
 
     /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
@@ -68,6 +69,11 @@ impl Copies {
     /// After a restore, earlier copies may be of a history that has been given up, so this replaces them all.
     pub async fn begin_anew(self) -> Result<()> {
         self.make_replacing(|other, whole| other != whole).await
+    }
+
+    /// Deletes them all, for their history has been given up.
+    pub async fn discard(&self) -> Result<()> {
+        self.objects.delete_all(&self.objects.list("").await?).await
     }
 
     async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<()> {

@@ -232,14 +232,14 @@ async fn a_restored_etcd_catches_up_with_the_logs_as_they_were_at_the_last_delet
                 deleter.delete_all(&["jobs/x/1".into()]).await.unwrap();
             }
         }
-        assert_eq!(fixture.log_files().list("copies").await.unwrap().len(), 4);
+        assert_eq!(fixture.store.0.objects.list("marks/copies").await.unwrap().len(), 4);
 
         fixture.restore_etcd(&older).await;
         let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
         let tail = store.log().read(1).await.unwrap();
         assert!(tail.snapshot == Some((145, state)) && tail.records == ["146", "restored"]);
         assert_eq!(store.named_log("x/a").await.unwrap().read(1).await.unwrap().records.len(), 145);
-        assert_eq!(fixture.log_files().list("copies").await.unwrap().len(), 1);
+        assert_eq!(fixture.store.0.objects.list("marks/copies").await.unwrap().len(), 1);
     }
 }
 
@@ -251,8 +251,8 @@ async fn a_damaged_copy_of_the_logs_costs_only_what_follows_it() {
         append(&fixture.store, index).await;
         fixture.store.prepare_to_free().await.unwrap();
     }
-    let second = &fixture.log_files().list("copies").await.unwrap()[1];
-    fs::write(fixture.directory.path().join("log").join(second), "damaged").unwrap();
+    let second = &fixture.store.0.objects.list("marks/copies").await.unwrap()[1];
+    fs::write(fixture.directory.path().join("objects").join(second), "damaged").unwrap();
     fixture.restore_etcd(&older).await;
     let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
     assert_eq!(store.log().read(1).await.unwrap().records, ["1", "restored"]);

@@ -10,6 +10,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::{FOLLOWING_SECONDS, JobChange, RunChange, RunId, Sink, output_folder};
 use kahn_protocol::time::{SECOND, Time};
 
+use super::manifests::Manifests;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::leader::scope::Scope;
 
@@ -88,6 +89,21 @@ impl Cleanup {
         self.ended_sources.insert(source);
         if scope.job.used_up.get(&source) != Some(&scope.run) {
             scope.commits.push(scope.name, JobChange::InputUsed(scope.run, source));
+        }
+    }
+
+    /// The checkpoint that the run began from has just become the spare one. If this leader did not see it committed,
+    /// the earlier ones are due all the same. Its input waits for the next checkpoint.
+    pub fn recall_spare(&mut self, scope: &Scope, manifests: &Manifests) {
+        let Some(spare) = &scope.job.spare_checkpoint else { return };
+        let by = (spare.run, spare.number, scope.job.mends);
+        if self.spent.as_ref().is_none_or(|spent| spent.by != by) {
+            self.spent = manifests.objects_of(spare).map(|objects| Spent {
+                by,
+                used: BTreeMap::new(),
+                over: BTreeSet::new(),
+                obsolete: Obsolete::Before(spare.run, spare.number, objects),
+            });
         }
     }
 

@@ -3,6 +3,8 @@
 //! The leader that gathers a checkpoint has the list already. For the next leader it stores all the workers'
 //! manifests as one, followed by the run's layout, and commits the checkpoint again with that. Nothing waits for it.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use kahn_protocol::checkpoint::{self, PieceEntry};
 use kahn_protocol::ledger::{Checkpoint, Extent, RunChange, RunId};
@@ -49,6 +51,13 @@ impl Manifests {
 
     pub fn pieces(&self) -> Option<&[PieceEntry]> {
         (self.reads.is_done() && self.damage.is_none()).then_some(&self.known.1)
+    }
+
+    /// The objects that a checkpoint needs, if it is the one whose pieces are known.
+    pub fn objects_of(&self, checkpoint: &Checkpoint) -> Option<BTreeSet<String>> {
+        let pieces = self.pieces().filter(|_| self.known.0 == (checkpoint.run, checkpoint.number))?;
+        let extents = pieces.iter().map(|piece| &piece.extent).chain(&checkpoint.manifests);
+        Some(extents.map(|extent| extent.object.clone()).collect())
     }
 
     pub fn advance(&mut self, io: &mut Io) -> Option<Wait> {

@@ -361,6 +361,7 @@ impl Job {
             (OnCommit::FollowCheckpoint(objects), State::Placed(run), Some(placement)) => {
                 run.checkpoints
                     .note_committed(scope.io.now, scope.health.store_latency.max(self.cleanup.duration));
+                self.cleanup.recall_spare(scope, &self.manifests);
                 self.manifests.note_committed(scope, &run.roster.layout);
                 let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
                 placement.note_checkpoint(pieces);
