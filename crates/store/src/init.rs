@@ -185,7 +185,9 @@ impl Site {
         if let Some((lead, marks)) = lead.filter(|lead| !lead.is_empty()).zip(marks.as_ref()) {
             if goes_back {
                 Copies::new(marks.home.clone(), &objects).discard().await?;
-                tracing::warn!("a backup has been copied over the store, so the log stays as etcd's snapshot has it");
+                tracing::warn!(
+                    "a backup has been copied over the store, so the log stays as etcd's snapshot has it"
+                );
             } else {
                 lead.give_to(&marks.home).await?;
                 tracing::warn!(
