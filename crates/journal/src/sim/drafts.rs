@@ -38,9 +38,9 @@ impl Drafted {
         has(&self.digest, offset) && self.lost_at.get(&offset).is_none_or(|&lost_at| lost_at > then)
     }
 
-    /// Whether faults have left any of its frames.
-    pub fn is_left(&self) -> bool {
-        (0..self.digest.length).step_by(8).any(|offset| self.had(offset, Instant::now()))
+    /// Whether faults had left any of its frames by then.
+    pub fn was_left(&self, then: Instant) -> bool {
+        (0..self.digest.length).step_by(8).any(|offset| self.had(offset, then))
     }
 
     /// Whether it is by a holder of the epoch that seals its block, which is never done without.

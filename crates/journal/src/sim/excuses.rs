@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use tokio::time::Instant;
+
 use super::world::{State, machine_at};
 use crate::epoch::epoch_of;
 use crate::{Block, Epoch, Member, Station};
@@ -32,8 +34,10 @@ impl State {
         let left = Vec::from_iter(listeners.iter().copied().filter(|&it| !self.machines[it].is_gone));
         let has_restarted = |&it: &usize| self.machines[it].lifeless.range(block - 1..).next().is_some();
         let is_silent = |from: Block| {
-            let mut drafts = self.drafted.range((station, from)..(station, from + 9)).flat_map(|it| it.1);
-            !drafts.any(|it| left.contains(&it.machine) && it.is_left())
+            !self.drafted.range((station, from)..(station, from + 9)).any(|(&(_, block), drafts)| {
+                let then = self.decided_at(station, block).unwrap_or_else(Instant::now);
+                drafts.iter().any(|it| left.contains(&it.machine) && it.was_left(then))
+            })
         };
         has_no_witness(ended.unwrap_or(&history[index]))
             || left.len() < listeners.len()

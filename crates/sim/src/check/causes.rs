@@ -157,6 +157,7 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> &'stati
                 kind, "outside",
                 "channel {channel} grew for the log, which its reader does not wait for"
             );
+            assert!(to <= from.max(16 << 20), "channel {channel} grew to {to} for the log");
             "growths: for the log"
         }
     }

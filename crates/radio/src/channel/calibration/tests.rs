@@ -10,6 +10,7 @@ use super::*;
 use crate::band::Band;
 use crate::channel::cross_phase::CrossPhase;
 use crate::channel::sky_model::sky_model;
+use crate::elements::Quality;
 use crate::sky::{Catalogue, Position, Source};
 use crate::units::BLOCK_FLUX;
 
@@ -87,7 +88,11 @@ impl Scene {
 
     /// For each baseline that counts as calibrated: its flux over the true one, and its stated variance.
     fn baselines(&self) -> Vec<(Complex32, f32)> {
-        let solved = self.coming[1].iter().zip(&self.gains).filter(|(it, _)| it.quality.is_solved());
+        self.baselines_where(Quality::is_solved)
+    }
+
+    fn baselines_where(&self, counts: fn(Quality) -> bool) -> Vec<(Complex32, f32)> {
+        let solved = self.coming[1].iter().zip(&self.gains).filter(|(it, _)| counts(it.quality));
         let solved = Vec::from_iter(solved.map(|(it, gain)| (gain / it.gain, it.quality.error.powi(2))));
         let pairs = (0..solved.len()).flat_map(|i| (0..i).map(move |j| (i, j)));
         pairs.map(|(i, j)| (solved[i].0 * solved[j].0.conj(), solved[i].1 + solved[j].1)).collect()
@@ -271,6 +276,15 @@ fn antennas_that_drift_or_jump_in_turn_leave_the_others_phase_between_the_polari
 
 /// The true errors of solved baselines over the stated ones, and the share that is solved, in twenty random arrays.
 fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f32) {
+    true_over_stated_where(Quality::is_solved, antennas, fluxes, unlisted)
+}
+
+fn true_over_stated_where(
+    counts: fn(Quality) -> bool,
+    antennas: usize,
+    fluxes: &[f64],
+    unlisted: usize,
+) -> (f32, f32) {
     let (mut squares, mut solved) = (Vec::new(), 0);
     for seed in 0..20 {
         let mut random = Rng::with_seed(seed);
@@ -280,7 +294,9 @@ fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f
         let mut scene = Scene { unlisted, ..Scene::new(&positions, sources, 2, random) };
         (0..30).for_each(|_| _ = scene.integrate(0.01));
         solved += scene.baselines().len();
-        squares.extend(scene.baselines().iter().map(|(flux, variance)| (flux - 1.0).norm_sqr() / variance));
+        squares.extend(
+            scene.baselines_where(counts).iter().map(|(flux, variance)| (flux - 1.0).norm_sqr() / variance),
+        );
     }
     (mean(squares.iter().copied()).sqrt(), solved as f32 / (10 * antennas * (antennas - 1)) as f32)
 }
@@ -289,10 +305,19 @@ fn true_over_stated(antennas: usize, fluxes: &[f64], unlisted: usize) -> (f32, f
 fn stated_errors_are_true_for_any_number_of_antennas_and_sources() {
     for antennas in [4, 10, 40, 100] {
         for fluxes in [&[0.05][..], &[0.5], &[0.12, 0.06, 0.03], &[0.1; 8]] {
-            let (ratio, solved) = true_over_stated(antennas, fluxes, 0);
+            let (ratio, solved) = true_over_stated_where(|it| it.error.is_finite(), antennas, fluxes, 0);
             println!("{antennas} antennas, {fluxes:?}: {ratio}, {solved}");
             assert!((0.7..1.2).contains(&ratio) && solved > 0.9);
         }
+    }
+}
+
+#[test]
+fn a_source_that_the_model_lacks_is_in_the_stated_errors() {
+    for (antennas, flux) in [(8, 0.005), (8, 0.01), (8, 0.02), (30, 0.01), (30, 0.03), (80, 0.01)] {
+        let (ratio, solved) = true_over_stated_where(|it| it.error.is_finite(), antennas, &[0.1, flux], 1);
+        println!("{antennas} antennas, {flux}: {ratio}, {solved}");
+        assert!((0.6..1.5).contains(&ratio) && (solved > 0.8 || flux > 0.01));
     }
 }
 
