@@ -7,4 +7,4 @@
   A second route that repeats the same samples is no step.
 - **Test:** `tests/bugs/live/clock_that_jumps_by_a_fraction_is_saved_as_good_data.py`, and `a_jump_by_a_fraction_of_a_second_is_a_gap`.
 - **Cost:** A hundred checksums a second for each antenna. It was not measured.
-- **Left:** Up to 0.1 s back, and 0.25 s forward, is within the network's jitter. A step of the only antenna that a listener hears, or of most, is believed as before.
+- **Left:** A step that stays within the lateness is believed after 10 s ([why](live-clock-set-right-on-a-slow-route.md)). Up to 0.1 s back, and 0.25 s forward, is within the network's jitter. A step of the only antenna that a listener hears, or of most, is believed as before.

@@ -100,23 +100,27 @@ impl Listener {
             self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         };
-        let is_astray = self.assembler.is_astray(moment) && !self.is_behind;
-        self.astray_since = is_astray.then(|| self.astray_since.unwrap_or(moment.now));
+        // A backlog is no reason to begin doubting an antenna, nor to stop.
+        let astray = self.assembler.astray(moment).filter(|_| !self.is_behind || self.astray_since.is_some());
+        self.astray_since = astray.map(|_| self.astray_since.unwrap_or(moment.now));
         if let Some(since) = self.astray_since {
             self.assembler.stations().for_each(|station| tell(station, Heard::Astray));
             if moment.now < since + DATE_CHECKED_WITHIN {
                 self.assembler.stations().for_each(|station| tell(station, Heard::Doubted));
                 return dropped;
-            } else if self.is_date_right {
-                for station in Vec::from_iter(self.assembler.stations()) {
-                    let held = self.assembler.stream_mut(station);
-                    let over =
-                        draft_blocks(held, self.rate, overdue, |_| dropped.push(Dropped::Mistimed(station)));
-                    held.release(self.rate.positions(over).start);
-                    tell(station, Heard::NoTime);
-                }
-                return dropped;
             }
+        }
+        let mistimed = astray.filter(|_| self.is_date_right);
+        // Another antenna that tells another time may be right, and needs a time to be drafted by.
+        if mistimed.is_some_and(|lone| self.assembler.doubted_since(Duration::ZERO).all(|it| it.0 == lone)) {
+            for station in Vec::from_iter(self.assembler.stations()) {
+                let held = self.assembler.stream_mut(station);
+                let over =
+                    draft_blocks(held, self.rate, overdue, |_| dropped.push(Dropped::Mistimed(station)));
+                held.release(self.rate.positions(over).start);
+                tell(station, Heard::NoTime);
+            }
+            return dropped;
         }
         let (rate, is_confirmed) = (self.rate, self.assembler.is_confirmed(moment));
         if self.is_confirmed.replace(is_confirmed) != Some(is_confirmed) {
@@ -129,7 +133,11 @@ impl Listener {
             let held = self.assembler.stream_mut(station);
             held.senders.choice().into_iter().for_each(|choice| tell(station, Heard::Chose(choice)));
             let over = draft_blocks(held, rate, overdue, |(block, content)| {
-                tell(station, Heard::Draft(block, content))
+                if mistimed == Some(station) {
+                    dropped.push(Dropped::Mistimed(station));
+                } else {
+                    tell(station, Heard::Draft(block, content));
+                }
             });
             if over > rate.block(held.closed()) {
                 held.release(rate.positions(over).start);

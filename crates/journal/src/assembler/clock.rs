@@ -77,29 +77,44 @@ impl Timeline {
             .map(|it| it.1)
     }
 
-    /// Whether a station that was behind has leapt forward, but no further than another or than the `date`. Its clock
-    /// has been set right then, or its packets have a quicker route.
+    /// Whether a station that was behind has leapt forward, but no further than another, or to a `date` that does not
+    /// set it apart from them all. Its clock has been set right then, or its packets have a quicker route.
     fn has_caught_up(&self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival, date: u64) -> bool {
+        let is_dated = frame.end().abs_diff(date) <= rate.bytes(CLOSE);
+        let lead = if is_dated { SPREAD } else { CLOSE };
+        let foremost = || self.others(arrival).map(|other| other.ceiling(rate, *at + lead)).max();
         self.stations.get(&frame.station).is_some_and(|pace| frame.position > pace.ceiling(rate, *at))
-            && (frame.end().abs_diff(date) <= rate.bytes(CLOSE)
-                || self.others(arrival).any(|other| frame.position <= other.ceiling(rate, *at + CLOSE)))
+            && foremost().map_or(is_dated, |foremost| frame.position <= foremost)
     }
 
     /// Whether a station has sent two frames for one time, and has since been behind itself, most others and the
     /// `date`. That shows a step back which is too small to show by its size.
-    fn has_slipped(&mut self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival, date: u64) -> bool {
-        let is_behind = |pace: &Pace| frame.end() + rate.bytes(CLOSE) < pace.typical(rate, *at);
-        let has_stepped = |own: &Pace| {
-            let (others, ahead) =
-                (self.others(arrival).count(), self.others(arrival).filter(|it| is_behind(it)));
+    ///
+    /// A clock that is set right on a slow route looks the same, so one that stays within the `lateness` is believed
+    /// in the end.
+    fn has_slipped(
+        &mut self,
+        rate: Rate,
+        arrival @ Arrival { frame, at, .. }: &Arrival,
+        date: u64,
+        lateness: Duration,
+    ) -> bool {
+        let Some(own) = self.stations.get(&frame.station) else { return false };
+        let has_lasted = own.stepped_at.is_some_and(|then| then + LONGEST_PROOF <= *at);
+        let allowed = rate.bytes(if has_lasted { lateness.max(CLOSE) } else { CLOSE });
+        let is_behind_most = || {
+            let others = self.others(arrival).count();
+            let ahead = self.others(arrival).filter(|it| frame.end() + allowed < it.typical(rate, *at));
             // None may have been heard for a while because the listener was held up.
-            2 * ahead.count() > others || others == 0 && own.has_stepped
+            2 * ahead.count() > others || others == 0 && own.stepped_at.is_some()
         };
-        let is_suspect = |own: &&Pace| is_behind(own) && (own.has_stepped || own.is_contradicted_by(arrival));
-        let has_stepped = self.stations.get(&frame.station).filter(is_suspect).is_some_and(has_stepped)
-            && frame.end().abs_diff(date) > rate.bytes(CLOSE);
-        self.stations.entry(frame.station).and_modify(|own| own.has_stepped = has_stepped);
-        has_stepped
+        let has_slipped = frame.end() + rate.bytes(CLOSE) < own.floor(rate, *at)
+            && (own.stepped_at.is_some() || own.is_contradicted_by(arrival))
+            && is_behind_most()
+            && frame.end().abs_diff(date) > allowed;
+        let stepped_at = has_slipped.then(|| own.stepped_at.unwrap_or(*at));
+        self.stations.entry(frame.station).and_modify(|own| own.stepped_at = stepped_at);
+        has_slipped
     }
 
     fn hear(&mut self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival) {
@@ -167,11 +182,12 @@ impl Clock {
         }
     }
 
-    pub fn hear(&mut self, arrival: Arrival, fills_hole: bool) -> Verdict {
+    pub fn hear(&mut self, arrival: Arrival, fills_hole: bool, lateness: Duration) -> Verdict {
         let rate = self.rate;
         let skew = self.skew(&arrival);
         let date = rate.bytes(self.reviewed.date + arrival.at.saturating_sub(self.reviewed.now));
-        let has_slipped = self.believed.as_mut().is_some_and(|it| it.has_slipped(rate, &arrival, date));
+        let has_slipped =
+            self.believed.as_mut().is_some_and(|it| it.has_slipped(rate, &arrival, date, lateness));
         // A frame that fills a hole is just late.
         let has_stepped = has_slipped || !fills_hole && self.has_stepped_back(&arrival);
         let admits = |it: &Timeline| it.admits(rate, &arrival) || it.has_caught_up(rate, &arrival, date);
@@ -304,12 +320,14 @@ impl Clock {
         })
     }
 
-    /// Whether the time is that of one antenna alone, and is too far from the date for both to be right.
-    pub fn is_astray(&self, Moment { now, date }: Moment, lateness: Duration) -> bool {
+    /// The antenna whose time alone is believed, if that is too far from the date for both to be right. Its quickest
+    /// frames count, since the last may have been held up.
+    pub fn astray(&self, Moment { now, date }: Moment, lateness: Duration) -> Option<Station> {
         let allowed =
             self.rate.bytes(date.saturating_sub(SPREAD.max(lateness)))..self.rate.bytes(date + SPREAD);
-        let is_off = |believed: &Timeline| !allowed.contains(&believed.running(self.rate, now));
-        self.believed.as_ref().is_some_and(|believed| believed.stations.len() == 1 && is_off(believed))
+        let stations = &self.believed.as_ref()?.stations;
+        let (&station, pace) = stations.first_key_value().filter(|_| stations.len() == 1)?;
+        (!allowed.contains(&pace.ceiling(self.rate, now))).then_some(station)
     }
 
     pub fn stands(&self, now: Duration) -> bool {

@@ -154,7 +154,7 @@ impl Assembler {
             return Ok(());
         }
         let fills_hole = self.streams[&station].has_hole(frame.position..end);
-        let outcome = match self.clock.hear(Arrival { frame, sender, at: now }, fills_hole) {
+        let outcome = match self.clock.hear(Arrival { frame, sender, at: now }, fills_hole, self.lateness) {
             Verdict::Usable(arrival, skew) => self.stream_mut(station).hear(arrival, skew),
             Verdict::Doubted if is_set => Err(Dropped::Mistimed(station)),
             Verdict::Doubted => Ok(()),
@@ -191,9 +191,9 @@ impl Assembler {
         self.clock.is_confirmed(moment)
     }
 
-    /// Whether only one antenna tells the time, and the machine's date disagrees.
-    pub(crate) fn is_astray(&self, moment: Moment) -> bool {
-        self.clock.is_astray(moment, self.lateness)
+    /// The antenna that alone tells the time, if the machine's date disagrees.
+    pub(crate) fn astray(&self, moment: Moment) -> Option<Station> {
+        self.clock.astray(moment, self.lateness)
     }
 
     /// Whether all have been silent for so long that the clock has stopped.

@@ -306,3 +306,26 @@ fn a_jump_by_a_fraction_of_a_second_is_a_gap() {
         }
     }
 }
+
+#[test]
+fn a_clock_that_is_set_right_on_a_slow_route_is_heard_again() {
+    // One that was never heard right looks like a step back, and has to last.
+    for (fault, kept_from) in [(500..1500, 1520), (0..1500, 2520)] {
+        let mut night = Night::new(4, 0, true);
+        night.run(30 * SECOND, |station, now| {
+            Some(if station == 0 { 20 * i64::from(fault.contains(&now)) - 15 } else { 0 })
+        });
+        let (gaps, _) = night.flaws(0);
+        assert!(gaps.iter().all(|&it| it < kept_from), "{fault:?}: {:?}", gaps.last());
+        assert!(night.journal[&0].len() as u64 >= 2980 * FRAME);
+    }
+}
+
+#[test]
+fn a_step_back_beyond_the_lateness_is_never_believed() {
+    let mut night = Night::new(4, 0, true);
+    night.run(40 * SECOND, |station, now| {
+        Some(if station == 0 && (500..3500).contains(&now) { -50 } else { 0 })
+    });
+    night.assert_lacks(0, 500..3500);
+}
