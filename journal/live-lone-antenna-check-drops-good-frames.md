@@ -7,4 +7,4 @@
 - **Test:** `paused_listener_drops_a_lone_antennas_last_frames.py`, `good_antenna_is_dropped_with_its_mistimed_neighbour.py` and `paused_listener_saves_a_mistimed_lone_antenna.py` in `tests/bugs/holders`.
 - **Tried:** Giving the mistimed one no time while its neighbour had one stalled the job, since a holder borrows the time only if it has none at all.
 - **Cost:** A lone clock that falls behind by small steps is noticed later.
-- **Left:** Read from the code, not run: the mistimed one of two still sets the time if it began first and is within 2 s of the date, so the good one is lost if it is ahead of that one, or behind by more than the lateness. And the date's check holds for 10 s, so after a longer pause a mistimed backlog can be drafted.
+- **Left:** The mistimed one of two still sets the time if it began first and is within 2 s of the date, so the good one is lost if it is ahead of that one, or behind by more than the lateness. `tests/bugs/holders/mistimed_neighbour_makes_a_good_antenna_late.py` shows the latter, on 665b144 too. A rival that agrees with a checked date should win. Read from the code, not run: the date's check holds for 10 s, so after a longer pause a mistimed backlog can be drafted.

@@ -50,6 +50,10 @@ def none(station, second):
     return 0
 
 
+def begins_last(late):
+    return {"delay": lambda station, second: None if station == late and second < -2 else 0}
+
+
 def night(name, listeners, error=none, delay=none, act=None, flags=(), date_ahead=0, workers=3, seconds=14):
     """Returns each station's frames that are zeros, and those that are wrong; or None if the job or the sender was late."""
     with Cluster(workers) as cluster:

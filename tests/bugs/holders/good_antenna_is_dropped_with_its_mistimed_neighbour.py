@@ -5,12 +5,7 @@ The good one agrees with the date and with all other antennas, and is within the
 """
 
 from _leads_live import spans, verdict
-from _nights import bad, require, with_control
-
-
-def begins_last(late):
-    return {"delay": lambda station, second: None if station == late and second < -2 else 0}
-
+from _nights import bad, begins_last, require, with_control
 
 trial, control = with_control(
     begins_last(1),
