@@ -30,11 +30,15 @@ impl Clock<'_> {
         if error == 0 || error < 0 && !self.has_stepped_back(frames, first, -error)? {
             return Ok(None);
         }
-        // Frames that are lost at a step add to it, so the step forward may be the larger one.
-        let slack = (error.abs() / 2).max(1);
-        let sizes = if error > 0 { -error..=(slack - error).min(-1) } else { -error..=slack - error };
-        let Some((back, size)) = self.step_after(frames, first, sizes)? else { return Ok(None) };
-        Ok((error < 0 || self.has_stepped_back(frames, back, -size)?).then_some(back.1.offset))
+        let Some((back, size)) = self.step_after(frames, first, undoing(error))? else { return Ok(None) };
+        if error < 0 {
+            return Ok(Some(back.1.offset));
+        }
+        // This is only a gap if the step back starts a slow clock's run, whose own end fits it better.
+        let is_fast = self.has_stepped_back(frames, back, -size)?
+            && (error == -size
+                || self.step_after(frames, back, undoing(size))?.is_none_or(|(_, forward)| forward >= error));
+        Ok(is_fast.then_some(back.1.offset))
     }
 
     /// Whether the frames from this one on have times that those of the `size` before it had too, and other samples.
@@ -94,7 +98,9 @@ impl Clock<'_> {
                 match moved(frames, after)? {
                     Some(moved) if 2 * (moved - base) >= least => break moved,
                     _ if after == last => return Ok(None),
-                    moved => base = moved.unwrap_or(base).min(base),
+                    Some(moved) if sign > 0 => base = base.min(moved),
+                    // A step back that only undoes a later step forward does not end this run.
+                    _ => {}
                 }
                 (before, after) = (after, last.min(2 * after - start));
             };
@@ -114,4 +120,10 @@ impl Clock<'_> {
         }
         Ok(None)
     }
+}
+
+/// The steps that may undo this one. Frames that are lost at a step add to it, so the step forward may be the larger one.
+fn undoing(step: i64) -> RangeInclusive<i64> {
+    let slack = (step.abs() / 2).max(1);
+    if step > 0 { -step..=(slack - step).min(-1) } else { -step..=slack - step }
 }

@@ -1,6 +1,6 @@
 //! Which frames of a file belong to a stream, and how their times are numbered.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Context, Result, bail, ensure};
 
@@ -183,12 +183,13 @@ impl Thread {
     }
 
     /// For a file that states no rate: one more than the highest frame number in its first seconds, or what is
-    /// `given` if the numbers allow it. Only a number that follows the one before is believed.
+    /// `given` if the numbers allow it. Only a number that has the one before it nearby is believed.
     fn count_frames_per_second(&self, frames: &mut Frames, given: Option<f64>) -> Result<Option<i64>> {
         let (mut previous, mut seconds, mut last_numbers) = (None, BTreeSet::new(), Vec::new());
-        let (mut highest, mut met) = (0, 0);
+        let (mut highest, mut met, mut nearby) = (0, 0, Nearby::default());
         frames.first(self.first_offset, u64::MAX, |frame| {
             let FrameHeader { second, number, .. } = Some(frame.header).filter(|header| self.has(header))?;
+            seconds.extend(nearby.meet(second, number).then_some(second));
             let (last_second, last_number) = previous.replace((second, number))?;
             let is_new_second = (second, number) == (last_second + 1, 0);
             if is_new_second || (second, number) == (last_second, last_number + 1) {
@@ -200,16 +201,54 @@ impl Thread {
             // Three ends of a second are seen, so that a lost frame does not shorten them all.
             (seconds.len() > 3 || met > 4 * MOST_FRAMES_PER_SECOND).then_some(())
         })?;
+        let ends_at = |last: u32| last_numbers.iter().filter(|&&number| number == last).count();
+        // One number that is out of order may be damaged, so it does not outvote two ends of a second.
+        let needed = if ends_at(highest) > 1 { 2 } else { 1 };
+        let highest = highest.max(nearby.reached_in(needed));
         let counted = i64::from(highest) + 1;
         let Some(given) = given else { return Ok((seconds.len() > 1).then_some(counted)) };
         let expected = self.whole_frames(given)?;
-        let ends = last_numbers.iter().filter(|&&number| number == highest).count();
+        let ends = ends_at(highest);
         let is_short = ends > 1 && counted < expected || ends == 1 && counted + (VOTES as i64) < expected;
         ensure!(
             counted <= expected && !is_short,
             "its frames are numbered up to {highest}, but at {given} samples a second, a second has {expected} frames"
         );
         Ok(Some(expected))
+    }
+}
+
+/// How far each second is counted, by frames that may be out of order.
+#[derive(Default)]
+struct Nearby {
+    /// The seconds and numbers of the latest frames, in the file's order and as a set.
+    latest: VecDeque<(u32, u32)>,
+    times: BTreeSet<(u32, u32)>,
+    highest: BTreeMap<u32, u32>,
+}
+
+impl Nearby {
+    /// Takes the file's next frame, and tells whether a neighbour in time was among the latest.
+    fn meet(&mut self, second: u32, number: u32) -> bool {
+        if self.times.insert((second, number)) {
+            self.latest.push_back((second, number));
+        }
+        if self.latest.len() > 2 * REORDER_FRAMES as usize + 2 {
+            self.times.remove(&self.latest.pop_front().expect("it is not empty"));
+        }
+        let has = |number| self.times.contains(&(second, number));
+        let later = [number + 1, number].into_iter().find(|&later| later > 0 && has(later) && has(later - 1));
+        let Some(later) = later else { return false };
+        let highest = self.highest.entry(second).or_default();
+        *highest = later.max(*highest);
+        true
+    }
+
+    /// The highest number that this many seconds reach.
+    fn reached_in(&self, seconds: usize) -> u32 {
+        let mut numbers = Vec::from_iter(self.highest.values().copied());
+        numbers.sort_unstable();
+        numbers.into_iter().nth_back(seconds - 1).unwrap_or(0)
     }
 }
 

@@ -305,3 +305,43 @@ fn losses_and_repeats_at_random_are_no_wrong_clock() {
         assert!(night.play().0 == expected, "seed {seed}");
     }
 }
+
+#[test]
+fn a_gap_is_not_taken_for_an_end_of_a_wrong_clock_elsewhere() {
+    for (lost, error) in [(30, 20), (30, -20), (21, -20), (20, 20), (1, 1), (2, -1), (150, 100), (150, -100)]
+    {
+        for (threads, gap) in [(1, 300), (1, 700), (3, 500), (1, 2200)] {
+            let (gap, wrong) = (gap..gap + lost, 1000..1600);
+            let night = Night::new(threads)
+                .with(gap.clone(), |_| vec![0; if threads > 1 { 40 } else { 0 }])
+                .with(wrong.clone(), |slot| frame(timed(0, slot + error), slot));
+            let expected =
+                (0..FRAMES).map(|slot| (!gap.contains(&slot) && !wrong.contains(&slot)).then_some(slot));
+            assert!(night.play().0.into_iter().eq(expected), "an error of {error}, and the loss of {gap:?}");
+        }
+    }
+}
+
+/// A frame that states no rate.
+fn unrated(slot: i64) -> FrameHeader {
+    FrameHeader { extended: [0; 4], ..timed(0, slot) }
+}
+
+#[test]
+fn reordered_frames_do_not_change_a_counted_rate() {
+    let unstated = || Night::new(1).with(0..FRAMES, |slot| frame(unrated(slot), slot));
+    for seed in 0..40 {
+        let (mut night, mut random) = (unstated(), Random(seed));
+        for window in night.turns.chunks_mut([3, 5, 12, 60][seed as usize % 4]) {
+            (1..window.len()).for_each(|last| window.swap(last, random.below(last + 1)));
+        }
+        night.assert_loses(0..0, &format!("seed {seed}"));
+    }
+    let mut night = unstated();
+    for first in (PER_SECOND - 17..FRAMES).step_by(PER_SECOND as usize) {
+        night.turns.swap(first as usize - 1, first as usize);
+    }
+    night.assert_loses(0..0, "swaps at the ends of seconds");
+    let beyond = |slot| frame(FrameHeader { number: PER_SECOND as u32, ..unrated(slot) }, slot);
+    unstated().with(200..201, beyond).assert_loses(200..201, "a damaged number");
+}
