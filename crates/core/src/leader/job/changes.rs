@@ -96,6 +96,11 @@ impl Changes {
         }
     }
 
+    /// The sinks that have ended in this run, whether or not the log has that yet.
+    pub fn ended(&self) -> &BTreeSet<ProcessId> {
+        &self.ended
+    }
+
     fn release_endings(&mut self, checkpoint: u64) {
         let released = self.guarded.extract_if(.., |(after, _)| *after < checkpoint);
         self.uncovered.extend(released.map(|(_, ending)| (ending, None)));

@@ -455,7 +455,7 @@ impl Run {
             }
         }
         let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
-        let crowded = self.findings.advance(scope, &describe)?;
+        let crowded = self.findings.advance(scope, &describe, self.changes.ended())?;
         Some(self.out_of_memory(scope, placement, crowded))
     }
 

@@ -87,7 +87,13 @@ impl Exhaustion {
     }
 
     /// Once the job is out of memory, returns the workers on which other jobs are the reason.
-    pub fn judge(&mut self, scope: &mut Scope, describe: &Describer) -> Option<Vec<Contact>> {
+    /// The log may lack the endings of the sinks in `ended`, for a checkpoint that the backlog prevents.
+    pub fn judge(
+        &mut self,
+        scope: &mut Scope,
+        describe: &Describer,
+        ended: &BTreeSet<ProcessId>,
+    ) -> Option<Vec<Contact>> {
         let changed_at = self.held.values().map(|held| held.since.max(self.over_at)).max()?;
         let hops = self.held.values().flat_map(|held| &held.cycle.hops);
         let involved = BTreeSet::from_iter(hops.map(|hop| describe.roster.host_of(hop.process)));
@@ -105,7 +111,9 @@ impl Exhaustion {
         }
         let confirmed_at = settled_at + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
         let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
-        let is_out = scope.job.running_sinks().all(is_confirmed);
+        let mut running = scope.job.running_sinks().filter(|sink| !ended.contains(sink)).peekable();
+        let is_out = running.peek().is_some() && running.all(is_confirmed);
+        drop(running);
         let has_rivals = || {
             let cycles = BTreeSet::from_iter(self.held.values().map(|held| held.waits.1));
             cycles.len() > 1 || self.held.values().any(|held| has_rival_branches(&held.cycle))

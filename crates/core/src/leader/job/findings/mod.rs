@@ -171,7 +171,12 @@ impl Findings {
     }
 
     /// Once the job is out of memory, returns the workers on which other jobs are the reason.
-    pub fn advance(&mut self, scope: &mut Scope, describe: &Describer) -> Option<Vec<Contact>> {
+    pub fn advance(
+        &mut self,
+        scope: &mut Scope,
+        describe: &Describer,
+        ended: &BTreeSet<ProcessId>,
+    ) -> Option<Vec<Contact>> {
         if let Some(stall) = self.stalls.take_folded(scope.io.now) {
             scope.record(stall);
         }
@@ -180,6 +185,6 @@ impl Findings {
         if !useless.is_empty() {
             describe.roster.direct(scope.io, &Directive::Stick(useless));
         }
-        self.exhaustion.judge(scope, describe)
+        self.exhaustion.judge(scope, describe, ended)
     }
 }
