@@ -10,3 +10,5 @@ Found by an independent tester (a model); K48.
 - **Cost:** An iteration that takes over 5 s for one input now makes `stop` exit 1, though the job finishes. A job with loops is surveyed while it stops.
 - **What lost:** Cutting the loop would end the job, but it may be an iteration that will end, and nothing can tell that from one that won't. Its sinks would lose what the network gives for acknowledged input.
   A plain time limit would give up on a loop that only drains, such as an observation's.
+- **A regression:** At first all loops, and what lay between them, were judged as one. An independent tester (a model) found that a chain which drained from one loop into another then passed for a loop that goes on, so `stop` exited 1.
+  Each strongly connected component now counts its own laps. The test is `tests/bugs/core/stop_takes_a_draining_chain_for_a_loop.py`.

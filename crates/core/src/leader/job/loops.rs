@@ -10,6 +10,8 @@ use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_protocol::directive::Standing;
 use kahn_protocol::ledger::RunChange;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
+use petgraph::algo::kosaraju_scc;
+use petgraph::graph::DiGraph;
 
 use crate::leader::scope::Scope;
 
@@ -21,26 +23,42 @@ const GAP: Time = 100 * MILLISECOND;
 const GAP_PER_CHANNEL: Time = 10 * MICROSECOND;
 
 pub(super) struct Loops {
-    /// The processes on loops, and between them.
-    members: BTreeSet<ProcessId>,
+    each: Vec<Loop>,
     gap: Time,
     pub due_at: Time,
+}
+
+/// Processes that can all reach one another. What an earlier loop sends them comes from outside.
+struct Loop {
+    members: BTreeSet<ProcessId>,
     /// How they stood when this lap began.
     marks: BTreeMap<ProcessId, Standing>,
     laps: u32,
     since: Time,
+    /// One of its feedback channels, while it goes on by itself.
+    looping: Option<ChannelId>,
 }
 
 impl Loops {
     pub fn new(graph: &Graph, now: Time) -> Self {
-        let feedback = || graph.channels.iter().filter(|channel| channel.feedback);
-        let mut members = graph.downstream_of(feedback().map(|channel| channel.reader));
-        let before = graph.upstream_of(feedback().map(|channel| channel.writer));
-        members.retain(|id| before.contains(id));
-        let channels: usize = members.iter().map(|&id| graph.process(id).inputs.len()).sum();
+        let edges = graph.channels.iter().map(|channel| (channel.writer, channel.reader));
+        let has_feedback =
+            |&id: &ProcessId| graph.process(id).inputs.iter().any(|&input| graph.channel(input).feedback);
+        let components = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges)).into_iter();
+        let each: Vec<_> = components
+            .map(|nodes| BTreeSet::from_iter(nodes.iter().map(|node| node.index() as ProcessId)))
+            .filter(|members| members.iter().any(has_feedback))
+            .map(|members| Loop { members, marks: BTreeMap::new(), laps: 0, since: now, looping: None })
+            .collect();
+        let members = each.iter().flat_map(|one| &one.members);
+        let channels: usize = members.map(|&id| graph.process(id).inputs.len()).sum();
         let gap = GAP + channels as Time * GAP_PER_CHANNEL;
-        let due_at = if members.is_empty() { NEVER } else { now + gap };
-        Self { members, gap, due_at, marks: BTreeMap::new(), laps: 0, since: now }
+        let due_at = if each.is_empty() { NEVER } else { now + gap };
+        Self { each, gap, due_at }
+    }
+
+    fn members(&self) -> impl Iterator<Item = ProcessId> {
+        self.each.iter().flat_map(|one| &one.members).copied()
     }
 
     /// The processes that a survey should ask about.
@@ -49,15 +67,28 @@ impl Loops {
             return vec![];
         }
         self.due_at = now + self.gap;
-        self.members.iter().copied().collect()
+        self.members().collect()
     }
 
     /// Takes its answers.
     pub fn review(&mut self, scope: &mut Scope, graph: &Graph, found: Vec<(ProcessId, Standing)>) {
-        let (found, now) = (BTreeMap::from_iter(found), scope.io.now);
-        if found.is_empty() || !found.keys().eq(&self.members) {
+        let mut found = BTreeMap::from_iter(found);
+        if found.is_empty() || !self.members().all(|id| found.contains_key(&id)) {
             return;
         }
+        for one in &mut self.each {
+            let own = one.members.iter().filter_map(|id| found.remove_entry(id)).collect();
+            one.review(scope.io.now, graph, own);
+        }
+        let looping = self.each.iter().find_map(|one| one.looping).map(|round| graph.channel_name(round));
+        if scope.job.stopping.as_ref().is_some_and(|stopping| stopping.looping != looping) {
+            scope.commit(RunChange::Looping(looping));
+        }
+    }
+}
+
+impl Loop {
+    fn review(&mut self, now: Time, graph: &Graph, found: BTreeMap<ProcessId, Standing>) {
         let marks = if self.marks.is_empty() { &found } else { &self.marks };
         let read = |standings: &BTreeMap<ProcessId, Standing>, channel: ChannelId| {
             let channel = graph.channel(channel);
@@ -72,17 +103,13 @@ impl Loops {
         };
         let round = moved.iter().find(|&&input| graph.channel(input).feedback);
         let is_fed = self.marks.is_empty() || !moved.iter().all(is_inside);
-        let mut looping = scope.job.stopping.as_ref().and_then(|stopping| stopping.looping.clone());
         if is_fed || found.values().all(|standing| standing.is_over) {
-            (self.marks, self.laps, self.since, looping) = (found, 0, now, None);
+            (self.marks, self.laps, self.since, self.looping) = (found, 0, now, None);
         } else if let Some(&round) = round.filter(|_| moved.iter().all(is_passed)) {
             (self.marks, self.laps) = (found, self.laps + 1);
             if self.laps >= LAPS && now >= self.since + PATIENCE {
-                looping.get_or_insert_with(|| graph.channel_name(round));
+                self.looping.get_or_insert(round);
             }
-        }
-        if scope.job.stopping.as_ref().is_some_and(|stopping| stopping.looping != looping) {
-            scope.commit(RunChange::Looping(looping));
         }
     }
 }
