@@ -432,6 +432,12 @@ impl Shard {
             let position = self.processes[source].source_position(self.channels.queues());
             if holds {
                 self.processes.set_limit(source, Limit::Hold(position));
+            } else if !watched.is_empty() && matches!(self.processes[source].limit, Limit::Hold(_)) {
+                // A leader that watches waits for progress. The hold is an earlier leader's, whose choice was never logged.
+                self.processes.set_limit(source, Limit::None);
+                if self.processes[source].wait == Wait::Timer {
+                    self.wake_later(source);
+                }
             }
             reached.push((self.processes[source].id, position));
         }

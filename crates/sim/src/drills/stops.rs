@@ -1,12 +1,13 @@
 //! Jobs that are stopped.
 
-use kahn_protocol::time::MICROSECOND;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND};
 use serde_json::json;
 
 use super::{after, run};
 use crate::Tally;
 use crate::backlogs::Draft;
-use crate::faults::Fault;
+use crate::faults::{Fault, Trap};
+use crate::networks::Feed;
 use crate::scenario::AMPLE_MEMORY;
 
 #[test]
@@ -21,6 +22,34 @@ fn a_source_is_stopped_at_its_position_after_a_mend_has_moved_its_initial_tokens
     };
     let tally = (0..40).map(stopped).fold(Tally::default(), Tally::merge);
     for reached in ["mends that move initial tokens", "stops that cut output short"] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+    }
+}
+
+/// The leader holds the sources, and is cut off before the log has their ends. The next follows the live input again.
+#[test]
+fn a_stop_ends_though_its_leader_is_replaced_while_the_sources_are_held() {
+    let stopped = |seed| {
+        let mut draft = Draft::new((0..8).map(|id| Some((id % 2).to_string())).collect());
+        let live = draft.add("live", json!({ "size": 8 }), &[]);
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 16], arrivals: vec![(MILLISECOND, 16)] });
+        let generator = draft.add("count", json!({ "tokens": 2000, "rate": 50 }), &[]);
+        let both = draft.add("merge", json!({}), &[live, generator]);
+        let sum = draft.add("zip", json!({}), &[both]);
+        let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
+        draft.network.connect_named(format!("{fork}.1"), format!("{sum}.1")).initial([0]);
+        let cut = Trap { delay: seed % 50 * 5 * MILLISECOND, ..after(0, Fault::LogCutOff, 6) };
+        let workload = draft.finish(&[format!("{fork}.0")], 1, MICROSECOND, 2);
+        run(
+            seed,
+            3,
+            AMPLE_MEMORY,
+            vec![workload],
+            &[Trap { delay: 200 * MILLISECOND, ..after(2, Fault::Stop, 1) }, cut],
+        )
+    };
+    let tally = (0..200).map(stopped).fold(Tally::default(), Tally::merge);
+    for reached in ["runs adopted", "stops that cut output short"] {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }
 }
