@@ -34,4 +34,4 @@ Three more were wrong, each in about one seed of 100,000:
 | --- | --- | --- | --- |
 | a sink ends a token short | After a mend had moved a source's `initial` tokens downstream, a stop's position was judged on the new network. A position counts on from the old | it is judged on the first network | `a_source_is_stopped_at_its_position_after_a_mend_has_moved_its_initial_tokens` |
 | the job never stops | A run that lived on in a partition made its successor's processes tire, so that each firing took 20 ms | each has its own count | `a_job_ends_beside_a_run_that_lives_on_in_a_partition` |
-| a run is lost for nothing | A move put the job on an idle worker that had lost its power 0.2 s before, which no leader can know | a job whose plan is sent to a dead worker may lose that run | `a_move_to_a_spare_that_has_just_died_is_recovered` |
+| a run is lost for nothing | A move put the job on an idle worker that had lost its power 0.2 s before, which no leader can know | a run whose plan is sent to a worker that died under 9 s before, the longest that a leader waits, may be lost. No other run is excused | `a_move_to_a_spare_that_has_just_died_is_recovered` |

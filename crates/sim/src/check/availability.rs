@@ -1,8 +1,8 @@
 //! No job is rolled back or left idle without a cause, and an outage is logged at its real length.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange};
+use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange, RunId};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::Checker;
@@ -43,6 +43,8 @@ impl Checker<'_> {
 pub struct Availability {
     /// By job: until then, its run may fail.
     excused_until: BTreeMap<usize, Time>,
+    /// The runs that were given to a worker whose death no leader could know yet.
+    doomed: BTreeSet<RunId>,
     /// By then, a new leader must have adopted a run.
     adoption_due: Option<Time>,
     /// Every worker has just been dead for this long, while a job was running.
@@ -60,6 +62,11 @@ impl Availability {
             *excused_until = (until + AFTERMATH).max(*excused_until);
         }
         (self.adoption_due, self.blackout) = (None, None);
+    }
+
+    /// This run alone may be lost.
+    pub fn doom(&mut self, run: RunId) {
+        self.doomed.insert(run);
     }
 
     /// Something may slow the next leader down.
@@ -82,14 +89,14 @@ impl Availability {
 
     pub fn read_record(&mut self, now: Time, record: &[u8], checkers: &[Checker], tally: &mut Tally) {
         for change in ledger::decode::<Record>(record).expect("a record can be read").changes {
-            let Change::Job(job, JobChange::InRun(_, change)) = change else { continue };
+            let Change::Job(job, JobChange::InRun(run, change)) = change else { continue };
             match change {
                 RunChange::Running { .. } | RunChange::Stop { .. } => {
                     tally.add("leaders replaced within 2 s", self.adoption_due.take().is_some().into())
                 }
                 RunChange::Event(event) => {
                     let job = job.parse().expect("a job is named by its index");
-                    self.read_event(now, event.kind, (job, &checkers[job]), tally)
+                    self.read_event(now, event.kind, (job, run, &checkers[job]), tally)
                 }
                 _ => {}
             }
@@ -100,7 +107,7 @@ impl Availability {
         &mut self,
         now: Time,
         event: EventKind,
-        (job, checker): (usize, &Checker),
+        (job, run, checker): (usize, RunId, &Checker),
         tally: &mut Tally,
     ) {
         match event {
@@ -108,7 +115,8 @@ impl Availability {
                 let is_for_memory = checker.lacks_memory_for(now, &cause);
                 let is_excused = self.excused_until.get(&job).is_some_and(|&until| now < until)
                     && self.adoption_due.is_none();
-                assert!(is_for_memory || is_excused, "a run is lost for nothing: {cause}");
+                let is_doomed = self.doomed.remove(&run);
+                assert!(is_for_memory || is_excused || is_doomed, "a run is lost for nothing: {cause}");
                 tally.add("turns given up for memory", cause.contains("its queues need").into());
             }
             EventKind::Recovery { paused_ms, .. } => {

@@ -99,6 +99,8 @@ pub struct World<'a> {
     scheduled: u64,
     machines: Vec<Machine>,
     workers: Vec<Option<Box<Worker>>>,
+    /// By worker: when it died.
+    deaths: BTreeMap<usize, Time>,
     connections: Vec<Connection>,
     storage: Storage,
     mishaps: Mishaps,
@@ -147,6 +149,7 @@ impl<'a> World<'a> {
                 .iter()
                 .map(|workload| Checker::new(scenario, workload, log_length, trace))
                 .collect(),
+            deaths: BTreeMap::new(),
             availability: Availability::default(),
             tally: Tally::default(),
             patience: PATIENCE + scenario.workloads.iter().map(Workload::paced_time).sum::<Time>(),

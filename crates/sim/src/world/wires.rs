@@ -8,6 +8,7 @@ use kahn_core::io::{Closing, Input, Link};
 use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunId;
+use kahn_protocol::limits::LONGEST_SILENCE;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use kahn_shard::Message;
@@ -74,9 +75,10 @@ impl World<'_> {
             // No leader can know of a death at once, so a run may be given to a worker that has just died.
             let far = self.connections[connection].workers[1 - side];
             if let Control::Prepare(plan) = &message
-                && far.is_some_and(|far| self.workers[far].is_none())
+                && let Some(died_at) = far.and_then(|far| self.deaths.get(&far))
+                && self.now < died_at + LONGEST_SILENCE
             {
-                self.availability.excuse([self.job_of(plan.run)], self.now);
+                self.availability.doom(plan.run);
                 self.tally.add("runs given to a dead worker", 1);
             }
             self.transmit(connection, side, Packet::Control(message));

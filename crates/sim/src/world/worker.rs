@@ -107,6 +107,7 @@ impl World<'_> {
     pub(super) fn kill(&mut self, machine: usize) {
         let Some(index) = self.machines[machine].worker.take() else { return };
         trace!(self.trace, self.now, "w{index} dies");
+        self.deaths.insert(index, self.now);
         let worker = self.workers[index].take().expect("a machine's worker is alive");
         worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.checker(run).halt(run));
         self.close_sockets(index);
