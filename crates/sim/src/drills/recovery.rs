@@ -57,3 +57,14 @@ fn a_move_to_a_spare_that_has_just_died_is_recovered() {
     let tally = (0..96).map(cut).fold(Tally::default(), Tally::merge);
     assert!(tally.count("runs given to a dead worker") > 0, "{tally}");
 }
+
+/// The worker may fetch only one piece at a time, and one job has a great many.
+#[test]
+#[should_panic(expected = "the job does not get going")]
+fn a_restore_does_not_wait_for_the_whole_of_another() {
+    let small = Pipelines { tokens_a_second: 1, ..Pipelines::light(1, 60) };
+    let workloads = vec![Pipelines { count: 300, ..small }.workload(0), small.workload(1)];
+    let mut scenario = super::scenario(1, (AMPLE_MEMORY, 0), workloads, &[after(20, Fault::CrashAll, 1)]);
+    (scenario.machines[0].staging, scenario.store_time) = (1, 100 * MILLISECOND);
+    super::simulate(1, &scenario);
+}
