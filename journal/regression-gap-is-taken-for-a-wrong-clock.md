@@ -6,7 +6,7 @@
 
 **Cause.** The search for a fast clock's end followed later steps forward, so it took a later run's return for its own. And since half the size would do, a slow run's start passed for that end too.
 
-**Fix.** The times must come back from where the gap left them. A step back that is smaller than the gap is not its end if a later step forward fits it better.
+**Fix.** The times must come back from where the gap left them, and likewise after a step back. A step back that is smaller than the gap is not its end if a later step forward fits it better.
 
 **Test.** `a_gap_is_not_taken_for_an_end_of_a_wrong_clock_elsewhere`, `science/earlier_gap_is_taken_for_a_wrong_clock`.
 

@@ -41,6 +41,14 @@ impl Clock<'_> {
         Ok(is_fast.then_some(back.1.offset))
     }
 
+    /// Whether the last of these frames, which are in the file's order, is in a run that a step back of over `least`
+    /// starts among them, and whose clock comes back.
+    pub fn ends_in_slow_run(&self, frames: &mut Frames, near: &[Placed], least: i64) -> Result<bool> {
+        let mut steps = near.windows(2).map(|pair| (pair[1], pair[1].0 - pair[0].0 - 1));
+        let Some((first, step)) = steps.rfind(|&(_, step)| step < -least.max(0)) else { return Ok(false) };
+        Ok(self.end_of_fault(frames, first, step)?.is_some_and(|end| near[near.len() - 1].1.offset < end))
+    }
+
     /// Whether the frames from this one on have times that those of the `size` before it had too, and other samples.
     fn has_stepped_back(&self, frames: &mut Frames, (mut slot, frame): Placed, size: i64) -> Result<bool> {
         let reach = self.thread.bytes_for(size.min(self.thread.frames_in(frames.file_bytes())) + GLANCE);
@@ -98,8 +106,7 @@ impl Clock<'_> {
                 match moved(frames, after)? {
                     Some(moved) if 2 * (moved - base) >= least => break moved,
                     _ if after == last => return Ok(None),
-                    Some(moved) if sign > 0 => base = base.min(moved),
-                    // A step back that only undoes a later step forward does not end this run.
+                    // A step that only undoes a later one does not end this run.
                     _ => {}
                 }
                 (before, after) = (after, last.min(2 * after - start));

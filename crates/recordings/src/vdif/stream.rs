@@ -159,6 +159,11 @@ impl Stream {
         Some((slot - self.extent.start, *frame))
     }
 
+    /// The same for any time, since a wrong clock's may lie beyond the recording's ends.
+    fn timed(&self, frame: &Frame) -> Option<Placed> {
+        Some((self.thread.slot(&frame.header)? - self.extent.start, *frame))
+    }
+
     /// The slot that a frame here would have if none had been lost or added since the last that was in order.
     fn slot_in_step(&self, cursor: &Cursor, frame: &Frame) -> i64 {
         cursor.next_slot + self.thread.frames_in(frame.offset - cursor.last_end)
@@ -185,8 +190,7 @@ impl Stream {
             cursor.offset += skipped;
             let Some(frame) = frame else { return Ok(None) };
             let placed = self.place(&frame).filter(|_| frame.offset >= self.first_offset);
-            // A wrong clock's times may lie beyond the recording's ends.
-            let timed = |frame: &Frame| Some((self.thread.slot(&frame.header)? - self.extent.start, *frame));
+            let timed = |frame: &Frame| self.timed(frame);
             if let Some((slot, _)) = timed(&frame).filter(|_| frame.offset >= self.first_offset)
                 && slot != cursor.next_slot
                 && cursor.last_end > cursor.misplaced_end
@@ -256,27 +260,32 @@ impl Stream {
 
     /// For a frame that comes first, or skips some slots: whether later frames go back and carry on as if it had not.
     fn is_contradicted(&self, frames: &mut Frames, cursor: &Cursor, (slot, frame): Placed) -> Result<bool> {
-        let mut following = |from: u64, count: i64| {
+        let clock = Clock { thread: &self.thread, place: &|frame| self.timed(frame) };
+        let jump = slot - self.slot_in_step(cursor, &frame);
+        let following = |frames: &mut Frames, from: u64, count: i64| {
             frames.all(from, from + self.thread.bytes_for(count), |it| self.place(it))
         };
         let skipped = cursor.next_slot..=slot;
         // The last of the slots that it and its successors take without a break.
-        let (mut last, near) = (slot, following(frame.end(), REORDER_FRAMES)?);
+        let (mut last, near) = (slot, following(frames, frame.end(), REORDER_FRAMES)?);
         for (index, &(later, ref other)) in near.iter().enumerate() {
             let goes_back =
                 skipped.contains(&later) || (self.slot_in_step(cursor, other)..=last).contains(&later);
             // A single frame that goes back is only late.
             if goes_back && near.get(index + 1).is_none_or(|&(then, _)| then == later + 1 || then <= last) {
+                // Frames that go back further than it went forward may be the wrong ones.
+                if clock.ends_in_slow_run(frames, &[&[(slot, frame)], &near[..=index]].concat(), jump)? {
+                    break;
+                }
                 return Ok(true);
             }
             last += i64::from(later == last + 1);
         }
         // A clock can be wrong for a long time.
-        let jump = slot - self.slot_in_step(cursor, &frame);
         let distances = std::iter::successors(Some(REORDER_FRAMES), |distance| Some(2 * distance));
         let places = distances.map(|distance| frame.offset + self.thread.bytes_for(distance));
         for from in places.take_while(|&from| jump > REORDER_FRAMES && from < self.file.bytes) {
-            if let [(later, ref other), (then, _), ..] = following(from, 4)?[..]
+            if let [(later, ref other), (then, _), ..] = following(frames, from, 4)?[..]
                 && then == later + 1
                 && (skipped.contains(&later) || (later - self.slot_in_step(cursor, other)).abs() <= 1)
             {
@@ -298,6 +307,7 @@ impl Stream {
         let (mut nearest, reach) =
             (BTreeMap::<i64, (i64, Frame)>::new(), self.thread.bytes_for(REORDER_FRAMES + 1));
         let after = (cursor.offset, next.unwrap_or(self.extent.end - self.extent.start));
+        let clock = Clock { thread: &self.thread, place: &|frame| self.timed(frame) };
         let (mut searched, mut near) = (None, Vec::new());
         for (offset, expected) in [(cursor.last_end, cursor.next_slot), after] {
             if empty.start > expected + REORDER_FRAMES || empty.end < expected - REORDER_FRAMES {
@@ -310,11 +320,19 @@ impl Stream {
                     self.place(frame).filter(|_| !cursor.is_mistimed(frame))
                 })?;
             }
-            for &(slot, frame) in near.iter().filter(|(slot, _)| empty.contains(slot)) {
+            for (index, &(slot, frame)) in near.iter().enumerate().filter(|(_, it)| empty.contains(&it.0)) {
                 let in_step = expected + self.thread.frames_in(frame.offset) - self.thread.frames_in(offset);
                 let distance = (slot - in_step).abs();
                 let is_near = distance.max((slot - expected).abs()) <= REORDER_FRAMES;
-                if is_near && nearest.get(&slot).is_none_or(|&(best, _)| distance < best) {
+                if is_near
+                    && nearest.get(&slot).is_none_or(|&(best, _)| distance < best)
+                    && !(frame.offset > cursor.offset
+                        && clock.ends_in_slow_run(
+                            frames,
+                            &near[near.partition_point(|it| it.1.offset < cursor.offset)..=index],
+                            0,
+                        )?)
+                {
                     nearest.insert(slot, (distance, frame));
                 }
             }

@@ -345,3 +345,15 @@ fn reordered_frames_do_not_change_a_counted_rate() {
     let beyond = |slot| frame(FrameHeader { number: PER_SECOND as u32, ..unrated(slot) }, slot);
     unstated().with(200..201, beyond).assert_loses(200..201, "a damaged number");
 }
+
+#[test]
+fn a_slow_clock_neither_fills_a_gap_before_it_nor_contradicts_the_frames_between() {
+    for (error, lost) in [(100, 900), (100, 910), (20, 983), (5, 996), (50, 990)] {
+        let wrong = 1000..1020;
+        let night = Night::new(1)
+            .with(lost..lost + 1, |_| Vec::new())
+            .with(wrong.clone(), |slot| frame(timed(0, slot - error), slot));
+        let expected = (0..FRAMES).map(|slot| (slot != lost && !wrong.contains(&slot)).then_some(slot));
+        assert!(night.play().0.into_iter().eq(expected), "an error of {error}, and the loss of {lost}");
+    }
+}
