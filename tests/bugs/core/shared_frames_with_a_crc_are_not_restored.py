@@ -16,6 +16,10 @@ def frames(has_crc):
         yield body + (zlib.crc32(body) if has_crc else 0).to_bytes(4, "little")
 
 
+def stored(store):
+    return int(subprocess.run(["du", "-sb", store], capture_output=True).stdout.split()[0])
+
+
 def trial(has_crc):
     n = Net()
     n.p("frames", "live", size=SIZE)
@@ -24,7 +28,11 @@ def trial(has_crc):
     n.p("last", "slice", skip=FRAMES - 1)
     n.p("join", "zip", counts=[1, 1] + [FRAMES] * BRANCHES)
     n.p("out", "sink")
-    n.chain("frames", "split", "last", "join", "out")
+    # They pass a loop, so a checkpoint cannot just go back to before them.
+    n.chain(n.p("pass", "select"), n.p("again", "fork"), "split", "last", "join", "out")
+    n.c("frames", "pass.1")
+    n.c("again.1", n.p("zero", "map", mul=0))
+    n.c("zero", "pass.0", initial=[0])
     n.c("gate", "join.1")
     for i in range(BRANCHES):
         n.c(f"split.{i + 1}", f"join.{i + 2}")
@@ -37,8 +45,16 @@ def trial(has_crc):
 
         first = c.worker(CAP)
         c.submit(n, "--workers", 1).check_returncode()
+        before = stored(c.store)
         feed("frames", b"".join(frames(has_crc)))
-        time.sleep(15)
+        began = time.time()
+        while stored(c.store) - before < BRANCHES * FRAMES * SIZE and time.time() < began + 30:
+            time.sleep(0.5)
+        time.sleep(4)
+        print(
+            f"after {time.time() - began:.0f} s the store has {stored(c.store) >> 20} MiB",
+            c.status().get("no_checkpoint", ""),
+        )
         first.kill()
         second = c.worker(CAP)
         feed("gate", bytes(8))
