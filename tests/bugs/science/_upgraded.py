@@ -1,0 +1,26 @@
+"""A simulated night that df82f81 begins and today's build takes over."""
+
+from _science import *
+
+ARRAY = ["--antennas", 4, "--channels", 64, "--sample-rate", "128e3"]
+NIGHT = ["observe", "--name", "night", *ARRAY, "--integration", 2, "--seconds", 30]
+SUBMIT = [*NIGHT, "--pace", 1, "--submit"]
+WORKER = ["worker", "--store", "store", "--threads", "1", "--memory", "512MiB", "--allow-programs"]
+
+
+@contextlib.contextmanager
+def upgraded_night(old):
+    """`old` is that release's binary. Gives the night's folder once today's worker has changed a stage over."""
+    with folder() as here:
+        os.environ["KAHN_STORE"] = str(here / "store")
+        with subprocess.Popen([old, *WORKER], cwd=here, stderr=subprocess.DEVNULL) as worker:
+            try:
+                until(lambda: run(old, "workers", cwd=here))
+                run(old, *SUBMIT, cwd=here)
+                sinks = lambda: json.loads(run(old, "status", "night", "--json", cwd=here).stdout)["sinks"]
+                until(lambda: sinks()["gains"]["saved_bytes"] > 0)
+            finally:
+                worker.kill()
+        with started(*WORKER, cwd=here):
+            until(lambda: status("night", here)["changes"], 60)
+            yield here
