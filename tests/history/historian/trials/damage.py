@@ -16,7 +16,8 @@ from .site import Site, comes_true
 
 
 def flip_a_bit(path: Path) -> None:
-    content = bytearray(path.read_bytes())
+    # A file whose name is all that it says gains a byte.
+    content = bytearray(path.read_bytes() or b"\0")
     content[-1 - len(content) // 8] ^= 1
     path.write_bytes(content)
 
