@@ -15,7 +15,9 @@ def trial(damage):
         channels = [("n", "fork"), *((f"fork.{n}", sink) for n, sink in enumerate(sinks))]
         site.kahn(store, "submit", site.network("night", processes, channels))
         site.workers(store, 1)
-        chapters = lambda: sorted(store.glob("objects/jobs/*/chapters/*"), key=os.path.getmtime)
+        # An object that is being written has `#` in its name, and may be gone at once.
+        whole = lambda: (path for path in store.glob("objects/jobs/*/chapters/*") if "#" not in path.name)
+        chapters = lambda: sorted(whole(), key=os.path.getmtime)
         export = lambda *more: site.kahn(store, "export", "night", *more, "--free", check=False)
         held = lambda: sum(path.stat().st_size for path in store.glob("objects/jobs/*/output/*/*"))
 
