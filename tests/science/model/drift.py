@@ -52,7 +52,7 @@ class Lines:
         def anew(old: Lines, of_rate: Any) -> Lines:
             zero = np.zeros(len(gain))
             covariance = np.array([[variance / abs(gain) ** 2, zero], [zero, old.covariance[1, 1] + of_rate]])
-            return replace(old, gain=gain, trend=zero + 0j, covariance=covariance)
+            return replace(old, gain=gain, trend=zero.astype(np.complex128), covariance=covariance)
 
         won = (abs(missed) ** 2).clip(max=JUMP) - abs(surprise) ** 2
         won += np.log(spread / (total * abs(line.gain) ** 2))
