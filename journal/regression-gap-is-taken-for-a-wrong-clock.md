@@ -12,4 +12,4 @@
 
 **Cost.** One more search of headers for a step back that fits a gap only roughly.
 
-**Limits.** A gap and then a slow clock of just that size have the times of a fast clock and then a gap, and are read so. A gap and then a lasting step back, of at least half its size, are read as a fast clock that lost frames.
+**Limits.** [A later fix](science-later-gap-hides-a-fast-clock.md) replaced this search. A gap and then a lasting step back, of at least half its size, are read as a fast clock that lost frames.

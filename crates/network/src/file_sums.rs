@@ -24,7 +24,7 @@ impl Network {
             let old = earlier.get(name).filter(|old| old.kind == *kind);
             let Some(kind) = registry.get(kind) else { continue };
             let declared = declare_with_file(kind, params, PortCounts::default());
-            let files = declared.map(|declared| declared.summed_files).unwrap_or_default();
+            let (files, survey) = declared.map(|it| (it.summed_files, it.survey)).unwrap_or_default();
             if files.is_empty() || params.contains_key(FileSum::PARAMETER) {
                 continue;
             }
@@ -36,13 +36,20 @@ impl Network {
             }
             if old.is_none() || guarded(|| (kind.instantiate)(&params)?.open()).is_err() {
                 let mut sums = Vec::new();
-                for key @ (path, length) in &files {
-                    if !known.contains_key(key) {
+                params.remove(FileSum::PARAMETER);
+                for file @ (path, length) in &files {
+                    let survey = survey.filter(|_| sums.is_empty());
+                    let key = (file.clone(), survey.map(|_| kind.name));
+                    if !known.contains_key(&key) {
                         let sum = File::open(path).and_then(|file| FileSum::of(&file, *length));
                         let unreadable = || format!("process `{name}`: {} cannot be read", path.display());
-                        known.insert(key.clone(), sum.with_context(unreadable)?);
+                        let mut sum = sum.with_context(unreadable)?;
+                        if let Some(survey) = survey {
+                            sum.survey = guarded(|| survey(&params)).with_context(unreadable)?;
+                        }
+                        known.insert(key.clone(), sum);
                     }
-                    sums.push(known[key]);
+                    sums.push(known[&key].clone());
                 }
                 params.insert(FileSum::PARAMETER.into(), serde_json::to_value(sums)?);
             }

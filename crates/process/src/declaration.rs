@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::FileSum;
 use crate::{Element, FED, In, Out, Params, SAVED};
 
+/// Learns from a whole file, which a process's parameters name, what its workers should not have to read it for.
+pub type Survey = fn(&Params) -> anyhow::Result<Option<serde_json::Value>>;
+
 /// How many ports of a process the network connects.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PortCounts {
@@ -131,6 +134,8 @@ pub struct Declaration {
     /// Files that are read whole when a job is submitted, each up to a length. The kind is then given
     /// [their sums](crate::FileSum::PARAMETER).
     pub summed_files: Vec<(PathBuf, u64)>,
+    /// Is asked then too, once for each first file of those. Its answer comes back [with that file's sum](FileSum::survey).
+    pub survey: Option<Survey>,
     /// A file that it writes, which no other process of its network may read or write.
     pub writes_file: Option<PathBuf>,
 }

@@ -39,12 +39,15 @@ impl Stamp {
 }
 
 /// A checksum of all of a file's first bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct FileSum {
     length: u64,
     /// A CRC-32 of the CRC-32s of its pieces.
     sum: u32,
     stamp: Stamp,
+    /// What its kind's [survey](crate::Declaration::survey) has found in those bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub survey: Option<serde_json::Value>,
 }
 
 impl FileSum {
@@ -54,14 +57,14 @@ impl FileSum {
     /// Reads them all.
     pub fn of(file: &File, length: u64) -> io::Result<Self> {
         let stamp = file.metadata()?.into();
-        Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp })
+        Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp, survey: None })
     }
 
     /// Starts to check a file, which is read whole unless its stamp vouches for it.
-    pub fn guard(self, file: &File) -> io::Result<FileGuard> {
+    pub fn guard(&self, file: &File) -> io::Result<FileGuard> {
         let stamp = file.metadata()?.into();
         let checked = (stamp, 0..if self.stamp.vouches_for(stamp) { self.length } else { 0 });
-        let mut guard = FileGuard { sum: self, pieces: Vec::new(), checked };
+        let mut guard = FileGuard { sum: self.clone(), pieces: Vec::new(), checked };
         guard.check(file, 0..self.length).map(|()| guard)
     }
 }

@@ -177,6 +177,19 @@ impl Reader {
         &self.description
     }
 
+    /// Reads every header of a VDIF file, for the frames whose clock was off.
+    pub(crate) fn find_mistimed(&self) -> Result<Option<&vdif::Mistimed>> {
+        let Stream::Vdif(stream) = &self.stream else { return Ok(None) };
+        stream.mistimed().map(Some).with_context(|| format!("cannot read {}", self.path.display()))
+    }
+
+    /// Takes what that has found earlier, in the same file.
+    pub(crate) fn know_mistimed(&mut self, found: vdif::Mistimed) {
+        if let Stream::Vdif(stream) = &mut self.stream {
+            stream.mistimed = found.into();
+        }
+    }
+
     /// Fills `samples` from `position`, and moves it past them. Samples that are missing, flagged invalid
     /// or beyond the end are zero.
     pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<()> {

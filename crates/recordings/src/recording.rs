@@ -9,7 +9,8 @@ use jiff::Timestamp;
 use kahn_process::Damage;
 use kahn_process::earlier::Version;
 use kahn_process::prelude::*;
-use kahn_process::{FileGuard, FileSum};
+use kahn_process::{FileGuard, FileSum, Params};
+use serde_json::Value;
 
 use crate::reader::{BUFFER_BYTES, attempt};
 use crate::vdif::Cursor;
@@ -20,6 +21,9 @@ const SAMPLES: Out<Sample> = Out::new(0, "samples");
 /// CPU seconds to read and unpack one sample from the page cache, and to make one from real samples.
 const SAMPLE_COST: f64 = 0.5e-9;
 const REAL_SAMPLE_COST: f64 = 15e-9;
+
+/// More would swell the network. Each worker then finds them for itself.
+const MOST_SURVEYED_RUNS: usize = 1000;
 
 /// Plays one stream of a VDIF or DADA file, in blocks of 262,144 complex samples. Missing and damaged
 /// frames become zeros. A short last block is filled up with zeros, or left out if it holds nothing else.
@@ -107,13 +111,27 @@ impl Recording {
 
     /// Opens the stream.
     pub fn open_player(&self) -> Result<Player> {
+        Ok(Player::new(self.open_reader()?, self.start.map(Timestamp::as_nanosecond)))
+    }
+
+    fn open_reader(&self) -> Result<Reader> {
         let &Self { thread, channel, polarization, sample_rate, start, ignore_start, .. } = self;
         let near = start.map(|start| start.as_second().max(0) as u64);
         let selection = Selection { thread, channel, polarization, sample_rate, ignore_start, near };
-        let reader = Reader::open(&self.path, &selection)?;
+        let mut reader = Reader::open(&self.path, &selection)?;
         let is_same = self.checksum.is_none_or(|checksum| checksum == reader.description().checksum);
         ensure!(is_same, "{} {REPLACED}", self.path.display());
-        Ok(Player::new(reader, start.map(Timestamp::as_nanosecond)))
+        if let Some(survey) = self.file_sums.first().and_then(|sum| sum.survey.as_ref()) {
+            reader.know_mistimed(Deserialize::deserialize(survey)?);
+        }
+        Ok(reader)
+    }
+
+    /// The runs of a wrong clock, so that no worker need read the whole file for them.
+    fn survey(params: &Params) -> Result<Option<Value>> {
+        let reader = Self::deserialize(params)?.open_reader()?;
+        let mistimed = reader.find_mistimed()?.filter(|runs| runs.len() <= MOST_SURVEYED_RUNS);
+        Ok(mistimed.map(serde_json::to_value).transpose()?)
     }
 
     /// Reads all that would be played, and counts what is wrong with it.
@@ -204,6 +222,7 @@ impl Kind for Recording {
         }
         declare.pinned.insert("checksum".into(), description.checksum.into());
         declare.sum_files(description.files.clone(), &self.file_sums);
+        declare.survey = Some(Self::survey);
         let block_bytes = BLOCK_SAMPLES * size_of::<Sample>();
         declare.output(SAMPLES, Size::Exactly(block_bytes)).traffic(rate * size_of::<Sample>() as f64);
         declare.scratch_bytes = BUFFER_BYTES + if description.complex { 0 } else { 2 * block_bytes };

@@ -63,7 +63,7 @@ struct Reader {
 impl Reader {
     fn open(path: &Path, pinned: Option<Identity>, sums: &[FileSum]) -> Result<Self> {
         let (file, Identity { length, .. }) = Identity::of_data(path, pinned)?;
-        let sum = sums.first().copied().map_or_else(|| FileSum::of(&file, length), Ok);
+        let sum = sums.first().cloned().map_or_else(|| FileSum::of(&file, length), Ok);
         let guard = sum.and_then(|sum| sum.guard(&file)).with_context(|| path.display().to_string())?;
         let file = Unchanged { file, path: path.into(), guard };
         Ok(Self { buffered: BufReader::with_capacity(BUFFER_BYTES, file), position: 0, length })

@@ -1,136 +1,227 @@
 //! Runs of frames whose clock was off, and then came back.
 //!
 //! Their times are those of lost frames at one end, and of repeated ones at the other. But a frame that is repeated has
-//! the same samples twice, and one whose clock has stepped back does not.
+//! the same samples twice, and one whose clock has stepped back does not. Lost frames can hide such a step from any
+//! sample of the headers, so all are read.
 
-use std::ops::{Range, RangeInclusive};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
 use super::file::{Frame, Frames};
-use super::thread::Thread;
+use super::thread::{REORDER_FRAMES, Thread};
 
 /// A frame and its slot.
 pub(super) type Placed = (i64, Frame);
 
+/// A station, and one of its threads. Each has its own clock.
+type Sender = (u16, u16);
+
 /// How many of the thread's frames are looked at for one place of the file.
 const GLANCE: i64 = 4;
 
-/// How often the end of a slow clock's run is sought anew, behind frames that were lost during it.
-const MOST_SEARCHES: usize = 1024;
+/// The frames of one sender that start among some bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Run(Sender, [u64; 2]);
 
-pub(super) struct Clock<'a> {
-    pub thread: &'a Thread,
-    pub place: &'a dyn Fn(&Frame) -> Option<Placed>,
+/// The runs of a file, in order and apart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Mistimed(Vec<Run>);
+
+/// A frame whose time does not follow on from those before it.
+#[derive(Clone, Copy)]
+struct Step {
+    offset: u64,
+    slot: i64,
+    /// In slots. It is negative for a step back.
+    size: i64,
+}
+
+impl Mistimed {
+    /// Reads every header. All threads are taken to have the rate of this one.
+    pub(super) fn find(frames: &mut Frames, thread: &Thread) -> Result<Self> {
+        // Most files have no step back, and their gaps need not be kept.
+        let mut runs = Vec::new();
+        if steps(frames, thread, |step| step.size < 0)?.values().any(|steps| !steps.is_empty()) {
+            for (sender, steps) in steps(frames, thread, |_| true)? {
+                runs.extend(pair(&steps).into_iter().map(|bytes| Run(sender, bytes)));
+            }
+        }
+        runs.sort_unstable();
+        runs.dedup_by(|Run(sender, [start, end]), Run(earlier, [_, until])| {
+            let overlaps = sender == earlier && start <= until;
+            *until = if overlaps { *end.max(until) } else { *until };
+            overlaps
+        });
+        Ok(Self(runs))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    /// From where to where the run lies that has this frame.
+    pub(super) fn around(&self, frame: &Frame) -> Option<[u64; 2]> {
+        let begun = self.0.partition_point(|run| (run.0, run.1[0]) <= (sender(frame), frame.offset));
+        let &Run(own, bytes) = self.0[..begun].last()?;
+        (own == sender(frame) && frame.offset < bytes[1]).then_some(bytes)
+    }
+}
+
+fn sender(frame: &Frame) -> Sender {
+    (frame.header.station, frame.header.thread)
+}
+
+fn timed(thread: &Thread, frame: &Frame) -> Option<Placed> {
+    Some((thread.claimed_slot(&frame.header).filter(|_| !frame.header.invalid)?, *frame))
+}
+
+/// The `wanted` steps of each sender's times. Frames that are only late or repeated make none.
+fn steps(
+    frames: &mut Frames,
+    thread: &Thread,
+    wanted: impl Fn(&Step) -> bool,
+) -> Result<BTreeMap<Sender, Vec<Step>>> {
+    struct Track {
+        last: Placed,
+        highest: i64,
+        /// Where its times last stepped back.
+        stepped_back: Option<u64>,
+        steps: Vec<Step>,
+    }
+    let (mut tracks, mut from, mut around) = (BTreeMap::new(), 0, frames.headers());
+    while let Some((slot, frame)) = frames.first(from, u64::MAX, |frame| timed(thread, frame))? {
+        from = frame.end();
+        let first =
+            Track { last: (slot - 1, frame), highest: slot - 1, stepped_back: None, steps: Vec::new() };
+        let Track { last, highest, stepped_back, steps } = tracks.entry(sender(&frame)).or_insert(first);
+        let (previous, before) = std::mem::replace(last, (slot, frame));
+        // Junk and invalid frames may stand for frames.
+        let replaced = thread.frames_in(frame.offset.saturating_sub(before.end()));
+        let size = if slot > *highest {
+            (slot - *highest - 1 - replaced).max(0)
+        } else if slot > previous {
+            fill(steps, slot);
+            continue;
+        } else {
+            let back = previous + 1 + replaced - slot;
+            let clock = Clock { thread, sender: sender(&frame), rising_from: stepped_back.unwrap_or(0) };
+            match clock.differs_from_twin(&mut around, (slot, frame), back)? {
+                Some(true) => -back,
+                // No frame is so late. And just behind another step back, a twin may be anywhere.
+                None if back > REORDER_FRAMES
+                    || stepped_back.is_some_and(|it| frame.offset <= it + thread.bytes_for(back)) =>
+                {
+                    -back
+                }
+                _ => {
+                    fill(steps, slot);
+                    continue;
+                }
+            }
+        };
+        *highest = slot;
+        *stepped_back = if size < 0 { Some(frame.offset) } else { *stepped_back };
+        steps
+            .extend(Some(Step { offset: frame.offset, slot, size }).filter(|step| size != 0 && wanted(step)));
+    }
+    Ok(tracks.into_iter().map(|(sender, track)| (sender, track.steps)).collect())
+}
+
+/// Takes a late frame out of the step forward that skipped it.
+fn fill(steps: &mut Vec<Step>, slot: i64) {
+    let near = steps.len().saturating_sub(REORDER_FRAMES as usize);
+    let skipped = |step: &Step| step.size > 0 && (1..=REORDER_FRAMES).contains(&(step.slot - slot));
+    if let Some(index) = steps[near..].iter().position(skipped).map(|index| near + index) {
+        steps[index].size -= 1;
+        if steps[index].size == 0 {
+            steps.remove(index);
+        }
+    }
+}
+
+/// Gives each step back the step forward that undoes it best, before or after it: the closest in size, and then the
+/// nearest. Frames that are lost at either step make the step forward the larger one. One that has no such partner is a
+/// clock that never came back.
+fn pair(steps: &[Step]) -> Vec<[u64; 2]> {
+    // A clock's error may also change once on the way.
+    let triples =
+        (0..).zip(steps.windows(3)).filter(|(_, it)| it.iter().map(|step| step.size).sum::<i64>() == 0);
+    let mut options = Vec::from_iter(triples.map(|(first, _)| (1, vec![first, first + 1, first + 2])));
+    let mut forward = BTreeMap::<i64, Vec<usize>>::new();
+    for (index, step) in steps.iter().enumerate().filter(|(_, step)| step.size > 0) {
+        forward.entry(step.size).or_default().push(index);
+    }
+    for (back, step) in steps.iter().enumerate().filter(|(_, step)| step.size < 0) {
+        let size = -step.size;
+        for (&other, indices) in forward.range(size..=size + (size / 2).max(1)).take(GLANCE as usize) {
+            let (misfit, next) = (2 * (other - size), indices.partition_point(|&index| index < back));
+            let nearest =
+                &indices[next.saturating_sub(GLANCE as usize)..indices.len().min(next + GLANCE as usize)];
+            options.extend(nearest.iter().map(|&index| (misfit, vec![index.min(back), index.max(back)])));
+        }
+    }
+    let bytes = |ends: &[usize]| [steps[ends[0]].offset, steps[ends[ends.len() - 1]].offset];
+    options.sort_by_cached_key(|(misfit, ends)| (*misfit, bytes(ends)[1] - bytes(ends)[0], ends[0]));
+    let (mut is_taken, mut runs) = (vec![false; steps.len()], Vec::new());
+    for (_, ends) in options {
+        if !ends.iter().any(|&end| is_taken[end]) {
+            ends.iter().for_each(|&end| is_taken[end] = true);
+            runs.push(bytes(&ends));
+        }
+    }
+    runs
+}
+
+struct Clock<'a> {
+    thread: &'a Thread,
+    sender: Sender,
+    /// Its times have not stepped back since this byte.
+    rising_from: u64,
 }
 
 impl Clock<'_> {
-    /// For a frame that is `error` slots from following on: where the run that it starts ends, if its clock was wrong.
-    pub fn end_of_fault(&self, frames: &mut Frames, first: Placed, error: i64) -> Result<Option<u64>> {
-        if error == 0 || error < 0 && !self.has_stepped_back(frames, first, -error)? {
-            return Ok(None);
-        }
-        let Some((back, size)) = self.step_after(frames, first, undoing(error))? else { return Ok(None) };
-        if error < 0 {
-            return Ok(Some(back.1.offset));
-        }
-        // This is only a gap if the step back starts a slow clock's run, whose own end fits it better.
-        let is_fast = self.has_stepped_back(frames, back, -size)?
-            && (error == -size
-                || self.step_after(frames, back, undoing(size))?.is_none_or(|(_, forward)| forward >= error));
-        Ok(is_fast.then_some(back.1.offset))
+    fn place(&self, frame: &Frame) -> Option<Placed> {
+        timed(self.thread, frame).filter(|_| sender(frame) == self.sender)
     }
 
-    /// Whether the last of these frames, which are in the file's order, is in a run that a step back of over `least`
-    /// starts among them, and whose clock comes back.
-    pub fn ends_in_slow_run(&self, frames: &mut Frames, near: &[Placed], least: i64) -> Result<bool> {
-        let mut steps = near.windows(2).map(|pair| (pair[1], pair[1].0 - pair[0].0 - 1));
-        let Some((first, step)) = steps.rfind(|&(_, step)| step < -least.max(0)) else { return Ok(false) };
-        Ok(self.end_of_fault(frames, first, step)?.is_some_and(|end| near[near.len() - 1].1.offset < end))
-    }
-
-    /// Whether the frames from this one on have times that those of the `size` before it had too, and other samples.
-    fn has_stepped_back(&self, frames: &mut Frames, (mut slot, frame): Placed, size: i64) -> Result<bool> {
+    /// If the frames from this one on have times that those of the `size` before it had too: whether their samples differ.
+    fn differs_from_twin(
+        &self,
+        frames: &mut Frames,
+        (mut slot, frame): Placed,
+        size: i64,
+    ) -> Result<Option<bool>> {
         let reach = self.thread.bytes_for(size.min(self.thread.frames_in(frames.file_bytes())) + GLANCE);
         for _ in 0..GLANCE {
-            let before = frame.offset.saturating_sub(reach)..frame.offset;
+            let before = frame.offset.saturating_sub(reach).max(self.rising_from)..frame.offset;
             let Some((earlier, twin)) = self.seek(frames, before, slot)? else { break };
-            let Some((later, own)) = self.seek(frames, frame.offset..frame.offset + reach, earlier)? else {
-                break;
+            let own = match self.place(&frame).filter(|own| own.0 == earlier) {
+                None => self.seek(frames, frame.offset..frame.offset + reach, earlier)?,
+                own => own,
             };
+            let Some((later, own)) = own else { break };
             if later == earlier {
                 let contents = frames.contents(&own)?.to_vec();
-                return Ok(frames.contents(&twin)? != contents);
+                return Ok(Some(frames.contents(&twin)? != contents));
             }
             slot = later;
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// The first frame among these bytes that has reached a slot, if their times rise.
     fn seek(&self, frames: &mut Frames, bytes: Range<u64>, slot: i64) -> Result<Option<Placed>> {
         let at = |distance: i64| (bytes.start + self.thread.bytes_for(distance)).min(bytes.end);
-        let reached = |frame: &Frame| (self.place)(frame).filter(|placed| placed.0 >= slot);
+        let reached = |frame: &Frame| self.place(frame).filter(|placed| placed.0 >= slot);
         let (mut before, mut after) = (0, self.thread.frames_in(bytes.end - bytes.start));
         while after - before > GLANCE {
             let middle = before.midpoint(after);
-            let found = frames.first(at(middle), at(middle + GLANCE), self.place)?;
+            let found = frames.first(at(middle), at(middle + GLANCE), |frame| self.place(frame))?;
             *(if found.is_some_and(|found| found.0 < slot) { &mut before } else { &mut after }) = middle;
         }
         frames.first(at(before), at(after + GLANCE), reached)
     }
-
-    /// The frame at which the times next step by one of `sizes`, and that step. It is sought at doubling distances, and
-    /// then by halving.
-    fn step_after(
-        &self,
-        frames: &mut Frames,
-        (slot, frame): Placed,
-        sizes: RangeInclusive<i64>,
-    ) -> Result<Option<(Placed, i64)>> {
-        let at = |distance: i64| frame.offset + self.thread.bytes_for(distance);
-        let (sign, least) = (sizes.start().signum(), sizes.start().abs().min(sizes.end().abs()));
-        // How far the times have moved that way by then.
-        let moved = |frames: &mut Frames, distance: i64| {
-            let found = frames.first(at(distance), at(distance + GLANCE), self.place)?;
-            anyhow::Ok(found.map(|(later, other)| {
-                sign * (later - slot - self.thread.frames_in(other.offset - frame.offset))
-            }))
-        };
-        let last = self.thread.frames_in(frames.file_bytes() - frame.end());
-        // Lost frames move the times on, and may add up to as much as the step. The search then goes on behind them.
-        let (mut start, mut base) = (0, 0);
-        for _ in 0..if sign > 0 { MOST_SEARCHES } else { 1 } {
-            let (mut before, mut after) = (start, last.min(start + 1));
-            let mut end = loop {
-                match moved(frames, after)? {
-                    Some(moved) if 2 * (moved - base) >= least => break moved,
-                    _ if after == last => return Ok(None),
-                    // A step that only undoes a later one does not end this run.
-                    _ => {}
-                }
-                (before, after) = (after, last.min(2 * after - start));
-            };
-            while after - before > 1 {
-                let middle = before.midpoint(after);
-                match moved(frames, middle)? {
-                    Some(moved) if 2 * (moved - base) >= least => (after, end) = (middle, moved),
-                    _ => before = middle,
-                }
-            }
-            let near = frames.all(at((before - GLANCE).max(0)), at(after + GLANCE), self.place)?;
-            let mut steps = near.windows(2).map(|pair| (pair[1], pair[1].0 - pair[0].0 - 1));
-            if let found @ Some(_) = steps.find(|(_, step)| sizes.contains(step)) {
-                return Ok(found);
-            }
-            (start, base) = (after, end);
-        }
-        Ok(None)
-    }
-}
-
-/// The steps that may undo this one. Frames that are lost at a step add to it, so the step forward may be the larger one.
-fn undoing(step: i64) -> RangeInclusive<i64> {
-    let slack = (step.abs() / 2).max(1);
-    if step > 0 { -step..=(slack - step).min(-1) } else { -step..=slack - step }
 }

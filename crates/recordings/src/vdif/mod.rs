@@ -6,6 +6,7 @@ mod file;
 mod stream;
 mod thread;
 
+pub(crate) use clock::Mistimed;
 pub use kahn_vdif::{
     FrameFormat, FrameHeader, Framer, parse_station, station_name, strip_vtp, unix_second, unix_second_near,
 };

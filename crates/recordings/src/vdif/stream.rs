@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 
 use super::FrameFormat;
-use super::clock::{Clock, Placed};
+use super::clock::{Mistimed, Placed};
 use super::extent::{self, Extent};
 use super::file::{Frame, Frames, find_format};
 use super::packet::VTP_BYTES;
@@ -53,6 +53,8 @@ pub(crate) struct Stream {
     first_offset: u64,
     /// From where to where long runs of junk have been searched. This only saves doing so again.
     searched: Mutex<BTreeMap<u64, u64>>,
+    /// Unless it is given, it is found when a frame first fails to follow on.
+    pub mistimed: OnceLock<Mistimed>,
 }
 
 impl Stream {
@@ -98,6 +100,7 @@ impl Stream {
                 extent,
                 first_offset,
                 searched: Mutex::default(),
+                mistimed: OnceLock::new(),
             },
             description,
         ))
@@ -159,9 +162,21 @@ impl Stream {
         Some((slot - self.extent.start, *frame))
     }
 
-    /// The same for any time, since a wrong clock's may lie beyond the recording's ends.
-    fn timed(&self, frame: &Frame) -> Option<Placed> {
-        Some((self.thread.slot(&frame.header)? - self.extent.start, *frame))
+    /// The first call reads every header, unless it has been given the answer.
+    pub fn mistimed(&self) -> Result<&Mistimed> {
+        if let Some(known) = self.mistimed.get() {
+            return Ok(known);
+        }
+        let file = self.file.open()?;
+        let frames = &mut Frames::in_runs(&file, self.file.bytes, self.format).headers();
+        let found = Mistimed::find(frames, &self.thread)?;
+        Ok(self.mistimed.get_or_init(|| found))
+    }
+
+    /// The frames among these bytes that have slots, and whose clock was right.
+    fn well_timed(&self, frames: &mut Frames, from: u64, until: u64) -> Result<Vec<Placed>> {
+        let mistimed = self.mistimed()?;
+        frames.all(from, until, |frame| self.place(frame).filter(|_| mistimed.around(frame).is_none()))
     }
 
     /// The slot that a frame here would have if none had been lost or added since the last that was in order.
@@ -190,16 +205,8 @@ impl Stream {
             cursor.offset += skipped;
             let Some(frame) = frame else { return Ok(None) };
             let placed = self.place(&frame).filter(|_| frame.offset >= self.first_offset);
-            let timed = |frame: &Frame| self.timed(frame);
-            if let Some((slot, _)) = timed(&frame).filter(|_| frame.offset >= self.first_offset)
-                && slot != cursor.next_slot
-                && cursor.last_end > cursor.misplaced_end
-            {
-                let clock = Clock { thread: &self.thread, place: &timed };
-                let error = slot - self.slot_in_step(cursor, &frame);
-                if let Some(end) = clock.end_of_fault(&mut frames.headers(), (slot, frame), error)? {
-                    cursor.mistimed = [frame.offset, end];
-                }
+            if placed.is_some_and(|(slot, _)| slot != cursor.next_slot) {
+                cursor.mistimed = self.mistimed()?.around(&frame).unwrap_or(cursor.mistimed);
             }
             if let Some((slot, _)) =
                 placed.filter(|&(slot, _)| slot >= cursor.next_slot && !cursor.is_mistimed(&frame))
@@ -260,11 +267,15 @@ impl Stream {
 
     /// For a frame that comes first, or skips some slots: whether later frames go back and carry on as if it had not.
     fn is_contradicted(&self, frames: &mut Frames, cursor: &Cursor, (slot, frame): Placed) -> Result<bool> {
-        let clock = Clock { thread: &self.thread, place: &|frame| self.timed(frame) };
         let jump = slot - self.slot_in_step(cursor, &frame);
         let following = |frames: &mut Frames, from: u64, count: i64| {
-            frames.all(from, from + self.thread.bytes_for(count), |it| self.place(it))
+            self.well_timed(frames, from, from + self.thread.bytes_for(count))
         };
+        let next = frames
+            .all(frame.end(), frame.end() + self.thread.bytes_for(REORDER_FRAMES), |it| self.place(it))?;
+        if jump <= REORDER_FRAMES && (slot + 1..).zip(next).all(|(expected, (later, _))| later == expected) {
+            return Ok(false);
+        }
         let skipped = cursor.next_slot..=slot;
         // The last of the slots that it and its successors take without a break.
         let (mut last, near) = (slot, following(frames, frame.end(), REORDER_FRAMES)?);
@@ -273,10 +284,6 @@ impl Stream {
                 skipped.contains(&later) || (self.slot_in_step(cursor, other)..=last).contains(&later);
             // A single frame that goes back is only late.
             if goes_back && near.get(index + 1).is_none_or(|&(then, _)| then == later + 1 || then <= last) {
-                // Frames that go back further than it went forward may be the wrong ones.
-                if clock.ends_in_slow_run(frames, &[&[(slot, frame)], &near[..=index]].concat(), jump)? {
-                    break;
-                }
                 return Ok(true);
             }
             last += i64::from(later == last + 1);
@@ -307,7 +314,6 @@ impl Stream {
         let (mut nearest, reach) =
             (BTreeMap::<i64, (i64, Frame)>::new(), self.thread.bytes_for(REORDER_FRAMES + 1));
         let after = (cursor.offset, next.unwrap_or(self.extent.end - self.extent.start));
-        let clock = Clock { thread: &self.thread, place: &|frame| self.timed(frame) };
         let (mut searched, mut near) = (None, Vec::new());
         for (offset, expected) in [(cursor.last_end, cursor.next_slot), after] {
             if empty.start > expected + REORDER_FRAMES || empty.end < expected - REORDER_FRAMES {
@@ -316,23 +322,13 @@ impl Stream {
             if searched.replace(offset) != Some(offset) {
                 let earliest = offset.saturating_sub(reach);
                 let from = if cursor.misplaced_end > earliest { earliest } else { offset };
-                near = frames.all(from, offset + reach, |frame| {
-                    self.place(frame).filter(|_| !cursor.is_mistimed(frame))
-                })?;
+                near = self.well_timed(frames, from, offset + reach)?;
             }
-            for (index, &(slot, frame)) in near.iter().enumerate().filter(|(_, it)| empty.contains(&it.0)) {
+            for &(slot, frame) in near.iter().filter(|it| empty.contains(&it.0)) {
                 let in_step = expected + self.thread.frames_in(frame.offset) - self.thread.frames_in(offset);
                 let distance = (slot - in_step).abs();
                 let is_near = distance.max((slot - expected).abs()) <= REORDER_FRAMES;
-                if is_near
-                    && nearest.get(&slot).is_none_or(|&(best, _)| distance < best)
-                    && !(frame.offset > cursor.offset
-                        && clock.ends_in_slow_run(
-                            frames,
-                            &near[near.partition_point(|it| it.1.offset < cursor.offset)..=index],
-                            0,
-                        )?)
-                {
+                if is_near && nearest.get(&slot).is_none_or(|&(best, _)| distance < best) {
                     nearest.insert(slot, (distance, frame));
                 }
             }

@@ -322,6 +322,51 @@ fn a_gap_is_not_taken_for_an_end_of_a_wrong_clock_elsewhere() {
     }
 }
 
+#[test]
+fn no_other_fault_hides_a_wrong_clock() {
+    for seed in 0..300 {
+        let (mut random, mut errors) = (Random(seed), vec![Some(0); FRAMES as usize]);
+        // A gap of a run's own size could be taken for one of its ends.
+        let mut sizes = vec![3, 8, 17, 33, 70, 120, 300];
+        let mut starts = Vec::from_iter((400..2000).step_by(20));
+        let (mut wrong, mut lost) = (Vec::new(), Vec::new());
+        for fault in 0..5 {
+            let (size, start) =
+                (sizes.remove(random.below(sizes.len())), starts.remove(random.below(starts.len())));
+            if fault < 2 {
+                let (run, sign) =
+                    (start..start + 201 + fault + 20 * random.below(20), [1, -1][random.below(2)]);
+                errors[run.clone()].iter_mut().flatten().for_each(|error| *error += sign * size as i64);
+                wrong.push(run);
+            } else {
+                lost.push(start + 10..start + 10 + size);
+            }
+        }
+        // So could a loss at a step change its size.
+        let is_clear = |gap: &Range<usize>| {
+            wrong
+                .iter()
+                .flat_map(|run| [run.start, run.end])
+                .all(|end| gap.end + 5 < end || end + 5 < gap.start)
+        };
+        lost.retain(is_clear);
+        lost.iter().for_each(|gap| errors[gap.clone()].fill(None));
+        let stamped =
+            |slot| errors[slot as usize].map_or(Vec::new(), |error| frame(timed(0, slot + error), slot));
+        let played = Night::new(1).with(0..FRAMES, stamped).play().0;
+        let expected = (0..FRAMES).map(|slot| (errors[slot as usize] == Some(0)).then_some(slot));
+        assert!(played.into_iter().eq(expected), "seed {seed}: {wrong:?} are mistimed, and {lost:?} lost");
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_known_though_its_error_changes() {
+    for errors in [[17, 9], [9, 17], [-17, -9], [-9, -17], [20, -5], [-20, 5]] {
+        let stamped = |slot| frame(timed(0, slot + errors[usize::from(slot >= 1300)]), slot);
+        Night::new(1).with(1000..1600, stamped).assert_loses(1000..1600, &format!("errors of {errors:?}"));
+    }
+}
+
 /// A frame that states no rate.
 fn unrated(slot: i64) -> FrameHeader {
     FrameHeader { extended: [0; 4], ..timed(0, slot) }
