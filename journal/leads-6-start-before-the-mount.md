@@ -20,3 +20,5 @@ No other store at that path is opened while the mount is missing, until `kahn in
 The empty store itself stays (`leads/first_worker_before_the_mount_makes_another_cluster.py`, expected to fail), and no fix is possible. Before that first mount, the directory, the mount tables and the user's home
 are just what they are for a new store, on which a worker must come up with no set-up. `leads/disk_stays_with_a_store_beneath_the_mount.py` begins in that very state, and waits for the worker.
 Having workers wait for a client to make the store was weighed and dropped: a `submit` before the mount does the same, and scripts that wait for a worker before their first command would hang.
+
+A second reader (a model) agrees. Putting off the store's files until its first job would not do either: a worker is up only once it is in a log that others can read, and that log is the store.

@@ -21,3 +21,5 @@ Device numbers would not do, since the next mount takes the one that is free. Th
 A copy at the original's own address has taken its place, and is known only by being older than the log.
 - **Open, after an upgrade:** etcd knows no address of a store from df82f81, so the first writer's becomes the original's, and the true original is then refused. An independent tester (a model) found that by reading.
   Nothing stored tells two equal drives apart, so the only fix would refuse every upgraded store until `kahn init`. The changelog has that step. `operator/copy_of_a_store_from_before_the_upgrade_passes_for_it.py` is expected to fail.
+  A second reader (a model) agrees. With equal drives, and no address in etcd, "the copy first" and "the original first" differ only in a port's number, and the first writer must be let in, since upgraded workers are promised to go on.
+  Nothing is lost: a copy that lacks anything is refused as older, and the other drive is refused unchanged.

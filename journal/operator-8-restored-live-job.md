@@ -18,7 +18,7 @@ the journals and the map agree. `init --restored` puts back what etcd lacks. A s
 `a_restored_etcd_catches_up_with_the_logs_as_they_were_at_the_last_deletion` covers large entries and two writers of copies.
 
 **Cost.** One read of etcd and one put before each round of deletions; rounds at the same time share them. etcd scans all of the logs' keys for that read, so a rest of four times its length follows.
-`rm` and `export --free` copy the logs whole. If the copy fails, as on a full store, the deletion goes ahead, and a restore before the next copy fails as it used to.
+`rm` and `export --free` copy the logs whole. If the copy fails, [the deletion waits](operator-deletions-outrun-the-logs-copy.md).
 A restore of etcd alone no longer undoes a command.
 
 **What failed.** With the log in etcd, the leader deleted them five minutes later, or at once when one of its own puts found the store full. The script and the strict check then passed.

@@ -6,4 +6,7 @@
 - **Fix:** A put fails while the last look found older objects, and so does a delete. A put waits for a new look if the server may have restarted: one has failed, or a new connection followed a pause.
 - **Test:** `tests/bugs/operator/older_objects_take_saves_for_two_minutes.py`.
 - **Cost:** A listing and a read of etcd after such a sign, for which puts wait up to 3 s, and one every 10 s in each process that puts.
-- **What is left:** A swap that breaks no connection and fails no put, as behind a proxy or within a directory, is seen only by that routine look or the next mark (`operator/older_objects_behind_a_proxy_take_saves.py`, expected to fail). A look after every put would double the store's calls. Stopping appends was weighed and dropped: a bucket that restarts looks older too, and the leader could no longer log why its jobs wait.
+- **Behind a proxy,** a swap broke no connection and failed no put, so only the routine look saw it (`operator/older_objects_behind_a_proxy_take_saves.py`). Stopping appends was weighed and dropped: a bucket that restarts looks older too, and the leader could no longer log why its jobs wait.
+  The signs and the routine look are gone. Every put is followed by a read of the newest mark, and begins with one if there has been none for 0.5 s. Only a miss leads to a listing.
+  A swap in the midst of a mark's own step gave the older objects that mark, and they then passed for good. The mark before must now be there too.
+- **Cost of that:** One or two reads of an empty object for each put, of which the put waits for one, and a read of etcd every 2 s. A swap there and back within half a second and one put is not seen.

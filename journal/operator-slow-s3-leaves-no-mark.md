@@ -6,4 +6,4 @@
 - **Fix:** They wait for the mark. `feed` and `capture` wait as they do for any outage, and another command exits 1 after 15 s of failures. Reports of a journal's trouble don't wait, since that trouble may be the store's.
 - **Test:** `tests/bugs/operator/restore_goes_unnoticed_after_a_feed_through_slow_s3.py`.
 - **Cost:** On slow S3, a command takes a few calls longer.
-- **What is left:** A full store takes no mark, and commands go on without one, since it must be emptied.
+- **On a full store,** [ballast makes way](operator-deletions-outrun-the-logs-copy.md) for the mark.

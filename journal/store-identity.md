@@ -50,8 +50,12 @@ a run's number can be used twice. Output is safe even then, as its names have a 
 That was K2, and it cost input that a running `feed --acks` had acknowledged (`tests/bugs/operator/restore_of_the_last_seconds_goes_unnoticed.py`). Each acknowledgement now waits for a mark,
 beside the next commits, which costs it about six calls. A process that loses the race for a mark stores it too, since the winner may die first.
 
-What only `status` or `cat` has shown is still not covered (`operator/restore_of_what_status_has_just_shown_goes_unnoticed.py`, expected to fail). A reader cannot mark: it may have no right to write. The objects cannot be the witness: they are put before their records, so those of a lost commit look like those of a writer that crashed.
-Only a write to the store between each commit and each reader's sight of it would do, and that is the third option above.
+What only `status` or `cat` had shown was not covered (`operator/restore_of_what_status_has_just_shown_goes_unnoticed.py`; found by a model tester). Every append now also puts one key of etcd, and a reader
+leaves that key's version in the store before it shows anything. That costs it a read of etcd and, if anything is new, one put; a follower pays that for each batch.
+Having readers raise the count was weighed and dropped: a `status` would have made a copy too old for `--moved`, and a snapshot too old that had lost nothing.
+
+A reader that cannot write is still not covered (`operator/restore_of_what_a_reader_without_rights_has_shown_goes_unnoticed.py`, expected to fail). The objects cannot be the witness: they are put before their records, so those of a lost commit look like those of a writer that crashed.
+It could only wait for another's mark, which never comes if the writer is dead, and such readers are promised an answer.
 
 `--restored` appends a record that moves run numbers to the date in milliseconds, so two restores of one snapshot don't collide either. It also
 drops the lists of [stray output](stray-output.md), which would have deleted all that the log forgot.

@@ -183,26 +183,38 @@ impl Client {
         &mut self,
         decide: impl Fn(&Self) -> Result<Option<Change>>,
     ) -> Result<bool> {
-        let is_changed = self.append(decide).await?;
-        if is_changed {
-            let marked = self.patience.retry(|| unless_full(self.store.mark_appends())).await;
-            marked
-                .context("the change is in the log, but the store has not confirmed it; see `kahn status`")?;
-        }
-        Ok(is_changed)
+        let Some(change) = self.append_change(decide).await? else { return Ok(false) };
+        let mark = || async {
+            match self.store.mark_appends().await {
+                // The commands that empty a store must work however full it is.
+                Err(error) if error.is_full() && leads_to_room(&change) => {
+                    tracing::warn!(
+                        "the store is too full to note this change, so take a new snapshot of etcd"
+                    );
+                    Ok(())
+                }
+                marked => marked,
+            }
+        };
+        let marked = self.patience.retry(mark).await;
+        marked.context("the change is in the log, but the store has not confirmed it; see `kahn status`")?;
+        Ok(true)
     }
 
     /// As [`Client::commit`], for news that nobody is told is safe, so it needs only the log. It returns whether there was any.
     pub async fn append(&mut self, decide: impl Fn(&Self) -> Result<Option<Change>>) -> Result<bool> {
+        Ok(self.append_change(decide).await?.is_some())
+    }
+
+    async fn append_change(
+        &mut self,
+        decide: impl Fn(&Self) -> Result<Option<Change>>,
+    ) -> Result<Option<Change>> {
         self.refresh().await?;
         loop {
-            let Some(change) = decide(self)? else { return Ok(false) };
-            let log = self.store.log().with_long_turns().with_reserve(match change {
-                Change::Remove(_) | Change::Job(_, JobChange::Cancel) => Share::All,
-                Change::Job(_, JobChange::Free(_)) => Share::Most,
-                _ => Share::None,
-            });
-            let record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
+            let Some(change) = decide(self)? else { return Ok(None) };
+            let log = self.store.log().with_long_turns().with_reserve(share_of(&change));
+            let mut record = Record { author: fastrand::u64(..), time: unix_time(), changes: vec![change] };
             let (index, bytes) = (self.ledger.index + 1, ledger::encode(&record));
             if self.patience.retry(|| log.append(index, bytes.clone())).await? {
                 self.ledger.apply(&record);
@@ -216,13 +228,13 @@ impl Client {
                     continue;
                 }
             }
-            return Ok(true);
+            return Ok(record.changes.pop());
         }
     }
 
     /// Returns once a restore that lost any live input so far would be noticed. It comes before an exit with 0.
     pub async fn confirm_input(&self) -> Result<()> {
-        Ok(Patience::ENDLESS.retry(|| unless_full(self.store.mark_logs())).await?)
+        Ok(Patience::ENDLESS.retry(|| self.store.mark_logs()).await?)
     }
 
     /// Reads bytes that the log names, and checks them.
@@ -238,9 +250,16 @@ impl Client {
     }
 }
 
-/// A full store takes no mark, and the commands that empty it must work all the same.
-async fn unless_full(marking: impl Future<Output = kahn_store::Result<()>>) -> kahn_store::Result<()> {
-    marking.await.or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
+fn share_of(change: &Change) -> Share {
+    match change {
+        Change::Remove(_) | Change::Job(_, JobChange::Cancel) => Share::All,
+        Change::Job(_, JobChange::Free(_)) => Share::Most,
+        _ => Share::None,
+    }
+}
+
+fn leads_to_room(change: &Change) -> bool {
+    share_of(change) != Share::None || matches!(change, Change::Emptied(_))
 }
 
 pub(crate) fn unix_time() -> f64 {

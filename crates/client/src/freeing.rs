@@ -121,7 +121,7 @@ impl Client {
         }
         let spent = Vec::from_iter(objects.extract_if(.., |_, (_, is_all)| *is_all).map(|(name, _)| name));
         for names in spent.chunks(DELETES_AT_ONCE) {
-            self.patience.retry(|| self.store.delete_all(names)).await?;
+            self.patience.retry(|| self.store.give_up(names)).await?;
         }
         Ok(objects.into_values().map(|(freed, _)| freed).sum())
     }

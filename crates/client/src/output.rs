@@ -254,8 +254,14 @@ impl Client {
         self.patience = Patience::ENDLESS;
         selection.check_kept(self.job(name)?)?;
         let (mut cursor, mut progress) = (Cursor::default(), Progress::from_start(selection));
+        let saved =
+            |job: &Job| selection.sinks.iter().map(|sink| job.sinks[sink].position.bytes).sum::<u64>();
+        let mut shown = saved(self.job(name)?);
         loop {
             let job = self.job(name)?;
+            if std::mem::replace(&mut shown, saved(job)) != shown {
+                self.store.mark_sight().await;
+            }
             self.read_on(job, selection, &mut cursor, &mut progress, &mut each).await?;
             if selection.is_all_saved(job) {
                 return Ok(());

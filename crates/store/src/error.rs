@@ -91,6 +91,11 @@ impl Error {
         Self::new(Kind::Unavailable, place, cause)
     }
 
+    /// The same, with what follows from it.
+    pub(crate) fn leading_to(self, consequence: &str) -> Self {
+        Self { cause: format!("{}; {consequence}", self.cause), ..self }
+    }
+
     /// Names the root cause too, which HTTP clients leave out of their messages.
     pub(crate) fn caused_by(kind: Kind, place: impl Display, error: &dyn std::error::Error) -> Self {
         let mut cause = error.to_string();

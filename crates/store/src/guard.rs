@@ -9,7 +9,6 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::doubts::{Doubts, Duty};
 use crate::marks::Marks;
 use crate::{Error, Result};
 
@@ -45,8 +44,10 @@ pub struct Guard {
     has_unmarked_appends: AtomicBool,
     is_marking: AtomicBool,
     has_marked: tokio::sync::Mutex<bool>,
-    doubts: Mutex<Doubts>,
-    looking: tokio::sync::Mutex<()>,
+    /// Since when puts have waited for a look that has yet to end.
+    doubted_at: Mutex<Option<Instant>>,
+    /// When the last look began. It is held while that lasts.
+    looked_at: tokio::sync::Mutex<Instant>,
 }
 
 impl Guard {
@@ -61,8 +62,8 @@ impl Guard {
             has_unmarked_appends,
             is_marking,
             has_marked,
-            doubts: Doubts::new().into(),
-            looking: Default::default(),
+            doubted_at: Mutex::default(),
+            looked_at: Instant::now().into(),
         })
     }
 
@@ -84,50 +85,57 @@ impl Guard {
         if self.recall().is_err() { self.confirm().await } else { self.confirm_lately().await }
     }
 
-    /// Makes a put, which fails if it may have gone to older objects than the log's. It would be lost with them.
+    /// Makes a put, which fails if it may have gone to older objects than the log's. It would be lost with them. A
+    /// proxy can change servers with no sign, so the newest mark must show both before the put and after it.
     pub async fn put<T>(self: &Arc<Self>, put: impl Future<Output = Result<T>>) -> Result<T> {
         self.may_write()?;
-        if self.marks.is_none() {
-            return put.await;
-        }
+        let Some(marks) = &self.marks else { return put.await };
         if self.recall().is_err() {
             self.await_look(Instant::now()).await?;
         }
-        let stored = put.await.inspect_err(|_| self.doubts().note_failure())?;
-        let duty = self.doubts().note_put();
-        match duty {
-            Duty::None => {}
-            Duty::Look => drop(tokio::spawn(self.clone().look(Instant::now()))),
-            Duty::Wait(since) => self.await_look(since).await?,
+        let (start, is_fresh) = (Instant::now(), marks.was_newest_just_seen());
+        let before = async { Ok(if is_fresh { Ok(()) } else { self.vouch(marks).await }) };
+        let (vouched, stored) = tokio::try_join!(before, put)?;
+        vouched?;
+        self.vouch(marks).await?;
+        marks.recall_since(start).map(|()| stored)
+    }
+
+    /// Fails if the objects are found to be older. A listing is needed only if the newest mark doesn't show.
+    async fn vouch(self: &Arc<Self>, marks: &Marks) -> Result<()> {
+        let start = Instant::now();
+        match timeout(LOOKING_TIME, marks.is_newest_there()).await {
+            Ok(true) => Ok(()),
+            _ => self.await_look(start).await,
         }
-        self.recall().map(|()| stored)
     }
 
     async fn await_look(self: &Arc<Self>, asked_at: Instant) -> Result<()> {
-        _ = timeout_at(asked_at + LOOKING_TIME, tokio::spawn(self.clone().look(asked_at))).await;
+        let since = *self.doubted_at().get_or_insert(asked_at);
+        _ = timeout_at(since + LOOKING_TIME, tokio::spawn(self.clone().look(asked_at))).await;
         self.may_write().and(self.recall())
     }
 
     async fn look(self: Arc<Self>, asked_at: Instant) {
-        let _turn = self.looking.lock().await;
-        if !self.doubts().begin_look(asked_at) {
-            return;
+        let mut looked_at = self.looked_at.lock().await;
+        if *looked_at <= asked_at {
+            *looked_at = Instant::now();
+            while self.confirm().await.is_err_and(|error| error.is_transient())
+                && self.recall().is_ok()
+                && asked_at.elapsed() < LOOKING_TIME
+            {
+                sleep(LOOKING_TIME / 16).await;
+            }
         }
-        while self.confirm().await.is_err_and(|error| error.is_transient())
-            && self.recall().is_ok()
-            && asked_at.elapsed() < LOOKING_TIME
-        {
-            sleep(LOOKING_TIME / 16).await;
-        }
-        self.doubts().end_look();
+        *self.doubted_at() = None;
     }
 
     fn recall(&self) -> Result<()> {
         self.marks.as_ref().map_or(Ok(()), Marks::recall)
     }
 
-    fn doubts(&self) -> MutexGuard<'_, Doubts> {
-        self.doubts.lock().expect("no holder panics")
+    fn doubted_at(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.doubted_at.lock().expect("no holder panics")
     }
 
     async fn confirm_lately(&self) -> Result<()> {
@@ -202,6 +210,13 @@ impl Guard {
             }
         }
         self.mark().await
+    }
+
+    /// See [`Store::mark_sight`](crate::Store::mark_sight).
+    pub async fn mark_sight(&self) {
+        if let Some(marks) = self.marks.as_ref().filter(|_| self.may_write().is_ok()) {
+            _ = timeout(LOOKING_TIME, marks.note_sight()).await;
+        }
     }
 
     /// As [`Guard::mark`], for other processes' appends too.

@@ -59,14 +59,18 @@ impl Site {
             })
             .await?;
         }
+        let has_left_etcd = !etcd.is_empty() && !etcd.iter().any(|url| found.descriptor.etcd.contains(url));
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
-            found = self.rewrite(&root, found, options.adoption).await?;
+            let is_restored = matches!(options.adoption, Some(Adoption::Restored(_)));
+            let is_beside = is_restored && has_left_etcd && !self.is_original(&root, &found).await?;
+            found = self.rewrite(&root, found, options.adoption, is_beside).await?;
         }
         if let Root::Directory(path) = root.clone() {
             off_thread(&self.location, move || Ok(Mounts::of_this_user().forget(&path))).await?;
         }
         let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
         store.log().read(u64::MAX).await?;
+        store.refill_ballast().await;
         Ok(store)
     }
 
@@ -133,9 +137,24 @@ impl Site {
         self.save(root, fresh, Save::IfAbsent).await
     }
 
+    /// Whether this is known to be the very store that its etcd has recorded.
+    async fn is_original(&self, root: &Root, found: &Found) -> Result<bool> {
+        let (mut objects, mut found) = (self.objects_of(root, found).await?, found.clone());
+        match self.marks(&mut objects, &mut found, Claim::None).await {
+            Err(error) if error.is_transient() => Err(error),
+            opened => Ok(opened.is_ok() && found.read_only.is_none()),
+        }
+    }
+
     /// Replaces the descriptor, and then what etcd records of it. If it is cut short between the two, the store
-    /// passes for a copy until it is adopted.
-    async fn rewrite(&self, root: &Root, mut found: Found, adoption: Option<Adoption>) -> Result<Found> {
+    /// passes for a copy until it is adopted. A backup `is_beside` the original if it takes neither its place nor its etcd.
+    async fn rewrite(
+        &self,
+        root: &Root,
+        mut found: Found,
+        adoption: Option<Adoption>,
+        is_beside: bool,
+    ) -> Result<Found> {
         let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
         let claim = if is_elsewhere { Claim::Disregard } else { Claim::None };
@@ -181,7 +200,7 @@ impl Site {
         if let (None, Root::Directory(path)) = (&marks, root) {
             return self.restore_own_log(path.clone(), lineage, record).await.map(|()| found.clone());
         }
-        lineage.note_restore().await?;
+        lineage.note_restore(is_beside).await?;
         if let Some((lead, marks)) = lead.filter(|lead| !lead.is_empty()).zip(marks.as_ref()) {
             if goes_back {
                 Copies::new(marks.home.clone(), &objects).discard().await?;
@@ -210,7 +229,7 @@ impl Site {
         let log = Arc::new(DirectoryLog::new(&root, LOG, None, Absence::Damage).disregarding_marks());
         let copied = log.clone();
         off_thread(&self.location, move || copied.remake_empty_folders()).await?;
-        lineage.note_restore().await?;
+        lineage.note_restore(false).await?;
         append(&Log::new(Backend::Directory(log), Guard::new(None, None), true), record).await?;
         off_thread(&self.location, move || {
             let (named, witness) = (root.join(MARKS).join(NAMED_LOGS), Witness::new(&root));

@@ -22,8 +22,8 @@
 //! ```
 
 mod anchor;
+mod ballast;
 mod descriptor;
-mod doubts;
 mod endpoints;
 mod error;
 mod etcd;

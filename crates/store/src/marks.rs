@@ -3,8 +3,11 @@
 //! A few seconds at most after any append, the count in etcd's key `mark` goes up, and then the store gets an empty
 //! object `marks/COUNT`. So a store whose count is the higher has seen a later etcd than this one. Then etcd's key
 //! `marked` gets the count too, so a store whose count is lower than that has lost objects.
+//!
+//! A reader may see an append before that. It leaves an empty object `marks/COUNT-APPENDS`, with the version of etcd's key
+//! `appends`, which every append to any log puts. It changes nothing in etcd, so no copy of the store becomes too old.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -13,7 +16,7 @@ use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
 use crate::log::padded;
 use crate::objects::{DISBELIEF, Objects};
-use crate::{Error, Result};
+use crate::{Error, ReadBack, Result};
 
 /// More than the count can have gone up during a restore.
 const LEAP: u64 = 1000;
@@ -27,14 +30,51 @@ const MARKING_TIME: Duration = Duration::from_secs(4);
 /// A new mark waits no longer for the old ones to go.
 const TIDYING_TIME: Duration = Duration::from_secs(1);
 
+/// For this long, what etcd has said of the newest mark will do. It is waited for no longer than the second.
+const MEMORY: Duration = Duration::from_secs(2);
+const ASKING_TIME: Duration = Duration::from_millis(500);
+
+/// Nobody swaps a store's objects and swaps them back within this.
+const INSTANT: Duration = Duration::from_millis(500);
+
+pub const APPENDS: &str = "appends";
+
 pub const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
                      copy them again with every worker stopped, or accept the loss with `kahn init --restored`";
 
 pub struct Marks {
     pub home: Arc<Home>,
     objects: Objects,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+struct Known {
     /// Since when the store has seemed older than etcd. A bucket that restarts, or a client's cache, can do that.
-    behind_since: Mutex<Option<Instant>>,
+    behind_since: Option<Instant>,
+    last_behind_at: Option<Instant>,
+    /// The mark that the store must have, when etcd was last asked for that, and when it last showed.
+    newest: u64,
+    asked_at: Option<Instant>,
+    seen_at: Option<Instant>,
+    /// The furthest that the store has from a reader.
+    sight: Sight,
+}
+
+/// etcd's count, and how many appends it had taken.
+type Sight = (u64, u64);
+
+struct InEtcd {
+    mark: u64,
+    marked: u64,
+    appends: u64,
+}
+
+impl InEtcd {
+    /// The count that the store is known to have reached.
+    fn reached(&self) -> u64 {
+        self.marked.max(self.mark.saturating_sub(1))
+    }
 }
 
 struct Counts {
@@ -42,6 +82,7 @@ struct Counts {
     in_store: u64,
     in_etcd: u64,
     is_store_behind: bool,
+    is_etcd_behind: bool,
 }
 
 /// The store may have been made among somebody's own files.
@@ -49,23 +90,35 @@ fn count_of(name: &str) -> Option<u64> {
     name.parse().ok().filter(|&count| padded(count) == name)
 }
 
+fn sight_of(name: &str) -> Option<Sight> {
+    let (count, appends) = name.split_once('.')?.0.split_once('-')?;
+    count_of(count).zip(count_of(appends))
+}
+
 impl Marks {
     pub fn new(home: Arc<Home>, objects: Objects) -> Self {
-        Self { home, objects, behind_since: Mutex::default() }
+        Self { home, objects, known: Mutex::default() }
+    }
+
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("no holder panics")
     }
 
     pub async fn in_etcd(&self) -> Result<u64> {
-        Ok(self.look().await?.0)
+        Ok(self.look().await?.mark)
     }
 
-    /// etcd's count, and the one that the store is known to have reached.
-    async fn look(&self) -> Result<(u64, u64)> {
-        let keys = ["mark", "marked"].map(|name| self.home.key(name));
+    async fn look(&self) -> Result<InEtcd> {
+        let keys = ["mark", "marked", APPENDS].map(|name| self.home.key(name));
         let success = keys.iter().map(|key| Operation::get(key)).collect();
         let outcome = self.home.transact(Transaction { success, ..Transaction::default() }).await?;
-        let count = |text: bytes::Bytes| str::from_utf8(&text).ok()?.parse().ok();
-        let [mark, marked]: [u64; 2] = keys.map(|key| outcome.value(&key).and_then(count).unwrap_or(0));
-        Ok((mark, marked.max(mark.saturating_sub(1))))
+        let count =
+            |key| outcome.value(key).and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).unwrap_or(0);
+        let found =
+            InEtcd { mark: count(&keys[0]), marked: count(&keys[1]), appends: outcome.puts_of(&keys[2]) };
+        let mut known = self.known();
+        (known.newest, known.asked_at) = (known.newest.max(found.reached()), Some(Instant::now()));
+        Ok(found)
     }
 
     /// The store's count follows etcd's. So it is ahead only of a later look at etcd, and behind only an earlier one.
@@ -73,25 +126,33 @@ impl Marks {
         let (mut least, mut looks) = (None, 0);
         loop {
             let mut names = self.objects.list("").await?;
-            names.retain(|name| count_of(name).is_some());
-            let in_store = names.iter().filter_map(|name| name.parse().ok()).max().unwrap_or(0);
-            let (in_etcd, reached) = self.look().await?;
-            let is_store_behind = in_store < *least.get_or_insert(reached);
+            names.retain(|name| count_of(name).is_some() || sight_of(name).is_some());
+            let in_store = names.iter().filter_map(|name| count_of(name)).max().unwrap_or(0);
+            let sight = names.iter().filter_map(|name| sight_of(name)).max().unwrap_or_default();
+            let etcd @ InEtcd { mark: in_etcd, marked, appends } = self.look().await?;
+            // The mark before stays until a step is over. Without it, the new one has strayed into older objects.
+            let is_stray =
+                marked > 0 && [in_store, in_etcd] == [marked + 1; 2] && !names.contains(&padded(marked));
+            let is_store_behind = in_store < *least.get_or_insert(etcd.reached()) || is_stray;
             looks += 1;
             if !is_store_behind || looks > LOOKS {
-                return Ok(Counts { names, in_store, in_etcd, is_store_behind });
+                self.known().sight = sight;
+                let is_etcd_behind = in_store > in_etcd || sight > (in_etcd, appends);
+                return Ok(Counts { names, in_store, in_etcd, is_store_behind, is_etcd_behind });
             }
         }
     }
 
     async fn checked_counts(&self) -> Result<Counts> {
         let counts = self.counts().await?;
-        if counts.in_store > counts.in_etcd {
+        if counts.is_etcd_behind {
             return Err(crate::guard::went_back(self.home.etcd.place()));
         }
-        let mut behind_since = self.behind_since.lock().expect("no holder panics");
-        *behind_since = counts.is_store_behind.then(|| behind_since.unwrap_or_else(Instant::now));
-        match *behind_since {
+        let mut known = self.known();
+        let behind_at = counts.is_store_behind.then(Instant::now);
+        known.last_behind_at = behind_at.or(known.last_behind_at);
+        known.behind_since = behind_at.map(|now| known.behind_since.unwrap_or(now));
+        match known.behind_since {
             None => Ok(counts),
             Some(since) if since.elapsed() < DISBELIEF => {
                 Err(Error::unavailable(self.objects.place(""), OLDER))
@@ -102,8 +163,56 @@ impl Marks {
 
     /// Fails if the objects were older at the last look.
     pub fn recall(&self) -> Result<()> {
-        let behind_since = *self.behind_since.lock().expect("no holder panics");
-        behind_since.map_or(Ok(()), |_| Err(Error::unavailable(self.objects.place(""), OLDER)))
+        self.recall_since(Instant::now())
+    }
+
+    /// Also if they were at any look since this time.
+    pub fn recall_since(&self, time: Instant) -> Result<()> {
+        let known = self.known();
+        match known.behind_since.is_some() || known.last_behind_at > Some(time) {
+            true => Err(Error::unavailable(self.objects.place(""), OLDER)),
+            false => Ok(()),
+        }
+    }
+
+    /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call. False proves nothing.
+    pub async fn is_newest_there(&self) -> bool {
+        let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
+        for _ in 0..LOOKS {
+            if must_ask {
+                _ = timeout(ASKING_TIME, self.look()).await;
+                self.known().asked_at = Some(Instant::now());
+            }
+            let newest = self.known().newest;
+            if missed == Some(newest) {
+                break;
+            } else if self.has(newest).await {
+                self.known().seen_at = Some(Instant::now());
+                return true;
+            }
+            (must_ask, missed) = (true, Some(newest));
+        }
+        false
+    }
+
+    pub fn was_newest_just_seen(&self) -> bool {
+        self.known().seen_at.is_some_and(|at| at.elapsed() < INSTANT)
+    }
+
+    async fn has(&self, count: u64) -> bool {
+        let (key, place) = self.objects.locate(&padded(count)).expect("a number is a valid name");
+        count == 0 || self.objects.get_key(key, place, None).await.is_ok()
+    }
+
+    /// Has the store remember every append so far, with no write to etcd.
+    pub async fn note_sight(&self) -> Result<()> {
+        let InEtcd { mark, appends, .. } = self.look().await?;
+        if appends > 0 && (mark, appends) > self.known().sight {
+            let name = [mark, appends].map(padded).join("-");
+            self.objects.put_unique(&name, Vec::new(), ReadBack::Later).await?;
+            self.known().sight = (mark, appends);
+        }
+        Ok(())
     }
 
     /// Whether a mark that is made from now on shows here, as it would in no copy.
@@ -139,12 +248,14 @@ impl Marks {
             self.put_again(counts.in_etcd).await?;
             counts.names.push(padded(counts.in_etcd));
         }
-        self.count_up(counts.in_etcd + 1, counts).await
+        let before = counts.in_etcd;
+        self.count_up(before + 1, before, counts).await
     }
 
     /// Whether a backup as old as etcd has been copied over the store: its mark is back, beside one that had replaced it.
     pub async fn show_a_backup(&self) -> Result<bool> {
-        let (names, (in_etcd, reached)) = (self.objects.list("").await?, self.look().await?);
+        let (names, etcd) = (self.objects.list("").await?, self.look().await?);
+        let (in_etcd, reached) = (etcd.mark, etcd.reached());
         let counts = Vec::from_iter(names.iter().filter_map(|name| count_of(name)));
         let is_back = counts.iter().any(|count| (reached..=in_etcd).contains(count));
         let was_replaced = counts.iter().any(|&count| count > in_etcd && count != in_etcd + LEAP);
@@ -156,7 +267,8 @@ impl Marks {
     /// Takes etcd and the store to belong together, whichever is older.
     pub async fn accept(&self) -> Result<()> {
         let counts = self.counts().await?;
-        self.count_up(counts.in_store.max(counts.in_etcd) + 1, counts).await
+        let seen = self.known().sight.0;
+        self.count_up(counts.in_store.max(counts.in_etcd).max(seen) + 1, 0, counts).await
     }
 
     /// Tells later processes that etcd has gone back, though perhaps by less than one count.
@@ -165,7 +277,8 @@ impl Marks {
         self.objects.put_again(&padded(in_etcd + LEAP), Vec::new()).await
     }
 
-    async fn count_up(&self, next: u64, Counts { names, in_etcd, .. }: Counts) -> Result<()> {
+    /// The store must have the mark `before`, unless that is 0.
+    async fn count_up(&self, next: u64, before: u64, Counts { names, in_etcd, .. }: Counts) -> Result<()> {
         let key = self.home.key("mark");
         let unchanged = match in_etcd {
             0 => Compare::absent(&key),
@@ -178,6 +291,10 @@ impl Marks {
             return self.put_again(in_etcd + 1).await;
         }
         self.unless_overtaken(next, self.objects.put(&padded(next), Vec::new()).await).await?;
+        // Older objects must not pass for these by getting this mark.
+        if !self.has(before).await {
+            self.check().await?;
+        }
         let compare = vec![Compare::text(&key, Relation::Equal, padded(next))];
         let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
         self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;

@@ -24,7 +24,7 @@ const KEY: &str = "inherited";
 pub struct Origin {
     /// The inode of its objects, or else its location.
     directory: String,
-    /// Whether `kahn init --restored` has been run on this very store.
+    /// Whether `kahn init --restored` has put this very store in the original's place.
     pub is_restored: bool,
     /// The jobs' folders.
     pub inherited: BTreeSet<String>,
@@ -53,8 +53,9 @@ impl Lineage<'_> {
         Ok(origin)
     }
 
-    pub async fn note_restore(&self) -> Result<()> {
-        self.save(&Origin { is_restored: true, ..self.inheriting().await? }).await
+    /// With `is_beside`, the original may live on.
+    pub async fn note_restore(&self, is_beside: bool) -> Result<()> {
+        self.save(&Origin { is_restored: !is_beside, ..self.inheriting().await? }).await
     }
 
     async fn inheriting(&self) -> Result<Origin> {

@@ -1,8 +1,6 @@
 //! Clients for an S3 bucket, one for each endpoint.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 
 use ::http::HeaderValue;
 use async_trait::async_trait;
@@ -12,7 +10,6 @@ use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use object_store::{ClientOptions, ObjectStore, PutOptions, PutPayload, RetryConfig};
-use tower::util::MapRequestLayer;
 
 use crate::endpoints::Greeting;
 use crate::settings::Settings;
@@ -24,18 +21,6 @@ const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
 pub const ENDPOINTS: &str = "AWS_ENDPOINT_URL_S3";
 const TLS: tls::Service =
     tls::Service { authorities: "AWS_CA_BUNDLE", identity: None, protocol: b"http/1.1" };
-
-static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-
-/// How many this process has begun to open to any S3 server.
-pub fn connections() -> u64 {
-    CONNECTIONS.load(SeqCst)
-}
-
-fn count_connection<Request>(request: Request) -> Request {
-    CONNECTIONS.fetch_add(1, SeqCst);
-    request
-}
 
 /// None stands for Amazon's.
 pub fn endpoints(settings: &Settings) -> Result<Vec<String>> {
@@ -67,7 +52,6 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
     let tls = (!is_plain).then(|| tls::configuration(&TLS, settings)).transpose()?;
     // A server may be slow to read a put, which must not count as a dead path.
     let clients = http::Clients::new(place, tls, |builder| {
-        let builder = builder.connector_layer(MapRequestLayer::new(count_connection));
         builder.http1_only().pool_max_idle_per_host(4).tcp_user_timeout(None)
     })?;
 

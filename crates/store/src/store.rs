@@ -144,27 +144,50 @@ impl Store {
     /// Deletes those of the objects that exist, with a listing for each of their folders and a call for each thousand.
     pub async fn delete_all(&self, names: &[String]) -> Result<()> {
         self.prepare_to_free().await?;
-        self.0.objects.delete_all(names).await
+        self.0.objects.delete_all(names).await?;
+        self.refill_ballast().await;
+        Ok(())
     }
 
-    /// Deletes all of the objects in a folder, at any depth, with what crashed writers left there.
+    /// Like [`Store::delete_all`], for objects that a user has given up. It works however full the store is.
+    pub async fn give_up(&self, names: &[String]) -> Result<()> {
+        self.delete_as_asked(self.0.objects.delete_all(names)).await
+    }
+
+    /// Like [`Store::give_up`], for all of the objects in a folder, at any depth, with what crashed writers left there.
     pub async fn remove_folder(&self, folder: &str) -> Result<()> {
-        self.prepare_to_free().await?;
-        self.0.objects.remove_folder(folder).await
+        self.delete_as_asked(self.0.objects.remove_folder(folder)).await
+    }
+
+    /// No job goes on from what a user has given up. So if there is no room for the log's copy, that comes second.
+    async fn delete_as_asked(&self, deletion: impl Future<Output = Result<()>>) -> Result<()> {
+        let prepared = self.prepare_to_free().await;
+        prepared
+            .clone()
+            .or_else(|error| if error.is_full() { self.0.guard.may_write() } else { Err(error) })?;
+        deletion.await?;
+        if prepared.is_err() && self.prepare_to_free().await.is_err() {
+            tracing::warn!("the store has no room for a copy of the log, so take a new snapshot of etcd");
+        }
+        self.refill_ballast().await;
+        Ok(())
     }
 
     /// Comes before freeing what the logs no longer need. It copies logs that are in etcd to the store, so that a restored
-    /// etcd won't need it either. A full store must get its room back, so a copy that fails stops nothing.
+    /// etcd won't need it either.
     pub async fn prepare_to_free(&self) -> Result<()> {
         self.0.guard.may_delete().await?;
-        if let Some(copies) = &self.0.copies
-            && let Err(error) = self.0.guard.heed(copies.make().await)
-        {
-            tracing::warn!(
-                "cannot copy the log to the store, for a restore of etcd to catch up from: {error}"
-            );
+        if let Some(copies) = &self.0.copies {
+            let copied = self.0.guard.heed(copies.make().await);
+            copied.map_err(|error| error.leading_to("nothing is freed until the log has been copied"))?;
         }
         self.0.guard.may_write()
+    }
+
+    pub(crate) async fn refill_ballast(&self) {
+        if let Some(copies) = &self.0.copies {
+            copies.ballast.refill().await;
+        }
     }
 
     /// The full names of the objects in a folder at any depth, sorted. `jobs/x` doesn't cover `jobs/xy`.
@@ -223,13 +246,20 @@ impl Store {
     /// Returns once the loss of any append so far would be noticed. That happens by itself within seconds, so
     /// this is for a process that is about to exit.
     pub async fn mark_appends(&self) -> Result<()> {
-        self.0.guard.mark().await
+        let Some(copies) = &self.0.copies else { return Ok(()) };
+        copies.ballast.make_way_for(|| self.0.guard.mark()).await
     }
 
     /// Like [`Store::mark_appends`], for all that the logs hold, whoever appended it. Call it before telling a
     /// sender that it may let go of its input.
     pub async fn mark_logs(&self) -> Result<()> {
         self.0.guard.mark_all().await
+    }
+
+    /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It does without if it cannot
+    /// write to the store, or that takes seconds.
+    pub async fn mark_sight(&self) {
+        self.0.guard.mark_sight().await
     }
 
     /// Returns when a call has found that this process must [open the store anew](Error::is_superseded). If another
@@ -270,7 +300,7 @@ impl Store {
         self.0.origin.get().is_some_and(|origin| origin.inherited.contains(folder))
     }
 
-    /// Whether `kahn init --restored` has been run on this very store.
+    /// Whether `kahn init --restored` has put this very store in the original's place.
     pub fn is_restored(&self) -> bool {
         self.0.origin.get().is_some_and(|origin| origin.is_restored)
     }

@@ -28,10 +28,9 @@ def trial(has_etcd):
         site.kahn(store, "wait", "night")
         assert file.read_bytes() == SKY
 
-        if not has_etcd:
-            file.unlink()
-            (site.dir / ".night.dat.kahn").unlink()
-            site.kahn(copy, "init", "--restored")
-            site.workers(copy, 1, "--allow-programs")
-            site.kahn(copy, "wait", "night")
-            assert file.read_bytes() == bytes(8)
+        file.unlink()
+        (site.dir / ".night.dat.kahn").unlink()
+        site.kahn(copy, "init", "--restored")
+        site.workers(copy, 1, "--allow-programs")
+        site.kahn(copy, "wait", "night")
+        assert file.read_bytes() == bytes(8)

@@ -90,6 +90,7 @@ impl Status {
             }
             now.alarms = alarms;
         }
+        client.store().mark_sight().await;
         let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
         let (status, lag) = (client.status(name)?, now.lag);
@@ -204,8 +205,13 @@ impl Events {
             true => output.line(serde_json::to_string(event)?),
             false => output.line(format!("{}  {}", local_time(event.time), event.kind)),
         };
+        let mut shown = None;
         loop {
             let job = client.job(&self.job.name)?;
+            let events = Some(job.recent.first_event + job.recent.events.len() as u64);
+            if std::mem::replace(&mut shown, events) != events {
+                client.store().mark_sight().await;
+            }
             client.read_events(job, &mut cursor, &mut show).await?;
             if !self.follow || job.state.has_stopped() {
                 return Ok(());
@@ -227,6 +233,7 @@ pub struct Jobs {
 impl Jobs {
     pub async fn run(self) -> Result<()> {
         let client = self.store.open().await?.look_for_leader().await?;
+        client.store().mark_sight().await;
         let (mut jobs, mut outcome) = (Vec::new(), Ok(()));
         for name in client.ledger().jobs.keys() {
             match client.status(name) {

@@ -241,6 +241,7 @@ impl JobArgument {
             }
             client.poll(&self.name).await?;
         }
+        client.store().mark_sight().await;
         exit::of_job(&client, &self.name, &Default::default()).await
     }
 }

@@ -65,6 +65,7 @@ impl Cat {
                 self.sink
             )));
         }
+        client.store().mark_sight().await;
         let mut output = Output::open()?;
         output.widen_pipe();
         let write = |_, bytes: &[u8]| output.write(bytes);
@@ -105,6 +106,7 @@ impl Export {
     pub async fn run(self) -> Result<()> {
         let mut client = self.job.open().await?;
         let job = client.job(&self.job.name)?;
+        client.store().mark_sight().await;
         if self.input {
             return super::journalled::export(&client, job, &self.directory, self.vdif).await;
         }

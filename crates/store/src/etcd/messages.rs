@@ -129,6 +129,11 @@ impl Outcome {
         self.found().find(|entry| entry.key == key).map(|entry| entry.value.clone())
     }
 
+    /// How often a key that was read has been put. A snapshot keeps that.
+    pub fn puts_of(&self, key: &str) -> u64 {
+        self.found().find(|entry| entry.key == key).map_or(0, |entry| entry.version)
+    }
+
     /// The id of the etcd cluster that answered.
     pub fn cluster(&self) -> u64 {
         self.header.as_ref().map_or(0, |header| header.cluster)
@@ -163,6 +168,8 @@ struct RangeResponse {
 pub struct KeyValue {
     #[prost(string, tag = 1)]
     pub key: String,
+    #[prost(uint64, tag = 4)]
+    version: u64,
     #[prost(bytes = "bytes", tag = 5)]
     pub value: Bytes,
 }

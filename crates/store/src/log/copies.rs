@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::frame::Slot;
 use super::padded;
 use super::pieces::PIECE_BYTES;
+use crate::ballast::Ballast;
 use crate::error::optional;
 use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use crate::home::Home;
@@ -40,6 +41,7 @@ const BYTES_AT_ONCE: usize = 4 * PIECE_BYTES;
 pub struct Copies {
     home: Arc<Home>,
     objects: Objects,
+    pub ballast: Ballast,
     made: Mutex<Made>,
 }
 
@@ -58,7 +60,9 @@ type Keys = BTreeMap<String, Bytes>;
 impl Copies {
     /// `objects` are all of the store's.
     pub fn new(home: Arc<Home>, objects: &Objects) -> Self {
-        Self { home, objects: objects.within(OBJECTS).within(MARKS).within("copies"), made: Mutex::default() }
+        let (ballast, objects) =
+            (Ballast::new(objects), objects.within(OBJECTS).within(MARKS).within("copies"));
+        Self { home, objects, ballast, made: Mutex::default() }
     }
 
     /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
@@ -92,13 +96,17 @@ impl Copies {
         let payload = Bytes::from(found.encode_to_vec());
         drop(found);
         let (header, length) = (Slot::Snapshot(index).header(&payload), payload.len());
-        self.objects.put_unique(&name, vec![header.to_vec().into(), payload], crate::ReadBack::Later).await?;
+        let chunks = vec![header.to_vec().into(), payload];
+        self.ballast
+            .make_way_for(|| self.objects.put_unique(&name, chunks.clone(), crate::ReadBack::Later))
+            .await?;
         (made.revision, made.read_at) = (revision, Some(read_at));
         if since > 0 {
             made.allowance = (copies - 1, bytes.saturating_sub(length));
             return Ok(());
         }
         made.allowance = (MOST_ADDITIONS, length.max(LEAST_ADDED_BYTES));
+        self.ballast.provide_for(length);
         let mut others = self.objects.list("").await?;
         others.retain(|other| is_replaced(stem(other), &name));
         self.objects.delete_all(&others).await
@@ -151,7 +159,7 @@ impl Copies {
             if since == 0 {
                 keys.clear();
             }
-            keys.extend(found.found().map(|KeyValue { key, value }| (key.clone(), value.clone())));
+            keys.extend(found.found().map(|KeyValue { key, value, .. }| (key.clone(), value.clone())));
             reached = revision;
         }
         Ok(keys)

@@ -20,6 +20,7 @@ use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
 use crate::etcd::{Compare, KeyValue, Operation, Relation, Transaction};
 use crate::files::off_thread;
 use crate::home::Home;
+use crate::marks::APPENDS;
 use crate::objects::Objects;
 use crate::{Error, Result};
 
@@ -92,6 +93,7 @@ impl EtcdLog {
             success: vec![
                 Operation::put(&key, frame.clone()),
                 Operation::put(&keys.last, padded(index)),
+                Operation::put(&self.home.key(APPENDS), ""),
                 Operation::get(&keys.turn),
                 Operation::delete(&keys.turn, ""),
             ],

@@ -1,5 +1,7 @@
 //! What `object_store`'s errors mean for a caller: above all, whether to try again.
 
+use std::io;
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::time::Duration;
 
 use object_store::Error::{InvalidPath, NotFound, PermissionDenied, Unauthenticated};
@@ -23,6 +25,7 @@ pub fn convert(place: &str, error: object_store::Error) -> Error {
         }
         // Ceph says this with a 403.
         _ if FULL.iter().any(|code| has_code(&error, code)) => Error::new(Kind::Full, place, error),
+        _ if is_disk_full(&error) => Error::caused_by(Kind::Full, place, &error),
         NotFound { .. } => Error::new(Kind::NotFound, place, "not found"),
         InvalidPath { .. } => Error::refused(place, error),
         // These keys opened the store, so a policy or a key may be being changed.
@@ -69,6 +72,15 @@ pub fn is_throttling(error: &object_store::Error) -> bool {
 /// Makes any error one that may pass, for a server that denies an object which it has just stored.
 pub fn passing(error: object_store::Error) -> object_store::Error {
     object_store::Error::Generic { store: "S3", source: error.into() }
+}
+
+fn is_disk_full(error: &(dyn std::error::Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |error| error.source());
+    causes.any(|cause| {
+        cause
+            .downcast_ref::<io::Error>()
+            .is_some_and(|cause| matches!(cause.kind(), StorageFull | QuotaExceeded))
+    })
 }
 
 /// The message quotes S3's reply, and also the object's name, in which `<` is escaped.

@@ -41,7 +41,7 @@ impl Fixture {
 
     async fn restore_etcd(&self, backup: &[KeyValue]) {
         self.tamper(|keys| Operation::delete(&keys, &format!("{keys}~"))).await;
-        for KeyValue { key, value } in backup {
+        for KeyValue { key, value, .. } in backup {
             self.tamper(|_| Operation::put(key, value.clone())).await;
         }
     }
