@@ -79,7 +79,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K70 | A large state pauses its process | Open: a miss of speed, in the README | |
 | K71 | A stall goes untold | Fixed for a night that never begins. The rest is no bug: floods are counted, and a store that is down cannot be told | `live/night_that_never_begins_logs_no_stall`, `stalls_that_name_no_sink_leave_sinks_their_own_events` |
 | K72 | Damaged recordings raise no event | Fixed | `science/damaged_recording_raises_no_event` |
-| K73 | An event is logged twice | Fixed, but open for [a finding that overfills a record](known-73-event-logged-twice.md) | `leads/event_is_logged_twice`, `a_finding_that_overfills_a_record_is_not_parted_from_its_number`\* |
+| K73 | An event is logged twice | [Fixed](known-73-event-logged-twice.md) | `leads/event_is_logged_twice`, `a_finding_that_overfills_a_record_is_not_parted_from_its_number` |
 | K74 | Objects are left behind | Fixed for killed puts, and for [those that outlast `rm`](operator-late-put-outlives-rm.md) | `operator/killed_puts_and_empty_folders_are_never_collected`, `operator/late_put_outlives_rm` |
 | K75 | A leader's date moves paced sources | No bug: only timing changes | `clocks_and_garbage` |
 | K76 | `drain` fails as the leader dies | Fixed. SIGTERM still doesn't ask whether jobs fit, since its sender will kill the worker anyway | `known/drain_as_the_leader_dies` |

@@ -12,6 +12,7 @@ use kahn_retry::Latency;
 
 use super::backlog::Backlog;
 use crate::io::{Io, Link, Reply, Request, Requests, Ticket};
+use crate::worker::MOST_GROWTHS;
 
 /// The least time between appends.
 const APPEND_GAP: Time = 5 * MILLISECOND;
@@ -21,6 +22,10 @@ const WATCH_AFTER: Time = 25 * MILLISECOND;
 const LONGEST_GAP: Time = 100 * MILLISECOND;
 /// A longer record would go to the object store, whose stalls would then look like the leader's death.
 const RECORD_BYTES: usize = 192 << 10;
+/// A record takes no more than this many changes while others wait in the backlog.
+const RECORD_CHANGES: usize = RECORD_BYTES / 100;
+/// No finding makes more changes than this. A growth may be a spill too.
+const FINDING_CHANGES: usize = 2 * MOST_GROWTHS;
 /// The log is compacted after this many records or bytes.
 const COMPACT_RECORDS: u64 = 256;
 const COMPACT_BYTES: usize = 2 << 20;
@@ -75,9 +80,9 @@ impl Commits {
         self.refill();
     }
 
-    /// Keeps more changes ready than a record holds.
+    /// Keeps more changes ready than a record holds, and enough beyond those to find the end of a finding.
     fn refill(&mut self) {
-        let room = (RECORD_BYTES / 100).saturating_sub(self.changes.len());
+        let room = (RECORD_CHANGES + FINDING_CHANGES + 1).saturating_sub(self.changes.len());
         self.changes.extend(std::iter::from_fn(|| self.backlog.pop()).take(room));
     }
 
@@ -96,32 +101,31 @@ impl Commits {
         self.actions.push((run, action));
     }
 
-    /// Where to cut, at or before `count`, so that a finding's events go with its number, which tells a new leader that
-    /// it is a repeat. One that fills a record by itself is cut all the same.
-    fn before_finding(&self, count: usize) -> usize {
+    /// Where to cut near `count`, so that a finding's events go with its number, which tells a new leader that it is a
+    /// repeat. One that overfills a record by itself is taken whole.
+    fn between_findings(&self, count: usize) -> usize {
         let is_told = |change: &&Change| {
             matches!(change, Change::Job(_, JobChange::InRun(_, RunChange::Event(_) | RunChange::Stalled(_))))
         };
-        let (taken, rest) = self.changes.split_at(count);
-        let next = rest.iter().find(|change| !is_told(change));
-        match count - taken.iter().rev().take_while(is_told).count() {
-            start @ 1..
-                if matches!(next, Some(Change::Job(_, JobChange::InRun(_, RunChange::Heard(..))))) =>
-            {
-                start
-            }
-            _ => count,
+        let end = count + self.changes[count..].iter().take(FINDING_CHANGES).take_while(is_told).count();
+        let Some(Change::Job(_, JobChange::InRun(_, RunChange::Heard(..)))) = self.changes.get(end) else {
+            return count;
+        };
+        match end - self.changes[..end].iter().rev().take(FINDING_CHANGES).take_while(is_told).count() {
+            0 => end + 1,
+            start => start,
         }
     }
 
     /// As many changes as fit in a record, and at least one. The actions go with the last.
     fn take(&mut self) -> (Vec<Change>, Vec<(RunId, OnCommit)>) {
         let mut bytes = 0;
-        let overflow = self.changes.iter().position(|change| {
+        let most = if self.backlog.is_empty() { self.changes.len() } else { RECORD_CHANGES };
+        let overflow = self.changes.iter().take(most).position(|change| {
             bytes += ledger::encode(change).len();
             bytes > RECORD_BYTES
         });
-        let count = overflow.map_or(self.changes.len(), |count| self.before_finding(count).max(1));
+        let count = self.between_findings(overflow.map_or(most, |count| count.max(1)));
         // A job's last endings have had no survey, so a stop must find all of them in the log or none.
         let is_ending = |change: &&Change| {
             matches!(change, Change::Job(_, JobChange::InRun(_, RunChange::EndSink { .. })))
@@ -363,15 +367,18 @@ impl Log {
 
 #[cfg(test)]
 mod tests {
-    use kahn_protocol::ledger::Stall;
+    use kahn_protocol::ledger::{EventKind, Stall};
 
     use super::*;
 
+    fn commits() -> Commits {
+        let (changes, backlog, actions) = Default::default();
+        Commits { changes, backlog, actions, is_urgent: false, last_run: 1 }
+    }
+
     /// Whether the record that takes the first of a finding's changes takes its number too.
     fn is_kept_whole(bytes_before: usize, changes: usize) -> bool {
-        let (changes_so_far, backlog, actions) = Default::default();
-        let mut commits =
-            Commits { changes: changes_so_far, backlog, actions, is_urgent: false, last_run: 1 };
+        let mut commits = commits();
         let stall = RunChange::Stalled(Some(Stall { sink: 0, cause: "x".repeat(1000), since: 0.0 }));
         let finding = std::iter::repeat_n(stall, changes).chain([RunChange::Heard(1, 1)]);
         for change in [RunChange::Hold("x".repeat(bytes_before))].into_iter().chain(finding) {
@@ -387,8 +394,27 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is parted")]
     fn a_finding_that_overfills_a_record_is_not_parted_from_its_number() {
         assert!(is_kept_whole(0, RECORD_BYTES / 1000 + 1), "it is parted");
+    }
+
+    #[test]
+    fn a_flood_of_findings_is_cut_only_between_them() {
+        for name in [1, 30, 500] {
+            let mut commits = commits();
+            for number in 0..100 {
+                let kind = EventKind::Spill { channel: "x".repeat(name), cycle: vec![] };
+                commits.push_events(
+                    "job",
+                    1,
+                    std::iter::repeat_n(Event { time: 0.0, kind }, FINDING_CHANGES),
+                );
+                commits.push("job", JobChange::InRun(1, RunChange::Heard(1, number)));
+            }
+            let records = std::iter::repeat_with(|| commits.take().0).take_while(|record| !record.is_empty());
+            let lengths = Vec::from_iter(records.map(|record| record.len()));
+            assert!(lengths.len() > 5 && lengths.iter().all(|length| length % (FINDING_CHANGES + 1) == 0));
+            assert_eq!(lengths.iter().sum::<usize>(), 100 * (FINDING_CHANGES + 1));
+        }
     }
 }

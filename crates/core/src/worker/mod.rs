@@ -30,7 +30,7 @@ use kahn_shard::{JournalRead, Order, Output, Report, ShardSeed};
 use self::access::Access;
 use self::light::{Parts, Restoring, Taking};
 use self::outbox::Outbox;
-pub(crate) use self::outbox::{awaits_commit, lasting_part};
+pub(crate) use self::outbox::{MOST_GROWTHS, awaits_commit, lasting_part};
 use self::restore::{Fetch, Restore};
 pub use self::states::Split;
 use self::upload::{Sent, Uploads};
@@ -109,6 +109,7 @@ pub(crate) struct Worker {
     /// When a leader was last heard.
     led_at: Time,
     output_gap: Time,
+    last_to_fetch: RunId,
 }
 
 impl Worker {
@@ -122,6 +123,7 @@ impl Worker {
             access: Access::new(id),
             led_at: 0,
             output_gap: SHORTEST_OUTPUT_GAP,
+            last_to_fetch: 0,
         }
     }
 
@@ -329,6 +331,21 @@ impl Worker {
         }
     }
 
+    /// Offers the room for fetches to each restore, starting after the one that last took any.
+    fn fetch_in_turn(&mut self, io: &mut Io) {
+        let last = self.last_to_fetch;
+        for is_later in [true, false] {
+            for (&id, run) in self.runs.iter_mut().filter(|(id, _)| (**id > last) == is_later) {
+                let Phase::Restoring(restore) = &mut run.phase else { continue };
+                if restore.fetch(io, id, &self.budget, &mut self.requests) {
+                    self.last_to_fetch = id;
+                } else if restore.is_delivered() {
+                    run.arm(io, id);
+                }
+            }
+        }
+    }
+
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
         while io.now >= self.led_at + ORPHAN_TIMEOUT
@@ -355,11 +372,9 @@ impl Worker {
                 }
                 run.try_to_start(io, id, &self.budget);
             }
-            if let Phase::Restoring(restore) = &mut run.phase
-                && restore.fetch(io, id, &self.budget, &mut self.requests)
-            {
-                run.arm(io, id);
-            }
+        }
+        self.fetch_in_turn(io);
+        for (&id, run) in &mut self.runs {
             run.advance_light(io, id, &mut self.parts);
             if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);

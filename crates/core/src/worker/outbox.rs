@@ -10,6 +10,11 @@ use kahn_protocol::ledger::Segment;
 use kahn_protocol::limits::HUNG;
 use kahn_protocol::time::Time;
 
+/// A finding goes into one record of the log, so it has at most this many growths. It ends sooner once their cycles have
+/// named so many processes.
+pub(crate) const MOST_GROWTHS: usize = 100;
+const MOST_NAMES: usize = 1000;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Keep {
     /// It answers a question, or is repeated while it is true.
@@ -80,11 +85,26 @@ impl Outbox {
                 self.push(News::Output(output, vec![]));
                 self.push(News::Output(None, ended));
             }
-            news => {
-                self.last_number += 1;
-                self.unsent.push((self.last_number, news));
+            News::Notice(Notice::Finding(Finding::Grew(growths))) => {
+                let mut growths = growths.into_iter().peekable();
+                while growths.peek().is_some() {
+                    let (mut some, mut names) = (vec![], 0);
+                    while let Some(grew) =
+                        growths.next_if(|_| some.len() < MOST_GROWTHS && names < MOST_NAMES)
+                    {
+                        names += grew.cycle.len();
+                        some.push(grew);
+                    }
+                    self.number(News::Notice(Notice::Finding(Finding::Grew(some))));
+                }
             }
+            news => self.number(news),
         }
+    }
+
+    fn number(&mut self, news: News) {
+        self.last_number += 1;
+        self.unsent.push((self.last_number, news));
     }
 
     pub fn take_unsent(&mut self) -> Vec<(u64, News)> {
@@ -136,5 +156,31 @@ impl Outbox {
 
     pub fn note_checkpoint(&mut self, ordered: u64) {
         self.kept.retain(|(_, news)| !matches!(keep(news), Keep::ForCheckpoint(of) if of < ordered));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_protocol::finding::Grew;
+    use kahn_protocol::ledger::GrowthReason;
+
+    use super::*;
+
+    #[test]
+    fn a_burst_of_growths_is_told_in_parts_with_numbers_of_their_own() {
+        for (cycle, parts) in [(4, 25), (500, 1250)] {
+            let (reason, cycle) = (GrowthReason::Predicted, vec![0; cycle]);
+            let first = Grew { channel: 0, from: 1, to: 2, reason, has_spilled: false, stalled: 0, cycle };
+            let growths = (0..2500).map(|channel| Grew { channel, ..first.clone() }).collect();
+            let mut outbox = Outbox::default();
+            outbox.push(News::Notice(Notice::Finding(Finding::Grew(growths))));
+            let (numbers, news): (Vec<_>, Vec<_>) = outbox.take_unsent().into_iter().unzip();
+            let told = news.into_iter().flat_map(|news| match news {
+                News::Notice(Notice::Finding(Finding::Grew(growths))) => growths,
+                _ => vec![],
+            });
+            assert!(told.map(|grew| grew.channel).eq(0..2500));
+            assert_eq!(numbers, Vec::from_iter(1..=parts));
+        }
     }
 }

@@ -94,7 +94,7 @@ impl Restore {
         }
     }
 
-    /// Asks for as much as there is room for. Returns whether everything has been delivered.
+    /// Asks for as much as there is room for. Returns whether it has asked for any.
     pub fn fetch(
         &mut self,
         io: &mut Io,
@@ -114,6 +114,7 @@ impl Restore {
             self.unasked = fetches(chunks.collect(), self.largest_fetch);
             self.assembling = Some((place, vec![0; size]));
         }
+        let before = self.in_flight;
         while self.in_flight < MOST_IN_FLIGHT
             && let Some(mut fetch) = self.unasked.pop_if(|_| budget.may_fetch())
         {
@@ -123,6 +124,10 @@ impl Restore {
             requests.ask(io, request, (run, Purpose::Fetch(fetch)));
             self.in_flight += 1;
         }
+        self.in_flight > before
+    }
+
+    pub fn is_delivered(&self) -> bool {
         self.is_idle() && self.large.is_empty()
     }
 

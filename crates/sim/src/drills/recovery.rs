@@ -60,7 +60,6 @@ fn a_move_to_a_spare_that_has_just_died_is_recovered() {
 
 /// The worker may fetch only one piece at a time, and one job has a great many.
 #[test]
-#[should_panic(expected = "the job does not get going")]
 fn a_restore_does_not_wait_for_the_whole_of_another() {
     let small = Pipelines { tokens_a_second: 1, ..Pipelines::light(1, 60) };
     let workloads = vec![Pipelines { count: 300, ..small }.workload(0), small.workload(1)];
