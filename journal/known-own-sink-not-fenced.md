@@ -11,11 +11,7 @@ Found by earlier testers (models): K16, K18 and K20.
 
 ## A small queue held such a sink to hundreds of rows a second
 
-- **Found by:** The control of `tests/bugs/operator/upgrade_swaps_own_file_kinds_for_built_in_ones.py`, which timed out. That script is the test.
-- **Cause:** A permit covers only tokens that have arrived, so the sink got one queueful for each commit: 51 rows a second with a queue of one token, on a crowded machine.
-- **Fix:** When a permit comes that covers most of a full queue, and is less than four commits' worth of work, the queue's share is quadrupled, as slack.
-- **What failed:** At first it did so with no event, and the simulator found stated capacities that grew in silence. It is now a `grow` event, with the reason `log`.
-- **Cost:** That queue can pass its stated capacity, by up to 16 MiB of the discretionary part. There is no other way to keep K18: a token must wait somewhere between being summed and being written, and the rate is what waits there over the time of a commit.
+That has [a file of its own](regression-own-sink-is-slow.md).
 
 ## `stop` and `set` hung after a recovery, if the sink seldom read one of its inputs
 

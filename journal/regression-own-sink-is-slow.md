@@ -1,7 +1,12 @@
-# A user's sink behind a small queue is very slow
+# A user's sink behind a small queue was very slow
 
 - **Found by:** CI, after users' sinks were made to read only what the log has.
 - **How it showed:** With a queue of 200 bytes, two jobs had copied under a quarter of 300,000 lines when their two minutes were over.
 - **Cause:** Such a sink waits for a commit for each queueful.
-- **Fix:** None has been tried yet. The wait keeps a replaced worker from writing wrong rows, so it stays; the queue before such a sink could grow instead.
-- **Test:** `tests/bugs/operator/upgrade_swaps_own_file_kinds_for_built_in_ones.py`, unchanged, and now expected to fail. Until it passes, it no longer guards [its own bug](operator-upgrade-swaps-own-kinds.md).
+- **First fix:** The queue grew, past a stated capacity, with a `grow` event and an exception to the promise that such a capacity never grows for backpressure. A reviewer (a model) found that weaker promise.
+  A drill then showed that it also grew once before a slow sink, which had yet to be timed. And it stayed large after a sink had slowed down.
+- **Fix:** The tokens that wait for the log are the sink's own intake, as a stored sink's bytes that wait for the store are its output. It widens only for a sink that has been timed and is waiting for the log,
+  and narrows when the sink slows down. The promise and the simulator's check of growths are as before, and the event's reason `log` is gone.
+- **Tests:** `tests/bugs/operator/upgrade_swaps_own_file_kinds_for_built_in_ones.py`, unchanged, and the drills in `crates/sim/src/drills/own_sinks.rs`.
+- **Cost:** The intake lies in the same queue as the channel's tokens, and a fast sink's writer still gets ahead of it by more than the stated capacity. That cannot be avoided at this speed: a token must wait somewhere
+  between being summed and being written, and the rate is what waits there over the time of a commit.

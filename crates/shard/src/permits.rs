@@ -2,11 +2,11 @@
 //!
 //! A worker that was paused or cut off cannot know that its run has been replaced, but the log takes nothing from that
 //! run. [`Channels`](crate::channels::Channels) keeps what each sink may read; here the shard asks and is answered.
+//!
+//! Tokens wait for their permit in the sink's *intake*, as a stored sink's bytes wait for the store in its output. It shares
+//! its input's queue, but is no part of the channel's capacity: it follows the pace of the sink, and not of the writer.
 
-use kahn_protocol::budget::Claim;
 use kahn_protocol::directive::{Notice, Permit};
-use kahn_protocol::finding::{Finding, Grew};
-use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::time::{Clock, SECOND, Time};
 
 use crate::index::{ProcessIndex, QueueIndex};
@@ -16,8 +16,9 @@ use crate::{Phase, Shard};
 /// Leave to start afresh is good for this long after it was asked for, which is less than it takes to replace a silent
 /// worker. It doubles whenever the log was slower than that.
 const FRESH_FOR: Time = SECOND;
-/// A sink's queues get more room until a queueful keeps it busy for this many waits for the log.
+/// A sink's intake widens until it keeps the sink busy for this many waits for the log, and narrows if it would for that many.
 const WAITS_OF_WORK: u64 = 4;
+const MOST_WAITS_OF_WORK: u64 = 32;
 /// How long tokens that no run has read may keep a replay from being over.
 const LONGEST_WAIT_TO_COMPARE: Time = 5 * SECOND;
 
@@ -71,7 +72,7 @@ impl Shard {
 
     pub(crate) fn take_permit(&mut self, permit: Permit) {
         (self.permits.is_asking, self.permits.last) = (false, Some(permit.asked_at));
-        // One long wait is an outage, which no queue grows for.
+        // One long wait is an outage, which no intake widens for.
         let waited = self.now - permit.asked_at;
         let wait = std::mem::replace(&mut self.permits.waited, waited).min(waited);
         for (id, consumed) in permit.sinks {
@@ -91,28 +92,34 @@ impl Shard {
             (queue, until.saturating_sub(self.channels.queue(queue).head()))
         };
         let unread = Vec::from_iter(process.inputs().zip(permitted).map(unread));
-        let firings = |&(queue, tokens): &(QueueIndex, u64)| {
-            tokens / u64::from(self.channels[queue].footprint.read_tokens.max(1))
-        };
-        let work = unread.iter().map(firings).max().unwrap_or(0).saturating_mul(process.firing_time);
-        for (queue, tokens) in unread.into_iter().filter(|_| work < WAITS_OF_WORK * wait) {
-            let from = self.channels[queue].share;
+        let work = unread.iter().map(|&(queue, tokens)| self.time_to_read(index, queue, tokens)).max();
+        // Its firings have been timed only once it has read some tokens, and come back for more.
+        let is_held_back = process.wait == Wait::Saving
+            && self.channels.has_read_lately(process.output(0))
+            && work < Some(WAITS_OF_WORK * wait);
+        for (queue, tokens) in unread.into_iter().filter(|_| is_held_back) {
             if 2 * tokens >= self.channels.queue(queue).len()
                 && self.capacity.widen_if_full(&mut self.channels, queue)
             {
-                self.note_growth_for_log(queue, from, wait);
+                self.note_room(queue);
             }
         }
     }
 
-    fn note_growth_for_log(&mut self, queue: QueueIndex, from: u64, stalled: Time) {
-        self.note_room(queue);
-        let end = &self.channels[queue];
-        let (channel, to, cycle) = (end.channel, end.share, vec![self.processes[end.owner()].id]);
-        let grew = Grew { channel, from, to, reason: GrowthReason::Log, has_spilled: false, stalled, cycle };
-        if self.capacity.is_stated(queue) {
-            self.outbox.notify(Notice::Finding(Finding::Grew(vec![grew])));
+    /// A sink that has slowed down gives its intake back, so that its writer is held to the capacity again.
+    fn narrow_intakes(&mut self, index: ProcessIndex) {
+        for queue in self.processes[index].inputs() {
+            let work = self.time_to_read(index, queue, self.channels.queue(queue).len());
+            if work > MOST_WAITS_OF_WORK * self.permits.waited {
+                let share = self.channels[queue].share - self.capacity.intake(queue).div_ceil(2);
+                self.capacity.shrink(&mut self.channels, queue, share);
+            }
         }
+    }
+
+    fn time_to_read(&self, index: ProcessIndex, queue: QueueIndex, tokens: u64) -> Time {
+        let firings = tokens / u64::from(self.channels[queue].footprint.read_tokens.max(1));
+        firings.saturating_mul(self.processes[index].firing_time)
     }
 
     /// Whether a process may fire, as far as permits go. If not, it waits for one.
@@ -152,7 +159,11 @@ impl Shard {
             } else if self.channels.check_permitted(output).is_err() {
                 return self.halt(Notice::Diverged(id));
             }
-            for (queue, tokens) in self.channels.unread_to_compare(output) {
+            let unread = self.channels.unread_to_compare(output);
+            if unread.is_empty() {
+                self.narrow_intakes(index);
+            }
+            for (queue, tokens) in unread {
                 self.make_room_to_compare(queue, tokens);
             }
             if self.channels.wait_to_compare(self.now, output) >= LONGEST_WAIT_TO_COMPARE {
@@ -161,7 +172,7 @@ impl Shard {
         }
     }
 
-    /// The queue may be smaller than it was in the earlier run.
+    /// The intake may be smaller than it was in the earlier run.
     fn make_room_to_compare(&mut self, index: QueueIndex, tokens: u64) {
         let (end, queue) = (&self.channels[index], self.channels.queue(index));
         let (from, each) = (end.share, queue.weight().div_ceil(queue.len().max(1)));
@@ -169,9 +180,9 @@ impl Shard {
         if end.is_channel()
             && 2 * queue.weight() > from
             && self.capacity.pinned(index) == 0
-            && self.capacity.raise_to(self.now, &mut self.channels, index, to, Claim::Spare)
+            && self.capacity.widen_to_compare(self.now, &mut self.channels, index, to - from)
         {
-            self.note_growth_for_log(index, from, 0);
+            self.note_room(index);
         }
     }
 

@@ -35,18 +35,13 @@ export function ofEvent({ event, grown, stages }) {
     ],
     spill: () => ["Spill", `${event.channel} went on to disk.`],
     grow: () => [
-      {
-        deadlock: "Deadlock broken",
-        starvation: "Starvation ended",
-        predicted: "Deadlock forestalled",
-        log: "Room while the log answers",
-      }[
+      { deadlock: "Deadlock broken", starvation: "Starvation ended", predicted: "Deadlock forestalled" }[
         event.reason
       ],
       `${event.channel} grew from ${bytes(event.from)} to ${bytes(event.to)}.`,
     ],
   }[event.event]();
-  const isCycle = "cycle" in event && !["starvation", "log"].includes(event.reason) && !isOpen(event);
+  const isCycle = "cycle" in event && event.reason !== "starvation" && !isOpen(event);
   const growths = Object.entries(grown)
     .sort(([, left], [, right]) => right[1] - left[1])
     .map(([channel, capacities]) => [channel, ...capacities.map(bytes)]);

@@ -27,8 +27,6 @@ pub enum GrowthReason {
     Starvation,
     /// Like queues had just proved to need it.
     Predicted,
-    /// Its tokens wait for the log before a user's sink reads them, which held that sink back.
-    Log,
 }
 
 /// The kinds of event. A `cycle` or `chain` lists processes, each waiting on the next.
@@ -151,7 +149,6 @@ impl fmt::Display for EventKind {
                     }
                     GrowthReason::Starvation => write!(f, "as it was starving {}", cycle[0]),
                     GrowthReason::Predicted => write!(f, "as like queues needed to"),
-                    GrowthReason::Log => write!(f, "as its tokens wait for the log"),
                 }
             }
             Self::Change { processes, values, at } => {

@@ -29,7 +29,7 @@ use crate::spill::Sizes;
 const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
-/// A queue whose tokens wait for the log grows by this factor, up to this share.
+/// A queue with a sink's [intake](crate::permits) widens by this factor, up to this share.
 const FACTOR_FOR_LOG: u64 = 4;
 const LARGEST_FOR_LOG: u64 = 16 << 20;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
@@ -415,7 +415,24 @@ impl Capacity {
         raised
     }
 
-    /// Gives slack to a queue whose tokens wait for the log, whatever its stated capacity. Returns whether it has.
+    /// The part of a share that is beside a stated capacity, for tokens that wait for the log. Such a queue has no other slack.
+    pub fn intake(&self, index: QueueIndex) -> u64 {
+        if self.is_stated(index) { self.grants[index].slack } else { 0 }
+    }
+
+    /// Widens a sink's intake for tokens that the log already has. Returns whether it has.
+    pub fn widen_to_compare(
+        &mut self,
+        now: Time,
+        channels: &mut Channels,
+        index: QueueIndex,
+        more: u64,
+    ) -> bool {
+        self.grants[index].watch_from(now);
+        self.raise_slack(channels, index, more, Claim::Spare)
+    }
+
+    /// Widens a sink's intake, if tokens fill it. Returns whether it has.
     pub fn widen_if_full(&mut self, channels: &mut Channels, index: QueueIndex) -> bool {
         let (end, budget) = (&channels[index], self.budget());
         let room = Rank::Other.room(budget.room_for(Claim::Unclaimed), discretionary(budget.limit()));
@@ -440,7 +457,11 @@ impl Capacity {
             self.widen_window(channels, index, more);
             return false;
         }
-        let is_added = self.set_share(channels, index, channels[index].share + more, Some(Claim::Unclaimed));
+        self.raise_slack(channels, index, more, Claim::Unclaimed)
+    }
+
+    fn raise_slack(&mut self, channels: &mut Channels, index: QueueIndex, more: u64, claim: Claim) -> bool {
+        let is_added = self.set_share(channels, index, channels[index].share + more, Some(claim));
         self.grants[index].slack += if is_added { more } else { 0 };
         is_added
     }

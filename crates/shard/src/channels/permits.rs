@@ -77,6 +77,11 @@ impl Channels {
         Ok(input.claim())
     }
 
+    /// Whether a sink had done so when it last asked.
+    pub fn has_read_lately(&self, output: QueueIndex) -> bool {
+        self.permitted(output).is_some_and(|(_, permitted)| permitted.asked.iter().any(|&(_, wish)| wish > 0))
+    }
+
     pub fn permit(&mut self, output: QueueIndex, positions: Vec<u64>) {
         if let Some(permitted) = self.input_sum(output).as_mut().and_then(|input| input.permitted.as_mut()) {
             permitted.until = positions;

@@ -108,9 +108,7 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> &'stati
     let was_still = std::mem::replace(still_rises, still_rises.saturating_sub(1)) > 0;
     assert!(to > from, "channel {channel} grew from {from} to {to}");
     judge_headway(picture, grew);
-    let GraphChannel { writer, reader, .. } = picture.graph.channel(channel);
-    let held_up = if reason == GrowthReason::Log { reader } else { writer };
-    assert!(grew.cycle.contains(held_up) || reason == GrowthReason::Predicted);
+    assert!(grew.cycle.contains(&picture.graph.channel(channel).writer) || reason == GrowthReason::Predicted);
     let cycle = from_least(grew.cycle.clone());
     match reason {
         GrowthReason::Deadlock => {
@@ -150,15 +148,6 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> &'stati
                 picture.proved.iter().filter(|&&other| are_alike(picture.graph, [channel, other])).count();
             assert!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} like it");
             "growths: predicted"
-        }
-        GrowthReason::Log => {
-            let kind = &picture.graph.process(grew.cycle[0]).kind;
-            assert_eq!(
-                kind, "outside",
-                "channel {channel} grew for the log, which its reader does not wait for"
-            );
-            assert!(to <= from.max(16 << 20), "channel {channel} grew to {to} for the log");
-            "growths: for the log"
         }
     }
 }

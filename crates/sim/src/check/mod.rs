@@ -152,6 +152,9 @@ impl<'a> Checker<'a> {
     pub fn observe(&mut self, now: Time, run: RunId, shard: &Shard) {
         if self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
+            if let widenings @ 1.. = std::mem::take(&mut self.picture(run).widenings) {
+                self.tally.add("widenings of a sink's intake", widenings);
+            }
         }
     }
 

@@ -4,6 +4,7 @@ mod delays;
 mod detection;
 mod growth;
 mod mends;
+mod own_sinks;
 mod recovery;
 mod rescues;
 mod stops;

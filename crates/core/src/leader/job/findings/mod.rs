@@ -72,7 +72,7 @@ impl Findings {
         let now = scope.io.now;
         match finding {
             Finding::Grew(growths) => {
-                for grew in growths.iter().filter(|grew| grew.reason != GrowthReason::Log) {
+                for grew in &growths {
                     self.backlogs.note(describe, grew);
                     let class = classes[grew.channel as usize];
                     if grew.reason == GrowthReason::Deadlock
