@@ -294,6 +294,10 @@ pub(crate) fn measure_unused(budget: &Budget) {
         // What the allocator keeps for reuse is unused too, but only shows once it is given back.
         if budget.room_for(Claim::Needed) < budget.limit() / 16 && gauge.purged_at.elapsed() >= PURGE_GAP {
             collect(true);
+            // So is code that has run once, however much of it this build has.
+            if gauge.read().is_some_and(|(_, files)| files > WARM_CODE_BYTES) {
+                gauge.drop_code();
+            }
             gauge.purged_at = Instant::now();
         }
         let sizes = gauge.look(0).and_then(|_| gauge.read());
