@@ -119,8 +119,9 @@ impl Archive {
         self.files[&sink].differs()
     }
 
-    /// Takes a sink's next bytes. They go over any that an interrupted export left unsynced.
-    pub fn add(&mut self, sink: ProcessId, mut bytes: &[u8]) -> Result<()> {
+    /// Takes a sink's next bytes. They go over any that an interrupted export left unsynced, even equal ones: after a
+    /// sync has failed, the file shows bytes that no later sync would write.
+    pub fn add(&mut self, sink: ProcessId, bytes: &[u8]) -> Result<()> {
         let file = self.files.get_mut(&sink).context("the sink has no file")?;
         let handle = match self.open.take_if(|(last, _)| *last == sink) {
             Some((_, handle)) => handle,
@@ -132,8 +133,7 @@ impl Archive {
         } else {
             let mut held = vec![0; file.end.saturating_sub(file.next).min(bytes.len() as u64) as usize];
             handle.read_exact_at(&mut held, file.next - file.first)?;
-            bytes = bytes.strip_prefix(&held[..]).ok_or_else(|| file.differs())?;
-            file.next += held.len() as u64;
+            ensure!(bytes.starts_with(&held), file.differs());
         }
         handle
             .write_all_at(bytes, file.next - file.first)

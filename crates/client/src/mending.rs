@@ -66,6 +66,13 @@ impl Client {
     async fn graph(&self, job: &Job, registry: &Registry) -> Result<Graph> {
         if let Some(mut graph) = self.stored_graph(job).await? {
             job.submission.use_stand_ins(&mut graph, registry);
+            // Earlier releases stored no types.
+            if graph.channels.iter().all(|channel| channel.element.is_none())
+                && let Ok(again) = job.submission.resolve(&self.network(job).await?, registry)
+                && again.channels.len() == graph.channels.len()
+            {
+                graph.channels.iter_mut().zip(again.channels).for_each(|(own, it)| own.element = it.element);
+            }
             return Ok(graph);
         }
         job.submission

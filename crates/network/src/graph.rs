@@ -117,6 +117,16 @@ pub struct GraphChannel {
     /// Checksums of the declared names of its output and its input. Earlier releases stored none.
     #[serde(default)]
     pub port_names: Option<[u32; 2]>,
+    /// A checksum of the type of its tokens, unless they are plain bytes. Earlier releases stored none.
+    #[serde(default)]
+    pub element: Option<u32>,
+}
+
+impl GraphChannel {
+    /// Whether the tokens of one would be misread in the other.
+    pub fn has_other_type_than(&self, other: &Self) -> bool {
+        self.element.zip(other.element).is_some_and(|(own, other)| own != other)
+    }
 }
 
 impl Graph {

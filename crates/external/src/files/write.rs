@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use kahn_process::engine::{JobRun, Scope};
 use kahn_process::prelude::*;
 use kahn_process::{SAVED, Temporary};
+use rustix::fs::{Advice, fadvise};
 
 use super::label::Label;
 
@@ -115,6 +116,10 @@ impl WriteFile {
         output.note_witness(progress.written - tail.len() as u64, &tail);
         if !is_new || output.file.metadata()?.len() == 0 {
             output.label = Some(Label::put(&output.real_path, self.run.clone(), earlier.as_ref())?);
+        } else {
+            // It is compared with what is on the disk, and not with what a failed sync has left in the cache.
+            output.file.sync_data()?;
+            fadvise(&output.file, 0, None, Advice::DontNeed)?;
         }
         let noted = output.label.as_ref().map_or(Ok(0), Label::end)?;
         Ok(Output { found: noted.max(output.file.metadata()?.len()), ..output })
@@ -122,12 +127,13 @@ impl WriteFile {
 }
 
 impl Output {
-    /// Compares a token with what is in its place, and adds the rest of it.
+    /// Compares a token with what is in its place, and writes it. In a file of its own it does so even if they are equal:
+    /// after a sync has failed, the file shows bytes that no later sync would write.
     fn write(&mut self, run: &JobRun, offset: u64, token: &[u8]) -> Result<()> {
         let (length, end) = (self.length_from(offset)?, offset + token.len() as u64);
         let mut old = vec![0; (length.min(end) - offset) as usize];
         self.file.read_exact_at(&mut old, offset)?;
-        if old == token {
+        if old == token && self.label.is_none() {
             self.note_witness(offset, token);
             return Ok(());
         }
@@ -263,6 +269,19 @@ impl Kind for WriteFile {
 
     fn left_to_replay(&self, progress: &Progress) -> u64 {
         self.output.as_ref().map_or(0, |output| output.found.saturating_sub(progress.written))
+    }
+
+    fn may_have_gone_beyond(&self, progress: &Progress) -> bool {
+        let real_path = kahn_network::real_path(&self.path);
+        match Label::of(&real_path) {
+            Ok(Some(label)) => {
+                let ends = [label.end(), real_path.metadata().map(|file| file.len())];
+                ends.iter().any(|end| !end.as_ref().is_ok_and(|&end| end <= progress.written))
+            }
+            // Nothing is written before the label is there, if this machine would see one.
+            Ok(None) => progress.written > 0 || !real_path.with_file_name("").is_dir(),
+            Err(_) => true,
+        }
     }
 
     /// No checkpoint passes a token until this has returned.

@@ -118,6 +118,10 @@ impl Process for Checked {
         self.process.left_to_replay()
     }
 
+    fn may_have_gone_beyond(&self) -> bool {
+        self.process.may_have_gone_beyond()
+    }
+
     fn sync(&mut self) -> Result<()> {
         // A kind with a `sync` writes outside the store, where a trial would do harm.
         let writes_outside = self.heap.measure(|| is_defined(|| self.process.sync()))?;

@@ -10,7 +10,7 @@ mod topology;
 use std::fmt::Display;
 
 use foldhash::{HashMap, HashMapExt};
-use kahn_process::{Declaration, PortCounts, Registry, Role};
+use kahn_process::{Declaration, Element, PortCounts, Registry, Role};
 
 use self::params::Declarer;
 use self::ports::{End, Side, Wire};
@@ -189,6 +189,10 @@ impl<'a> Resolver<'a> {
                 feedback: false,
                 on_cycle: false,
                 port_names: Some([output.name, input.name].map(|name| crc32fast::hash(name.as_bytes()))),
+                element: flows
+                    .element(index)
+                    .or(Some(input.element).filter(|&read| read != u8::TYPE))
+                    .map(|name| crc32fast::hash(name.as_bytes())),
             }
         };
         let process = |&index: &usize| {

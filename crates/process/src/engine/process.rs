@@ -96,6 +96,9 @@ pub trait Process: Send {
     /// Calls [`Kind::left_to_replay`].
     fn left_to_replay(&self) -> u64;
 
+    /// Calls [`Kind::may_have_gone_beyond`].
+    fn may_have_gone_beyond(&self) -> bool;
+
     /// Calls [`Kind::sync`].
     fn sync(&mut self) -> Result<()>;
 
@@ -281,6 +284,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn left_to_replay(&self) -> u64 {
         self.kind.left_to_replay(&self.state)
+    }
+
+    fn may_have_gone_beyond(&self) -> bool {
+        self.kind.may_have_gone_beyond(&self.state)
     }
 
     fn sync(&mut self) -> Result<()> {

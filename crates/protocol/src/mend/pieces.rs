@@ -80,6 +80,11 @@ impl Difference<'_> {
                 "{} holds tokens of its old size; try again when it is empty",
                 describe(channel)
             );
+            ensure!(
+                !old.has_other_type_than(new),
+                "{} holds tokens of its old type; try again when it is empty",
+                describe(channel)
+            );
             let process = if entry.process == old.reader { new.reader } else { new.writer };
             let entry =
                 PieceEntry { process, tokens: Some(TokenSpan { channel, ..span.clone() }), ..entry.clone() };
@@ -94,8 +99,8 @@ impl Difference<'_> {
     }
 
     fn check_sinks(&self, job: &Job, snapshots: &Snapshots) -> Result<()> {
-        let affected = self.affected.iter().filter_map(|&id| self.before[id as usize]);
-        for id in affected.filter(|&id| self.old.graph.process(id).role == Role::Sink) {
+        let affected = self.affected.iter().filter_map(|&new| Some((self.before[new as usize]?, new)));
+        for (id, new) in affected.filter(|&(id, _)| self.old.graph.process(id).role == Role::Sink) {
             let (sink, snapshot) = (job.sink(id), snapshots.get(&id));
             let read = |port: usize| snapshot.map_or(0, |snapshot| snapshot.inputs[port].position);
             let mut consumed =
@@ -106,11 +111,28 @@ impl Difference<'_> {
             if sink.position != snapshot.map(|snapshot| snapshot.written).unwrap_or_default()
                 || sink.ending.is_some()
                 || consumed.any(|(port, &position)| position > read(port))
+                || self.is_ahead_outside(job, new, snapshot)
             {
                 bail!(Unaligned(format!("sink `{}` has saved more since", sink.name)));
             }
         }
         Ok(())
+    }
+
+    /// Whether a sink that stays as it is may have written more outside the store, of which the log hears only later.
+    fn is_ahead_outside(&self, job: &Job, id: ProcessId, snapshot: Option<&Snapshot>) -> bool {
+        let (new, old) = (self.new.graph.process(id), self.old_process(id).expect("it stays"));
+        let stands_still = job.started_run == 0 || job.pause.as_ref().is_some_and(|pause| pause.is_ready);
+        if stands_still || self.afresh.contains(&id) || old.params != new.params {
+            return false;
+        }
+        let ask = |kind: &kahn_process::KindEntry| {
+            let mut instance = (kind.instantiate)(&new.params)?;
+            snapshot.map(|snapshot| instance.restore(&snapshot.state)).transpose()?;
+            Ok(instance.may_have_gone_beyond())
+        };
+        // A state that cannot be read is refused later, with better advice.
+        self.registry.get(&new.kind).is_some_and(|kind| guarded(|| ask(kind)).unwrap_or(false))
     }
 
     /// Where a new channel's writer and its reader stand.
@@ -235,8 +257,8 @@ impl Difference<'_> {
             old.state.clone()
         };
         ensure!(
-            old.ending.is_some() || !self.may_hold_larger_tokens(id) || state == self.state(new, None)?,
-            "it may hold a token of the old size; add `--afresh {}` to do without that",
+            old.ending.is_some() || !self.may_hold_unfit_tokens(id) || state == self.state(new, None)?,
+            "it may hold a token of the old size or type; add `--afresh {}` to do without that",
             new.name
         );
         Ok(Some(Snapshot {
@@ -249,15 +271,16 @@ impl Difference<'_> {
         }))
     }
 
-    /// Whether a process that stays keeps tokens in its state, and those of one of its inputs become smaller.
-    fn may_hold_larger_tokens(&self, id: ProcessId) -> bool {
+    /// Whether a process that stays keeps tokens in its state, and those of one of its inputs become smaller, or of another type.
+    fn may_hold_unfit_tokens(&self, id: ProcessId) -> bool {
         let (new, old) = (self.new.graph.process(id), self.old_process(id).expect("it stays"));
-        let shrinks = |(&old, &new): (&ChannelId, &ChannelId)| {
-            self.new.graph.channel(new).sizes.largest < self.old.graph.channel(old).sizes.largest
+        let changes = |(&old, &new): (&ChannelId, &ChannelId)| {
+            let (old, new) = (self.old.graph.channel(old), self.new.graph.channel(new));
+            new.sizes.largest < old.sizes.largest || old.has_other_type_than(new)
         };
         let declare =
             |kind: &kahn_process::KindEntry| guarded(|| (kind.declare)(&new.params, new.port_counts())).ok();
-        old.inputs.iter().zip(&new.inputs).any(shrinks)
+        old.inputs.iter().zip(&new.inputs).any(changes)
             && self
                 .registry
                 .get(&new.kind)

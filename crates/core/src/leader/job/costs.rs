@@ -303,6 +303,7 @@ mod tests {
             feedback: true,
             on_cycle: true,
             port_names: None,
+            element: None,
         };
         let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
         let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };

@@ -21,9 +21,9 @@ pub(super) struct Joins {
     /// The processes on the way from a live source to a join with a generator, upstream first.
     order: Vec<ProcessId>,
     last: BTreeMap<ProcessId, Standing>,
-    /// When and how each was first seen at its marks, and what it had written when it had passed them.
-    arrived: BTreeMap<ProcessId, (Time, Standing)>,
-    marks: BTreeMap<ProcessId, Vec<u64>>,
+    /// By place in that order: when and how it was first seen at its marks, and what it had written when it had passed them.
+    arrived: BTreeMap<usize, (Time, Standing)>,
+    marks: BTreeMap<usize, Vec<u64>>,
     /// The sum of the sources' positions.
     generated: u64,
     /// The time of the last survey, and for how long the input has been passed over.
@@ -33,26 +33,47 @@ pub(super) struct Joins {
     tell_at: Option<Time>,
 }
 
-/// Writers come before their readers, but for feedback.
+/// Writers come before their readers, but where the input comes back in a loop. If it may also enter that loop at another
+/// place, all from there on come a second time.
 fn on_the_way(graph: &Graph) -> Vec<ProcessId> {
     let sources = (0..).zip(&graph.processes).filter(|(_, process)| process.inputs.is_empty());
     let (live, generators): (Vec<_>, Vec<_>) =
         sources.partition(|(_, it)| matches!(it.role, Role::Live { .. }));
     let [fed, generated] =
-        [live, generators].map(|sources| graph.downstream_of(sources.iter().map(|it| it.0)));
-    let joins = fed.intersection(&generated).filter(|&&id| graph.process(id).inputs.len() > 1);
+        [&live, &generators].map(|sources| graph.downstream_of(sources.iter().map(|it| it.0)));
+    let joins = fed.intersection(&generated).copied().filter(|&id| graph.process(id).inputs.len() > 1);
+    let way = graph.upstream_of(joins);
+    let readers = |id| graph.process(id).outputs.iter().map(|&output| graph.channel(output).reader);
     let (mut order, mut seen) = (vec![], BTreeSet::new());
-    let mut pending = Vec::from_iter(joins.map(|&id| (id, false)));
-    while let Some((id, is_ready)) = pending.pop() {
-        if is_ready {
+    let mut pending = Vec::from_iter(live.iter().map(|it| (it.0, false)));
+    while let Some((id, is_done)) = pending.pop() {
+        if is_done {
             order.push(id);
-        } else if seen.insert(id) {
+        } else if way.contains(&id) && seen.insert(id) {
             pending.push((id, true));
-            let writers = graph.process(id).inputs.iter().map(|&input| graph.channel(input).writer);
-            pending.extend(writers.filter(|writer| fed.contains(writer)).map(|writer| (writer, false)));
+            pending.extend(readers(id).map(|reader| (reader, false)));
         }
     }
-    order
+    order.reverse();
+
+    let places = BTreeMap::from_iter(order.iter().copied().zip(0_usize..));
+    let writers = |id| {
+        let all = graph.process(id).inputs.iter().map(|&input| graph.channel(input).writer);
+        all.filter(|writer| places.contains_key(writer))
+    };
+    let has_side_entry = |&first: &ProcessId| {
+        let mut pending = Vec::from_iter(writers(first).filter(|writer| places[writer] > places[&first]));
+        let mut seen = BTreeSet::from([first]);
+        while let Some(id) = pending.pop() {
+            if places[&id] < places[&first] {
+                return true;
+            }
+            pending.extend(seen.insert(id).then(|| writers(id)).into_iter().flatten());
+        }
+        false
+    };
+    let again = graph.downstream_of(order.iter().copied().filter(has_side_entry));
+    order.iter().chain(order.iter().filter(|id| again.contains(id))).copied().collect()
 }
 
 impl Joins {
@@ -72,7 +93,8 @@ impl Joins {
     }
 
     pub fn watched(&self) -> Vec<ProcessId> {
-        self.order.clone()
+        let mut seen = BTreeSet::new();
+        self.order.iter().copied().filter(|&id| seen.insert(id)).collect()
     }
 
     /// Takes a survey's answers, and returns whether the generators must go on.
@@ -84,7 +106,7 @@ impl Joins {
         sources: &[(ProcessId, u64)],
     ) -> bool {
         // It may be a survey that was ordered before the stop.
-        if found.len() < self.order.len() {
+        if found.len() < self.watched().len() {
             return true;
         }
         let (found, now) = (BTreeMap::from_iter(found), scope.io.now);
@@ -140,27 +162,25 @@ impl Joins {
         graph: &Graph,
         found: &BTreeMap<ProcessId, Standing>,
     ) -> (bool, Vec<ChannelId>) {
-        let (mut before, mut passed, mut unread) = (BTreeSet::new(), BTreeSet::new(), vec![]);
-        for &id in &self.order {
+        let (mut before, mut passed, mut unread) = (BTreeMap::new(), BTreeSet::new(), vec![]);
+        for (place, &id) in self.order.iter().enumerate() {
             let (own, inputs) = (&found[&id], &graph.process(id).inputs);
             let mut has_arrived = !inputs.is_empty();
             for (&input, &read) in inputs.iter().zip(&own.read) {
                 let (writer, port) = (graph.channel(input).writer, graph.channel(input).writer_port as usize);
-                if !before.contains(&writer) || own.is_over {
-                    continue;
-                }
+                let Some(earlier) = before.get(&writer).filter(|_| !own.is_over) else { continue };
                 let mark = match found[&writer].is_over {
                     true => Some(u64::MAX),
-                    false => passed.contains(&writer).then(|| self.marks[&writer][port]),
+                    false => passed.contains(earlier).then(|| self.marks[earlier][port]),
                 };
                 has_arrived &= mark.is_some_and(|mark| read >= mark);
                 if read < found[&writer].written[port].min(mark.unwrap_or(u64::MAX)) {
                     unread.push(input);
                 }
             }
-            before.insert(id);
+            before.insert(id, place);
             let has_gone_on = has_arrived && {
-                let (since, then) = self.arrived.entry(id).or_insert_with(|| (now, own.clone()));
+                let (since, then) = self.arrived.entry(place).or_insert_with(|| (now, own.clone()));
                 match inputs.len() {
                     1 => own.is_idle || own.read != then.read,
                     // A join may hold the last token in its state, until its other inputs have theirs.
@@ -170,12 +190,12 @@ impl Joins {
                     }
                 }
             };
-            if own.is_over || has_gone_on || has_arrived && self.marks.contains_key(&id) {
-                self.marks.entry(id).or_insert_with(|| own.written.clone());
-                passed.insert(id);
+            if own.is_over || has_gone_on || has_arrived && self.marks.contains_key(&place) {
+                self.marks.entry(place).or_insert_with(|| own.written.clone());
+                passed.insert(place);
             } else if !has_arrived {
-                self.arrived.remove(&id);
-                self.marks.remove(&id);
+                self.arrived.remove(&place);
+                self.marks.remove(&place);
             }
         }
         (passed.len() == self.order.len(), unread)

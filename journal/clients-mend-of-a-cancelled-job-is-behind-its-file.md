@@ -1,0 +1,15 @@
+# A mend of a cancelled job came before what its `write_file` had written
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A job was cancelled just after it had written a batch, and mended. Zeros in the file were overwritten with exit 0, and other bytes failed the job.
+
+**Cause.** The mend judged the checkpoint by the log, which hears of a `write_file`'s progress only later.
+
+**Fix.** The mend asks each affected sink whether its output may have gone beyond its state. `write_file` looks at its label, and says yes if the client cannot see the file. The job then replays to a stand first.
+
+**Test.** `clients/mend_of_a_cancelled_job_is_behind_its_file`.
+
+**Not chosen.** Always replaying first would refuse the mend of a job whose `write_file` itself fails, or whose old build is gone.
+
+**Limit**, from the code. A worker that is cut off, and still writes after the mend has looked, is not seen.
