@@ -7,6 +7,7 @@ import enum
 import os
 import subprocess
 import sys
+import types
 
 import numpy as np
 import pytest
@@ -103,13 +104,34 @@ def test_a_stage_has_the_settings_that_it_was_packed_with_and_no_others():
     assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (coarse, fine)] == [0.33, 1 / 3]
 
 
-@pytest.mark.xfail(reason="only the settings of NumPy and `decimal` are sent", strict=True)
 def test_a_setting_of_another_package_is_sent():
     from astropy import cosmology
 
     with cosmology.default_cosmology.set("WMAP5"):
         code = pack(stage_of(lambda: [cosmology.default_cosmology.get().H0.value]))[0]
     assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == cosmology.WMAP5.H0.value
+
+
+def test_a_cosmology_of_a_stages_own_is_no_other_stages():
+    from astropy import cosmology
+
+    stage = stage_of(lambda: [cosmology.default_cosmology.get().H0.value])
+    with cosmology.default_cosmology.set(cosmology.FlatLambdaCDM(H0=50, Om0=0.3)):
+        own = Instance(pack(stage)[0])
+    usual = Instance(pack(stage)[0])
+    assert not usual.code.settings
+    written = [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (own, usual)]
+    assert written == [50, cosmology.Planck18.H0.value]
+
+
+@pytest.mark.xfail(reason="only the settings that kahn knows of are sent", strict=True)
+def test_a_setting_that_kahn_does_not_know_is_sent():
+    from astropy import coordinates
+
+    with coordinates.galactocentric_frame_defaults.set("pre-v4.0"):
+        stage = stage_of(lambda: [coordinates.Galactocentric().galcen_distance.value])
+        code = pack(stage)[0]
+    assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == 8.3
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -189,7 +211,6 @@ def closure(function):
     return [cell.cell_contents for cell in function.__closure__ or ()]
 
 
-@pytest.mark.xfail(reason="the object comes back as the constant, and the array as a copy", strict=True)
 def test_an_object_and_the_state_go_on_sharing_an_array():
     class Scaler:
         def __init__(self):
@@ -202,6 +223,52 @@ def test_an_object_and_the_state_go_on_sharing_an_array():
     instance.state.scaler, instance.state.gains = instance.stage.scaler, instance.stage.scaler.gains
     instance.restore(instance.save())
     assert instance.state.scaler.gains is instance.state.gains
+
+
+@pytest.mark.parametrize("changed_at", range(4))
+def test_what_a_state_shares_with_an_object_is_changed_as_in_plain_python(changed_at):
+    class Antenna:
+        def __init__(self):
+            self.gains = np.arange(6.0).reshape(2, 3)
+            self.more = {"flags": [1], "seen": {3, 11}, "delays": np.asfortranarray(np.ones((2, 2)))}
+
+    class Array:
+        def __init__(self):
+            self.first = Antenna()
+
+    class Calibrate(kahn.Stage):
+        out = kahn.Out(np.float64, most=64)
+
+        def __init__(self):
+            self.array = Array()
+
+        def start(self, state):
+            first, state.array, state.firing = self.array.first, self.array, 0
+            state.column, state.delays = first.gains[:, 1], first.more["delays"][1]
+            state.flags, state.seen = first.more["flags"], first.more["seen"]
+
+        def step(self, state):
+            is_itself = state.firing > changed_at or state.array is self.array
+            if state.firing >= changed_at:
+                state.column += 1
+                state.delays *= 2
+                state.flags.append(2)
+                state.seen.add(state.firing)
+            state.firing += 1
+            gains, more = state.array.first.gains, state.array.first.more
+            return [is_itself, *gains.flat, *more["delays"].flat, *more["flags"], len(more["seen"])]
+
+        def fire(self, state):
+            self.out.write(self.step(state))
+
+    code, saved = pack(Calibrate())[0], None
+    (plain := Calibrate()).start(state := types.SimpleNamespace())
+    for _ in range(5):
+        (instance := Instance(code)).open()
+        if saved:
+            instance.restore(saved)
+        assert np.frombuffer(instance.fire_apart([])[0][1]).tolist() == plain.step(state)
+        instance.check_saved(saved := instance.save())
 
 
 def test_a_restored_table_is_looked_up_by_its_index():

@@ -20,13 +20,15 @@ class Arrays:
     """Reduces the arrays of one pickle. Which of them share memory is known only at its end, so if any do, it is
     made again with `again`. They then share it after a restore too, with the same strides."""
 
-    def __init__(self, shared: dict[int, Array] | None = None) -> None:
+    def __init__(self, shared: dict[int, Array] | None = None, named: dict[int, Array] | None = None) -> None:
+        """The pickle only refers to the `named` arrays, so their views need no values."""
         # All are by the `id` of an array that owns memory.
-        self._shared = shared or {}
+        self._named = named or {}
+        self._shared = (shared or {}) | self._named
         self._spans: dict[int, tuple[Array, list[tuple[int, int]]]] = {}
         self._changing: set[int] = set()
         # What stands for that memory in the pickle: the owner, if it is there whole.
-        self._memories: dict[int, Array | _Blank] = {}
+        self._memories: dict[int, Array | _Blank] = {**self._named}
 
     def again(self) -> "Arrays | None":
         shared = {
@@ -34,7 +36,7 @@ class Arrays:
             for key, (owner, spans) in self._spans.items()
             if key in self._changing and _overlap(spans)
         }
-        return Arrays(shared) if shared else None
+        return Arrays(shared, self._named) if shared else None
 
     def owners(self) -> set[int]:
         """The `id`s of the arrays whose memory has been met."""

@@ -9,7 +9,7 @@ import random
 import zlib
 from collections.abc import Iterable
 from types import FunctionType, SimpleNamespace
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -37,6 +37,15 @@ MOST_BYTES = 64 << 10
 """An object that holds more is no constant."""
 
 
+class Held(NamedTuple):
+    """An array or a container in a constant, and the arguments of `Constants.find_held`."""
+
+    value: object
+    holder: object
+    checksum: int | None
+    step: str | int
+
+
 class Constants:
     """Sentinels, functions with data, and objects of the stage's own classes. Each is one for as long as all that it leads to stays as it
     was when this was made."""
@@ -47,7 +56,7 @@ class Constants:
         self._places: dict[int, Place] = {}
         if code:
             self._find(collections.deque(((name,), value) for (name, _), value in values_of(code)))
-        # By a constant's `id`: the arrays and containers that it holds, by theirs. An object would rather stay itself.
+        # By a constant's `id`: the arrays and containers that it holds, by theirs.
         self._parts: dict[int, dict[int, object]] = {}
         self._first = {id(it): self._contents(it) for it in self._objects.values()}
         self._by_sum: dict[tuple[object, int | None], list[object]] = collections.defaultdict(list)
@@ -96,22 +105,45 @@ class Constants:
             contents.dump(_data_of(value))
         except Exception:  # noqa: BLE001
             return None, []
-        self._parts[id(value)] = contents.parts if isinstance(value, FunctionType) else {}
+        self._parts[id(value)] = contents.parts
         return contents.crc, contents.held
 
     def has(self, value: object) -> bool:
         return id(value) in self._places
 
     def parts(self, keys: Iterable[int]) -> set[int]:
-        """The `id`s of what these constants hold that can change."""
-        return {part for key in keys for part in self._parts[key]}
+        """The `id`s of what the functions among these constants hold that can change."""
+        return {part for key in keys if self._is_function(key) for part in self._parts[key]}
+
+    def _is_function(self, key: int) -> bool:
+        return isinstance(self._objects[self._places[key]], FunctionType)
+
+    def held_by(self, keys: Iterable[int]) -> dict[int, "Held"]:
+        """What these unchanged constants lead to that can change, by its `id`."""
+        found: dict[int, Held] = {}
+        seen = set(waiting := list(keys))
+        for key in waiting:
+            holder, (checksum, others) = self._objects[self._places[key]], self._first[key]
+            waiting += [it for it in dict.fromkeys(others) if it not in seen]
+            seen.update(others)
+            names = {id(it): name for name, it in _data_of(holder).items()}
+            for number, (part, value) in enumerate(self._parts[key].items()):
+                found.setdefault(part, Held(value, holder, checksum, names.get(part, number)))
+        return found
+
+    def find_held(self, holder: object, checksum: int, step: str | int) -> object:
+        """After a mend it is the attribute of that name. A number counts only in a constant that is as it was."""
+        if isinstance(step, str):
+            return _data_of(holder).get(step)
+        is_same = self._first[id(holder)][0] == checksum
+        return [*self._parts[id(holder)].values()][step] if is_same else None
 
     def unchanged(self, copied: set[int]) -> dict[int, tuple[Place, int | None]]:
-        """The arguments of `find`, by the object's `id`. One that holds something which is `copied` would be parted from it."""
+        """The arguments of `find`, by the object's `id`. A function that holds something `copied` would be parted from it."""
         holders, changed = collections.defaultdict(list), []
         for value in self._objects.values():
             checksum, held = first = self._first[id(value)]
-            if checksum is None or self._contents(value) != first or copied & self._parts[id(value)].keys():
+            if checksum is None or self._contents(value) != first or copied & self.parts([id(value)]):
                 changed.append(id(value))
             for other in held:
                 holders[other].append(id(value))
@@ -177,7 +209,7 @@ class _Contents(pickle.Pickler):
         if isinstance(value, np.ndarray):
             self._count(value.nbytes // 2)
             if value.flags.writeable:
-                self.parts |= {id(it): it for it in owner_of(value) if it is not None}
+                self.parts |= {id(it): it for it in (value, *owner_of(value)) if it is not None}
         elif id(value) not in self._names and (
             isinstance(value, CONTAINERS)
             or id(type(value)) in self._names

@@ -1,6 +1,5 @@
 """A stage that runs: its state, its firings, and the checks of what it declared."""
 
-import contextvars
 import copy
 import functools
 import inspect
@@ -33,9 +32,7 @@ class Instance:
         self.code = Code(code)
         stage, self.imports = self.code.stage, self.code.imports
         self.stage, self.name = stage, type(stage).__name__
-        # Its settings are no other stage's.
-        self._call = contextvars.Context().run
-        self._call(settings.adopt, self.code.settings)
+        self._call = settings.caller(self.code.settings)
         self.inputs: list[In] = []
         self.outputs: list[Out] = []
         # For each argument of `fire`, the number of its input, or those of a list of them.

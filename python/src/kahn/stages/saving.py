@@ -16,7 +16,7 @@ import numpy as np
 from . import tables
 from .arrays import Arrays, owning
 from .code import Code, Name
-from .constants import Constants, Place, kind_of
+from .constants import Constants, Held, Place, kind_of
 from .sets import Ordered, needs_layout
 from .stage import State
 from .unpacking import CLASS_MAKERS
@@ -31,14 +31,17 @@ class Gone(Exception):
 
 def dumps(value: object, code: Code, constants: Constants) -> bytes:
     copied: set[int] = set()
+    held: dict[int, Held] = {}
     while True:
-        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := Arrays(), copied)).dump(value)
-        if not (more := saver.copied_parts() - copied):
+        arrays = Arrays(named={key: it.value for key, it in held.items() if isinstance(it.value, np.ndarray)})
+        (saver := _Saver(file := io.BytesIO(), code, constants, arrays, copied, held)).dump(value)
+        if more := saver.copied_parts() - copied:
+            copied, held = copied | more, {}
+        elif held or not (held := saver.held_parts()):
             break
-        copied |= more
     del saver
     if shared := arrays.again():
-        _Saver(file := io.BytesIO(), code, constants, shared, copied).dump(value)
+        _Saver(file := io.BytesIO(), code, constants, shared, copied, held).dump(value)
     return file.getvalue()
 
 
@@ -56,23 +59,51 @@ class _Part:
         return _Part, (self.name,)
 
 
+class _Within:
+    """Stands for an array or a container in a constant."""
+
+    def __init__(self, held: Held) -> None:
+        self._held = held
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return _held, self._held[1:]
+
+
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(
-        self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays, copied: set[int]
+        self,
+        file: io.BytesIO,
+        code: Code,
+        constants: Constants,
+        arrays: Arrays,
+        copied: set[int],
+        held: dict[int, Held],
     ) -> None:
         super().__init__(file)
-        self._copied = copied
+        self._copied, self._held = copied, held
+        self._referred: list[int] = []
         self._names, self._constants, self._arrays = code.names, constants, arrays
         self._unchanged: dict[int, tuple[Place, int | None]] | None = None
         self._sets: dict[int, Ordered] = {}
 
     def copied_parts(self) -> set[int]:
-        """What it has saved, though a constant holds it too."""
+        """What it has saved, though a function that is a constant holds it too."""
         parts = self._constants.parts(self._unchanged or {})
-        return parts and parts & {*self.memo.copy(), *self._arrays.owners(), *self._sets}
+        return parts and parts & self._saved()
+
+    def held_parts(self) -> dict[int, Held]:
+        """What the constants that it has referred to hold, if it has saved any of that. An object would rather stay
+        itself than be copied along, so these are referred to as well."""
+        held = self._constants.held_by(self._referred)
+        return held if held and held.keys() & self._saved() else {}
+
+    def _saved(self) -> set[int]:
+        return {*self.memo.copy(), *self._arrays.owners(), *self._sets}
 
     def persistent_id(self, value: Any) -> object:
-        """The only hook that sees a set."""
+        """The only hook that sees a set, a list or a dict."""
+        if self._held and id(value) in self._held:
+            return _Within(self._held[id(value)])
         if (type(value) is set or type(value) is frozenset) and needs_layout(value):
             return self._sets.setdefault(id(value), Ordered(value))
         return None
@@ -85,6 +116,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
                 self._unchanged = self._constants.unchanged(self._copied)
             if reference := self._unchanged.get(id(value)):
                 place, checksum = reference
+                self._referred.append(id(value))
                 return _constant, (kind_of(value), checksum, *place)
         if isinstance(value, enum.Enum) and id(type(value)) in self._names:
             # Python would save its value, which another member may have after a mend.
@@ -119,6 +151,10 @@ def _member(kind: type[enum.Enum], name: str) -> enum.Enum:
 
 def _constant() -> None:
     """A `_Restorer` calls its own in place of this."""
+
+
+def _held() -> None:
+    """The same."""
 
 
 def _cell() -> CellType:
@@ -161,6 +197,8 @@ class _Restorer(pickle.Unpickler):
             return self._part
         if found is _constant:
             return self._constant
+        if found is _held:
+            return self._held
         if module.startswith("numpy") and name == "_frombuffer":
             return functools.partial(owning, found)
         if module.startswith("cloudpickle") and name in CLASS_MAKERS:
@@ -177,6 +215,11 @@ class _Restorer(pickle.Unpickler):
     def _constant(self, kind: object, checksum: int, *place: str | int) -> object:
         if (found := self._constants.find(kind, place, checksum)) is None:
             raise Gone(f"{place[0]}{''.join(f'[{step!r}]' for step in place[1:])}")
+        return found
+
+    def _held(self, holder: object, checksum: int, step: str | int) -> object:
+        if (found := self._constants.find_held(holder, checksum, step)) is None:
+            raise Gone(f"a part of a `{type(holder).__name__}`")
         return found
 
     def _class(self, make: Callable[..., type], *arguments: Any) -> object:

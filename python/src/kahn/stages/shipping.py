@@ -99,7 +99,7 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
         if _is_own(name, _place_of(module)):
             del sys.modules[name]
     sys.path[:] = [str(Path(file).parent), *_FIRST_PATH]
-    settings.adopt({})
+    settings.reset()
     names = runpy.run_path(file, run_name="__stage__")
     classes = {name: value for name, value in names.items() if inspect.isclass(value)}
     return {name: it for name, it in classes.items() if issubclass(it, Stage) and hasattr(it, "fire")}
@@ -110,7 +110,7 @@ def pack(stage: Stage) -> tuple[str, set[str]]:
     survey = _Packer("", Arrays(), Needs())
     identity = hashlib.sha256(survey.pack(stage)[0]).hexdigest()
     pickled, modules = _Packer(identity, survey.arrays.again() or Arrays(), survey.found).pack(stage)
-    if changed := settings.changed():
+    if changed := settings.changed(modules):
         pickled += pickle.dumps(changed)
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
