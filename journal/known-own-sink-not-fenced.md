@@ -26,8 +26,7 @@ That has [a file of its own](regression-own-sink-is-slow.md).
 - **Cause:** The permit is checked before the call, and a paused process can check nothing.
 - **Fix:** From before that check until the call returns, the kernel has a timer that kills the worker in 2 s, which another thread keeps setting anew. A silent worker is replaced no sooner than 2.5 s into its pause.
 - **Cost:** A pause of 2 s at that moment ends a worker that might have gone on. A slow `start` does not: `a_slow_start_is_no_pause`.
-- **What is left:** A `start` that is slow on a worker which is not paused, a request that it has already sent, and a worker that is process 1 of a container or whose whole machine is stopped with its clock.
-  The leader cannot tell a worker that is cut off inside `start` from a dead one, so it must either go on or never recover from a death there. Only the place that the sink writes to can refuse a late call.
+- **What is left:** A request that it has already sent, and a worker that is process 1 of a container or whose whole machine is stopped with its clock. Only the place that the sink writes to can refuse those.
 
 ## A sink that declared more tokens than it read stood still
 
@@ -35,5 +34,14 @@ That has [a file of its own](regression-own-sink-is-slow.md).
 - **Cause:** It fired only if its permit covered the most that it had declared, or all that had arrived, and more had always arrived during the commit.
 - **Fix:** Its read phase is then tried first, and it fires if that stays within the permit.
 - **Cost:** Such a firing's `read` is called twice.
-- **Test of what is left:** `tests/bugs/operator/slow_start_of_own_sink_outlives_its_run.py`, which is expected to fail. For a worker that is still connected it could be fixed: the worker would report a `start` that
-  outlives its run, and the job's next `Fresh` would wait for it. That was not built, and it would let a `start` that never returns hold the job until its worker is restarted.
+
+## A slow `start` outlived its run
+
+- **Found by:** An independent tester (a model).
+- **How it showed:** A job was cancelled and resumed during a `start`, and finished. The old `start` then unlinked its file.
+- **Cause:** Nothing knew of a call that was still under way once its run was over.
+- **Fix:** A worker tells the leader of each such start before its run is ready, and in every greeting, until the call has returned or the shard is dropped. No run of a job with that name is placed meanwhile.
+  The timer that kills a paused worker is now put off only by heartbeats of a leader that the log answers. So one that is cut off is dead within 2 s, or 4.5 s if it leads, and the leader waits 3 s more for one that it has lost.
+- **Tests:** `tests/bugs/operator/slow_start_of_own_sink_outlives_its_run.py` and `slow_start_on_a_cut_off_worker_clears_the_next_runs_rows.py`.
+- **Cost:** A `start` that never returns holds its job until its worker is killed. An outage of the leader or the log during a slow `start` kills that worker. A recovery takes 3 s longer if a worker is lost during a start, or if the leader falls silent under such a job that is mended or has no checkpoint.
+- **Wrong guess:** That a cut-off worker could not be dealt with, since it looks dead. It can make itself so. Renewing the timer by the log's index lost, since a leader whose jobs all wait writes only every 7 s.

@@ -82,7 +82,7 @@ impl Client {
     pub async fn find_forgotten(&mut self) -> Result<()> {
         let folders = self.patience.retry(|| self.store.folders("jobs")).await?;
         let named = |folder: String| {
-            let name = folder.strip_prefix("jobs/")?.rsplit_once('-')?.0.to_owned();
+            let name = ledger::job_of_folder(&folder)?.to_owned();
             Some((folder, name))
         };
         let folders = BTreeMap::from_iter(folders.into_iter().filter_map(named));

@@ -235,6 +235,9 @@ pub enum Input {
     PeerLost(RunId, u32),
     /// This process has kept its shard for seconds without returning.
     Hung(RunId, ProcessId),
+    /// A shard is to start users' sinks afresh. It holds this, its job's folder, until it has or never will. That comes
+    /// before its report that it is ready.
+    Starting(std::sync::Weak<String>),
     /// The counters of the machine, which this worker has to itself.
     Machine(MachineTime),
     /// The map of antennas asks this of the worker.

@@ -11,6 +11,7 @@ pub mod io;
 mod leader;
 mod node;
 mod plan;
+mod starts;
 mod worker;
 
 pub use node::{Node, NodeConfig};

@@ -14,6 +14,7 @@ use kahn_protocol::time::{Moment, Time};
 use crate::election::{Election, Victory};
 use crate::io::{Action, Closing, Input, Io, Link};
 use crate::leader::Leader;
+use crate::starts::Starts;
 use crate::worker::Worker;
 
 /// What a node is made from.
@@ -46,6 +47,7 @@ pub struct Node {
     budget: Arc<Budget>,
     role: Role,
     worker: Worker,
+    starts: Starts,
     /// The link to a leader on which its worker has said hello.
     greeted: Option<Link>,
     /// The links that workers keep to this one, in case it takes the lead.
@@ -74,6 +76,7 @@ impl Node {
             only_job,
             timings,
             listening: Default::default(),
+            starting: BTreeSet::new(),
         };
         Self {
             io: Io::new(moment),
@@ -82,6 +85,7 @@ impl Node {
             registry,
             worker: Worker::new(contact.id, budget.clone()),
             budget,
+            starts: Starts::default(),
             greeted: None,
             standby_links: BTreeSet::new(),
             status_at: 0,
@@ -119,6 +123,7 @@ impl Node {
                 if let Role::Follower(election) = role
                     && election.receive(io, link, &message)
                 {
+                    self.starts.hear_leader(io.now, &message);
                     self.worker.obey(io, message);
                 }
             }
@@ -145,6 +150,7 @@ impl Node {
             (Input::Listening(listening), _) => {
                 (self.profile.listening, self.has_new_listening) = (listening, true);
             }
+            (Input::Starting(folder), _) => self.starts.note(folder),
             (Input::Machine(time), _) => self.machine = Some(time),
             (Input::Hung(run, process), _) => self.worker.pass_on(run, News::Hung(process)),
         }
@@ -184,7 +190,12 @@ impl Node {
 
     fn may_exit(&self) -> bool {
         let is_needed = matches!(&self.role, Role::Leader(leader) if !leader.is_at_rest());
-        self.is_leaving && self.worker.is_idle() && !is_needed
+        self.is_leaving && self.worker.is_idle() && self.profile.starting.is_empty() && !is_needed
+    }
+
+    /// If a user's sink is still in a fresh start at this time, the worker must be killed. Each heartbeat puts it off.
+    pub fn start_deadline(&self) -> Time {
+        self.starts.deadline()
     }
 
     /// The most memory that any run on its worker waits for, in order to start.
@@ -227,6 +238,8 @@ impl Node {
             Role::Follower(election) => election.link(),
         };
         let mut messages = vec![];
+        let starting = self.starts.folders();
+        let has_new_starts = std::mem::replace(&mut self.profile.starting, starting) != self.profile.starting;
         if std::mem::replace(&mut self.greeted, link) != link && link.is_some() {
             let (runs, parts) = (self.worker.rejoin(self.io.now), self.worker.parts.rejoin());
             messages.push(Control::Hello(self.profile.clone().into(), runs, parts));
@@ -234,6 +247,9 @@ impl Node {
         }
         if std::mem::take(&mut self.has_new_listening) {
             messages.push(Control::Listening(self.profile.listening.clone()));
+        }
+        if has_new_starts {
+            messages.push(Control::Starting(self.profile.starting.clone()));
         }
         if self.io.now >= self.status_at {
             self.status_at = self.io.now + HEARTBEAT;
@@ -261,6 +277,7 @@ impl Node {
         while let Some(action) = self.io.actions.pop_front() {
             match action {
                 Action::Send(Link::Own, message) if self.is_leader() => {
+                    self.starts.hear_leader(self.io.now, &message);
                     self.worker.obey(&mut self.io, message);
                     has_delivered = true;
                 }

@@ -29,6 +29,7 @@ fn profile() -> Profile {
         only_job: None,
         timings,
         listening: Default::default(),
+        starting: Default::default(),
     }
 }
 

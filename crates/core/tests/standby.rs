@@ -46,6 +46,7 @@ fn a_worker_joins_the_standby_on_the_link_that_it_kept() {
         Control::Heartbeat(Heartbeat {
             index: 1,
             is_able: true,
+            has_log: true,
             standby: Some(standby),
             tries_store: false,
             output_gap: kahn_protocol::limits::SHORTEST_OUTPUT_GAP,

@@ -3,7 +3,7 @@
 //! A run outlives its leader. So a link to a leader starts with the whole state of the worker's runs, and then
 //! carries changes, and any of these may be repeated without harm.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use bytes::Bytes;
@@ -36,6 +36,8 @@ pub enum Control {
     Status(Status),
     /// From a worker: this part of its profile has changed.
     Listening(Listening),
+    /// From a worker: the same.
+    Starting(BTreeSet<String>),
     /// From a worker: news of a run, with a number that rises.
     News(RunId, u64, News),
     /// From a worker to the standby: this link is for [`Control::Elected`], and for joining after that.
@@ -102,6 +104,8 @@ pub struct Heartbeat {
     pub index: u64,
     /// False if another worker should take over, such as when the log doesn't answer this one.
     pub is_able: bool,
+    /// Whether the log answers it.
+    pub has_log: bool,
     /// The worker that takes over first. Every other keeps a link to it.
     pub standby: Option<Contact>,
     /// Whether this worker should try the store, to show whether another's trouble is its own.
@@ -184,6 +188,8 @@ pub struct Profile {
     pub timings: Timings,
     /// The antennas that it listens to.
     pub listening: Listening,
+    /// The folders of the jobs whose own sinks it is starting afresh, or may yet, even for a run that has ended.
+    pub starting: BTreeSet<String>,
 }
 
 /// The seconds that a worker took over samples of work, as it started.

@@ -16,7 +16,7 @@ pub const LOG_SILENCE: Time = 1800 * MILLISECOND;
 pub const STANDBY_HEAD_START: Time = 2500 * MILLISECOND;
 /// A worker or a leader that is silent for this long is given up. It is a floor.
 pub const SILENCE: Time = 3 * SECOND;
-/// A worker that is paused for this long while a user's sink clears its output is killed.
+/// A worker that is paused, or has no leader with a log, for this long while a user's sink clears its output is killed.
 pub const FATAL_PAUSE: Time = 2 * SECOND;
 /// The most to which irregular heartbeats can raise [`SILENCE`].
 pub const LONGEST_SILENCE: Time = 9 * SECOND;

@@ -17,8 +17,8 @@ pub trait Clock {
     /// The time now.
     fn now(&self) -> Time;
 
-    /// Does some work that a worker must never finish after it has been replaced. If the whole worker is paused meanwhile
-    /// for [`FATAL_PAUSE`](crate::limits::FATAL_PAUSE), it is killed. A simulated one is never paused within a call.
+    /// Does some work that a worker must never finish after it has been replaced. If the whole worker is paused meanwhile,
+    /// or has no leader, for [`FATAL_PAUSE`](crate::limits::FATAL_PAUSE), it is killed. A simulated one is never paused within a call.
     fn unless_paused(&self, work: impl FnOnce()) {
         work()
     }

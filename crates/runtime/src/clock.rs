@@ -1,5 +1,7 @@
 //! The real clocks.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,11 +14,19 @@ use nix::time::ClockId;
 
 /// Time since the worker started.
 #[derive(Clone, Copy)]
-pub(crate) struct RealClock(Instant);
+pub(crate) struct RealClock {
+    origin: Instant,
+    /// As in [`Node::start_deadline`](kahn_core::Node::start_deadline).
+    start_deadline: &'static AtomicU64,
+}
 
 impl RealClock {
     pub fn start() -> Self {
-        Self(Instant::now())
+        Self { origin: Instant::now(), start_deadline: Box::leak(Box::default()) }
+    }
+
+    pub fn set_start_deadline(self, deadline: Time) {
+        self.start_deadline.store(deadline, Relaxed);
     }
 
     pub fn moment(self) -> Moment {
@@ -32,7 +42,7 @@ impl RealClock {
 impl Clock for RealClock {
     #[inline]
     fn now(&self) -> Time {
-        self.0.elapsed().as_nanos() as Time
+        self.origin.elapsed().as_nanos() as Time
     }
 
     fn unless_paused(&self, work: impl FnOnce()) {
@@ -40,7 +50,7 @@ impl Clock for RealClock {
         let (done, is_done) = mpsc::channel();
         thread::scope(|scope| {
             let watch = thread::Builder::new().name("pause guard".into()).spawn_scoped(scope, || {
-                if let Err(error) = put_off_death(armed, is_done) {
+                if let Err(error) = put_off_death(*self, armed, is_done) {
                     tracing::warn!("a pause cannot be guarded against: {error}");
                 }
             });
@@ -52,15 +62,24 @@ impl Clock for RealClock {
 }
 
 /// A paused process can do nothing for itself, so the kernel has a timer that kills it. This keeps setting that anew,
-/// from when it drops `armed` until the other end of `is_done` is dropped.
-fn put_off_death(armed: Sender<()>, is_done: Receiver<()>) -> nix::Result<()> {
+/// to the worker's deadline, from when it drops `armed` until the other end of `is_done` is dropped.
+fn put_off_death(clock: RealClock, armed: Sender<()>, is_done: Receiver<()>) -> nix::Result<()> {
     let kill = SigEvent::new(SigevNotify::SigevSignal { signal: Signal::SIGKILL, si_value: 0 });
     let (mut timer, pause) = (Timer::new(ClockId::CLOCK_BOOTTIME, kill)?, Duration::from_nanos(FATAL_PAUSE));
-    let mut arm = || timer.set(Expiration::OneShot(pause.into()), TimerSetTimeFlags::empty());
-    arm()?;
+    let mut arm = |left: Duration| timer.set(Expiration::OneShot(left.into()), TimerSetTimeFlags::empty());
+    let mut deadline = clock.now() + FATAL_PAUSE;
+    arm(pause)?;
     drop(armed);
     while is_done.recv_timeout(pause / 20) == Err(RecvTimeoutError::Timeout) {
-        arm()?;
+        deadline = deadline.max(clock.start_deadline.load(Relaxed));
+        let left = clock.until(deadline);
+        if left < pause / 10 {
+            tracing::error!(
+                "this worker is about to be killed, since it has lost its leader within a sink's `start`"
+            );
+        }
+        // Zero would disarm it.
+        arm(left.max(Duration::from_nanos(1)))?;
     }
     Ok(())
 }

@@ -212,6 +212,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         memory::tidy();
         let began = Instant::now();
         let due = node.advance(clock.moment());
+        clock.set_start_deadline(node.start_deadline());
         let rest = (began.elapsed() * REST_PER_WORK).min(LONGEST_REST);
         for action in std::iter::from_fn(|| node.action()) {
             if matches!(action, Action::Exit) {

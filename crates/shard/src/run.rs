@@ -61,7 +61,7 @@ impl Shard {
             return Turn::Idle;
         }
         if !self.fresh_sinks.is_empty() {
-            match self.fresh_sinks.iter().any(|&sink| self.processes[sink].is_own_sink) {
+            match self.has_own_sinks_to_start() {
                 true => self.with_leave_to_start(clock, |shard| shard.start_fresh_sinks(&entering)),
                 false => self.start_fresh_sinks(&entering),
             }
@@ -107,6 +107,11 @@ impl Shard {
         let away = if let Turn::Fire(firing) = &turn { firing.expected_time() } else { 0 };
         self.flush(self.now + away, matches!(turn, Turn::Idle));
         turn
+    }
+
+    /// Whether it is ready, and has yet to start a user's sink afresh.
+    pub fn has_own_sinks_to_start(&self) -> bool {
+        self.fresh_sinks.iter().any(|&sink| self.processes[sink].is_own_sink)
     }
 
     /// Takes back a firing, with what it wrote in so long.

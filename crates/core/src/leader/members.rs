@@ -1,10 +1,10 @@
 //! The workers that the leader is in touch with, and the runs that each has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
-use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
 use kahn_protocol::light::{PartId, PartSummary};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
@@ -74,6 +74,8 @@ pub(super) struct Members {
     by_link: BTreeMap<Link, Member>,
     links: BTreeMap<WorkerId, Link>,
     lost: BTreeMap<WorkerId, (Loss, Time)>,
+    /// The workers that were lost while they started sinks, each with the time by which it is back or dead.
+    lost_starting: Vec<(Profile, Time)>,
     /// The leader before this one, if it was lost.
     pub lost_leader: Option<(Contact, Loss)>,
     standby: Option<Link>,
@@ -94,6 +96,7 @@ impl Members {
             by_link: BTreeMap::new(),
             links: BTreeMap::new(),
             lost: lost.into_iter().map(|(contact, loss)| (contact.id, (loss, now))).collect(),
+            lost_starting: vec![],
             lost_leader: lost,
             standby: None,
             reviewed_at: now,
@@ -156,6 +159,7 @@ impl Members {
     pub fn join(&mut self, now: Time, link: Link, profile: Profile, runs: &[RunReport]) {
         self.arrivals.note(now, profile.contact.id, self.by_link.len() + 1);
         self.lost.remove(&profile.contact.id);
+        self.lost_starting.retain(|(lost, until)| lost.contact != profile.contact && now < *until);
         self.links.insert(profile.contact.id, link);
         let share =
             |report: &RunReport| (report.run, Share { reserved: report.reserved, ..Share::default() });
@@ -176,7 +180,10 @@ impl Members {
     }
 
     pub fn remove(&mut self, now: Time, link: Link, loss: Loss) -> Option<Contact> {
-        let contact = self.by_link.remove(&link)?.contact();
+        let profile = self.by_link.remove(&link)?.profile;
+        let contact = profile.contact;
+        // A connection can close while its worker lives.
+        self.lost_starting.extend((!profile.starting.is_empty()).then_some((profile, now + SILENCE)));
         self.standby.take_if(|standby| *standby == link);
         self.links.remove(&contact.id);
         self.lost.retain(|_, (_, at)| now < *at + LOSS_MEMORY);
@@ -195,6 +202,18 @@ impl Members {
 
     pub fn note_listening(&mut self, link: Link, listening: Listening) {
         self.by_link.get_mut(&link).expect("only members report").profile.listening = listening;
+    }
+
+    pub fn note_starting(&mut self, link: Link, folders: BTreeSet<String>) {
+        self.by_link.get_mut(&link).expect("only members report").profile.starting = folders;
+    }
+
+    /// A worker that may be starting a user's sink afresh, for the job with this name or for one that had it before.
+    pub fn starter_for(&self, name: &str, now: Time) -> Option<Contact> {
+        let lost = self.lost_starting.iter().filter(|(_, until)| now < *until).map(|(profile, _)| profile);
+        let mut profiles = self.by_link.values().map(|member| &member.profile).chain(lost);
+        let is_starter = |it: &&Profile| it.starting.iter().any(|folder| job_of_folder(folder) == Some(name));
+        profiles.find(is_starter).map(|profile| profile.contact)
     }
 
     /// Gives a member's [`shared_disk`](kahn_network::placement::Host::shared_disk), as it is now or `if_emptied` of

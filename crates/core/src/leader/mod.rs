@@ -140,6 +140,7 @@ impl Leader {
             Control::Standby => io.send(link, Control::Elected(self.contact, self.log.ledger().index)),
             Control::Ask(question) => self.answer(io, link, question),
             Control::Listening(listening) if is_member => self.members.note_listening(link, listening),
+            Control::Starting(folders) if is_member => self.members.note_starting(link, folders),
             Control::Status(mut status) if is_member => {
                 let usages = std::mem::take(&mut status.usages);
                 self.members.note_status(io.now, link, status, &usages);
@@ -268,6 +269,7 @@ impl Leader {
         Heartbeat {
             index,
             is_able: self.is_able(now),
+            has_log: self.log.is_answering(now),
             standby,
             tries_store: false,
             output_gap: self.output_gap.get(),

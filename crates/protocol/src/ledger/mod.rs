@@ -39,6 +39,11 @@ pub type WorkerId = u64;
 /// A job's life from one start or recovery to the next. No two in a store have the same number.
 pub type RunId = u64;
 
+/// The name of the job that was given this folder.
+pub fn job_of_folder(folder: &str) -> Option<&str> {
+    Some(folder.strip_prefix("jobs/")?.rsplit_once('-')?.0)
+}
+
 /// The end of the log, as read from some index on.
 #[derive(Clone, Debug, Default)]
 pub struct LogTail {

@@ -26,6 +26,9 @@ pub(crate) enum Mail {
 
 pub(super) struct Hosted {
     run: RunId,
+    folder: String,
+    /// As in [`Input::Starting`].
+    starting: Option<Arc<String>>,
     /// Until the lane's own thread has built the shard.
     seed: Option<Box<ShardSeed>>,
     pub shard: Option<Shard>,
@@ -42,6 +45,8 @@ impl Hosted {
     pub fn new(run: RunId, seed: Box<ShardSeed>, workers: Arc<[Contact]>, scope: Scope) -> Self {
         Self {
             run,
+            folder: seed.plan.folder.clone(),
+            starting: None,
             seed: Some(seed),
             shard: None,
             scope,
@@ -71,6 +76,12 @@ impl Hosted {
             return (self.attend(lanes, vec![]), None);
         };
         let turn = shard.run(&lanes.clock, entering);
+        if !shard.has_own_sinks_to_start() {
+            self.starting = None;
+        } else if self.starting.is_none() {
+            let folder = self.starting.insert(Arc::new(self.folder.clone()));
+            lanes.inputs.give(Input::Starting(Arc::downgrade(folder)));
+        }
         let alarm = self.deliver(lanes);
         match turn {
             Turn::Idle => (alarm, None),

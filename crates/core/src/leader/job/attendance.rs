@@ -1,14 +1,31 @@
 //! Whether the workers that a job can expect have come, so that it may be placed.
 
+use kahn_network::Graph;
 use kahn_protocol::ledger::JobState;
 use kahn_protocol::limits::SILENCE;
 use kahn_protocol::time::{MILLISECOND, Time};
 
 use super::lifecycle::Wait;
+use crate::election::Loss;
 use crate::leader::scope::Scope;
 
 /// If most of a job's workers go at once, they get this long to come back.
 const RETURN_TIME: Time = 500 * MILLISECOND;
+
+/// The fresh start of an earlier run that the job must wait for. A leader that was lost, and may live, cannot tell of
+/// its own, so it is given the time in which it would be killed.
+pub(super) fn old_start(scope: &Scope, graph: &Graph) -> Option<Wait> {
+    let (job, members, now) = (scope.job, &scope.members, scope.io.now);
+    let is_own = |kind: &String| job.submission.code.contains_key(kind) || scope.own.registry.is_own(kind);
+    let unheard = members.lost_leader.filter(|&(leader, loss)| {
+        loss != Loss::Died
+            && now < members.arrivals.took_over_at + SILENCE
+            && members.link_of(leader.id).is_none()
+            && (job.checkpoint.is_none() || job.mends > 0)
+            && graph.sinks().any(|sink| is_own(&graph.process(sink).kind))
+    });
+    members.starter_for(scope.name, now).or(unheard.map(|(leader, _)| leader)).map(Wait::OldStart)
+}
 
 /// What the job still waits for. It was last interrupted at this time.
 pub(super) fn awaited(scope: &Scope, since: Time) -> Option<Wait> {

@@ -43,6 +43,8 @@ pub(super) enum Wait {
     /// Some of its workers may be on their way to this leader.
     OwnWorkers,
     Newcomers,
+    /// This worker may still be in a fresh start of one of its sinks, for an earlier run.
+    OldStart(Contact),
     /// So many workers have died under it, and this may be to blame.
     Deaths(u32, String),
     /// A process has failed in this way, which may pass.
@@ -92,6 +94,12 @@ impl fmt::Display for Wait {
             ),
             Self::OwnWorkers => write!(f, "a new leader waits for its workers, which are still reporting"),
             Self::Newcomers => write!(f, "it starts once workers have stopped joining"),
+            Self::OldStart(worker) => write!(
+                f,
+                "an earlier run is still in a sink's `start` on worker {}, and could clear what the next writes; \
+                 if that never returns, kill the worker",
+                worker.address
+            ),
             Self::Deaths(deaths, who) => write!(
                 f,
                 "{deaths} runs lost a worker before it saved anything more, so {who} may be killing them; \
@@ -200,7 +208,7 @@ impl Lifecycle {
             });
         let is_overdue = is_long_unled || scope.io.now >= since + START_OVERDUE;
         // The state of a job that has yet to start says as much.
-        if is_overdue && scope.job.state != JobState::Waiting {
+        if is_overdue && (scope.job.state != JobState::Waiting || matches!(wait, Wait::OldStart(_))) {
             self.wait(scope, wait);
         }
     }

@@ -491,7 +491,7 @@ impl Job {
         let light_layout = || light.as_ref()?.layout(scope.job);
         placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
         let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
-        if let Some(wait) = absent {
+        if let Some(wait) = absent.or_else(|| attendance::old_start(scope, placement.graph())) {
             return self.lifecycle.wait_for_workers(scope, wait, since);
         }
         let Some(pieces) = pieces else { return };
