@@ -5,6 +5,7 @@ import dataclasses
 import decimal
 import enum
 import os
+import random
 import subprocess
 import sys
 import types
@@ -134,10 +135,34 @@ def test_a_setting_that_kahn_does_not_know_is_sent():
     assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == 8.3
 
 
+@pytest.mark.parametrize("module", [random, np.random])
+@pytest.mark.parametrize("seeds", [False, True])
+def test_a_start_may_draw_from_a_global_generator_only_if_it_seeds_it(module, seeds):
+    class Weigh(kahn.Stage):
+        out = kahn.Out(np.float64, shape=1)
+
+        def start(self, state):
+            if seeds:
+                module.seed(42)
+            state.weight, state.scratch = module.random(), np.empty(100)
+
+        def fire(self, state):
+            self.out.write(state.weight)
+
+    module.seed(42)
+    first = module.random()
+    if seeds:
+        module.random()
+        assert tried(Weigh()) == [first]
+    else:
+        with pytest.raises(kahn.StageError, match="global random generator"):
+            tried(Weigh())
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_a_restored_view_adds_up_as_before(seed):
-    random = np.random.default_rng(seed)
-    whole = random.normal(size=(9, 14, 300))
+    rng = np.random.default_rng(seed)
+    whole = rng.normal(size=(9, 14, 300))
     cuts = [
         slice(None),
         slice(None, None, -1),
@@ -146,7 +171,7 @@ def test_a_restored_view_adds_up_as_before(seed):
         slice(None, None, -2),
         slice(3, 4),
     ]
-    view = whole[tuple(random.choice(cuts, 3))].transpose(random.permutation(3))
+    view = whole[tuple(rng.choice(cuts, 3))].transpose(rng.permutation(3))
     view = np.broadcast_to(view, (2, *view.shape)) if seed % 4 == 0 else view
 
     def sums(it):

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 const PIECE_BYTES: u64 = 1 << 20;
 const BUFFER_BYTES: u64 = 64 << 10;
 const MOST_KNOWN: usize = 256;
+/// tmpfs, ramfs and hugetlbfs, where no page is ever clean, so that a write through a mapping changes no stamp.
+const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
 
 /// While this stays the same, a file has been neither written nor replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -27,14 +29,6 @@ impl From<Metadata> for Stamp {
     fn from(file: Metadata) -> Self {
         let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
         Self { inode: file.ino() as i64, length: file.len(), modified, changed }
-    }
-}
-
-impl Stamp {
-    /// Whether it is of the same file, or of a copy that has kept its time.
-    fn vouches_for(self, other: Self) -> bool {
-        self == other
-            || self.inode != other.inode && (self.length, self.modified) == (other.length, other.modified)
     }
 }
 
@@ -60,12 +54,33 @@ impl FileSum {
         Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp, survey: None })
     }
 
-    /// Starts to check a file, which is read whole unless its stamp vouches for it.
+    /// Starts to check a file, which is read whole unless it has kept its stamp. A copy's times prove nothing.
     pub fn guard(&self, file: &File) -> io::Result<FileGuard> {
         let stamp = file.metadata()?.into();
-        let checked = (stamp, 0..if self.stamp.vouches_for(stamp) { self.length } else { 0 });
-        let mut guard = FileGuard { sum: self.clone(), pieces: Vec::new(), checked };
+        let checked = (stamp, 0..if self.stamp == stamp { self.length } else { 0 });
+        if IN_MEMORY.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)) {
+            let parts = Some(self.verified_parts(file)?);
+            return Ok(FileGuard { sum: self.clone(), pieces: Vec::new(), checked, parts });
+        }
+        let mut guard = FileGuard { sum: self.clone(), pieces: Vec::new(), checked, parts: None };
         guard.check(file, 0..self.length).map(|()| guard)
+    }
+
+    /// What [`FileGuard::parts`] has, unless the file has changed.
+    fn verified_parts(&self, file: &File) -> io::Result<Vec<u32>> {
+        let parts = pieces_of(file, 0..self.length, BUFFER_BYTES)?;
+        let mut left = self.length;
+        let piece = |parts: &[u32]| {
+            let mut piece = crc32fast::Hasher::new();
+            for &part in parts {
+                let length = left.min(BUFFER_BYTES);
+                piece.combine(&crc32fast::Hasher::new_with_initial_len(part, length));
+                left -= length;
+            }
+            piece.finalize()
+        };
+        let pieces = Vec::from_iter(parts.chunks((PIECE_BYTES / BUFFER_BYTES) as usize).map(piece));
+        if sum_of(&pieces) == self.sum { Ok(parts) } else { changed() }
     }
 }
 
@@ -77,13 +92,31 @@ pub struct FileGuard {
     pieces: Vec<u32>,
     /// Bytes that are right while the file has this stamp.
     checked: (Stamp, Range<u64>),
+    /// If its stamp proves nothing: a CRC-32 of each buffer's worth, with which every read is compared.
+    parts: Option<Vec<u32>>,
+}
+
+fn changed<T>() -> io::Result<T> {
+    let why = "it is not the file that the job was submitted with; put that back, or start a new job";
+    Err(io::Error::other(why))
 }
 
 impl FileGuard {
+    /// If not, each check reads its bytes again.
+    pub fn trusts_stamp(&self) -> bool {
+        self.parts.is_none()
+    }
+
     /// Call it after reading these bytes, and before using them.
     pub fn check(&mut self, file: &File, bytes: Range<u64>) -> io::Result<()> {
         let (stamp, length) = (file.metadata()?.into(), self.sum.length);
         let (start, end) = (bytes.start, bytes.end.min(length));
+        if let Some(parts) = self.parts.as_ref().filter(|_| start < end) {
+            let first = start / BUFFER_BYTES;
+            let span = first * BUFFER_BYTES..end.next_multiple_of(BUFFER_BYTES).min(length);
+            let is_same = parts[first as usize..].starts_with(&pieces_of(file, span, BUFFER_BYTES)?);
+            return if is_same { Ok(()) } else { changed() };
+        }
         if start >= end
             || stamp == self.checked.0 && self.checked.1.start <= start && end <= self.checked.1.end
         {
@@ -94,17 +127,10 @@ impl FileGuard {
             true => 0..length,
             false => first * PIECE_BYTES..end.next_multiple_of(PIECE_BYTES).min(length),
         };
-        let changed = || {
-            let why = "it is not the file that the job was submitted with; put that back, or start a new job";
-            Err(io::Error::other(why))
-        };
-        if file.metadata()?.len() < span.end {
-            return changed();
-        }
         let found = if span == (0..length) {
             shared_pieces(file, stamp, length)?
         } else {
-            pieces_of(file, span.clone())?
+            pieces_of(file, span.clone(), PIECE_BYTES)?
         };
         if self.pieces.is_empty() && sum_of(&found) == self.sum.sum {
             self.pieces = found;
@@ -138,13 +164,16 @@ fn shared_pieces(file: &File, stamp: Stamp, length: u64) -> io::Result<Vec<u32>>
 fn all_pieces(file: &File, length: u64) -> io::Result<Vec<u32>> {
     // Some file systems cannot sync.
     _ = file.sync_data();
-    pieces_of(file, 0..length)
+    pieces_of(file, 0..length, PIECE_BYTES)
 }
 
-fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {
+fn pieces_of(file: &File, bytes: Range<u64>, piece_bytes: u64) -> io::Result<Vec<u32>> {
+    if file.metadata()?.len() < bytes.end {
+        return changed();
+    }
     let mut buffer = vec![0; BUFFER_BYTES as usize];
     let piece = |start: u64| {
-        let (mut crc, end) = (crc32fast::Hasher::new(), bytes.end.min(start + PIECE_BYTES));
+        let (mut crc, end) = (crc32fast::Hasher::new(), bytes.end.min(start + piece_bytes));
         for offset in (start..end).step_by(BUFFER_BYTES as usize) {
             let part = &mut buffer[..BUFFER_BYTES.min(end - offset) as usize];
             file.read_exact_at(part, offset)?;
@@ -152,7 +181,7 @@ fn pieces_of(file: &File, bytes: Range<u64>) -> io::Result<Vec<u32>> {
         }
         Ok(crc.finalize())
     };
-    bytes.clone().step_by(PIECE_BYTES as usize).map(piece).collect()
+    bytes.clone().step_by(piece_bytes as usize).map(piece).collect()
 }
 
 fn sum_of(pieces: &[u32]) -> u32 {

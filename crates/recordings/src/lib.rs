@@ -22,6 +22,7 @@ mod dada;
 mod faults;
 mod player;
 mod reader;
+mod reads;
 mod recording;
 mod source_file;
 pub mod vdif;

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::num::NonZeroU64;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use kahn_process::{FileGuard, FileSum, Params};
 use serde_json::Value;
 
 use crate::reader::{BUFFER_BYTES, attempt};
+use crate::reads::{self, Spans};
 use crate::vdif::Cursor;
 use crate::{BLOCK_SAMPLES, Faults, Player, Position, Progress, Reader, Sample, Selection};
 
@@ -148,10 +150,17 @@ impl Recording {
         self.player.as_ref().expect("a process is opened before it runs")
     }
 
-    fn check_files(&mut self) -> Result<()> {
+    fn check_files(&mut self, read: &Spans) -> Result<()> {
         let files = self.player.iter().flat_map(|player| &player.description().files);
         for ((path, length), guard) in files.zip(&mut self.guards) {
-            let checked = File::open(path).and_then(|file| guard.check(&file, 0..*length));
+            let checked = File::open(path).and_then(|file| {
+                if guard.trusts_stamp() {
+                    return guard.check(&file, 0..*length);
+                }
+                let inode = file.metadata()?.ino();
+                let mut own = read.iter().filter(|(of, _)| *of == inode);
+                own.try_for_each(|(_, span)| guard.check(&file, span.clone()))
+            });
             checked.with_context(|| path.display().to_string())?;
         }
         Ok(())
@@ -251,9 +260,12 @@ impl Kind for Recording {
         state.checksum = Some(self.player().description().checksum);
         let mut block = Token::zeroed(BLOCK_SAMPLES);
         let play = |progress: &mut Progress| self.player().play_with_holes(progress, block.make_mut());
+        let needs_spans = !self.guards.iter().all(FileGuard::trusts_stamp);
+        let (holes, read) = reads::noting(needs_spans, || attempt(&mut state.progress, play));
+        let holes = holes?;
+        self.check_files(&read)?;
         // A long run of junk takes many firings, so that it holds up neither the thread nor checkpoints.
-        let Some(holes) = attempt(&mut state.progress, play)? else { return Ok(()) };
-        self.check_files()?;
+        let Some(holes) = holes else { return Ok(()) };
         if let Some(least) = self.least_gap.map(usize::from) {
             for hole in holes {
                 let start = hole.start.min(BLOCK_SAMPLES - least);

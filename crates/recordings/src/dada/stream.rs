@@ -227,7 +227,7 @@ impl Stream {
                     (part.len() * step, segment.file_offset + segment.samples * step as u64 - offset);
                 let run = &mut buffer[..left.min((length + OPENING_BYTES - 1) as u64) as usize];
                 let path = segment.file.path.display();
-                file.read_exact_at(run, offset).with_context(|| format!("byte {offset} of {path}"))?;
+                crate::reads::read(&file, run, offset).with_context(|| format!("byte {offset} of {path}"))?;
                 if let Some(at) = self.header_in(&file, run, offset) {
                     bail!(
                         "{path} has a header at byte {at}, where no FILE_SIZE puts one; play its parts as separate files"

@@ -1,7 +1,6 @@
 //! A file as frames of one format, whatever their threads and times, with anything at all between them.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, ensure};
 
@@ -57,7 +56,8 @@ impl<'a> Window<'a> {
             }
             self.buffer.resize(length, 0);
             self.offset = offset;
-            self.file.read_exact_at(&mut self.buffer, offset).with_context(|| format!("byte {offset}"))?;
+            crate::reads::read(self.file, &mut self.buffer, offset)
+                .with_context(|| format!("byte {offset}"))?;
         }
         Ok(&self.buffer[(offset - self.offset) as usize..][..count])
     }

@@ -11,6 +11,7 @@ import inspect
 import io
 import os
 import pickle
+import random
 import runpy
 import site
 import sys
@@ -44,7 +45,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
         )
         raise StageError(f"{stage!r} is no instance of a stage; {fix}")
     code, modules = pack(stage)
-    instance = Instance(code)
+    instance = _started(code)
     needs, variables = environment.needed(modules | instance.imports, stage.avx512)
     usual_state_bytes = 2 * instance.first_bytes() + SPARE_STATE_BYTES
     program = {
@@ -67,6 +68,23 @@ def process_of(stage: Stage) -> dict[str, Any]:
         "settings": variables,
     }
     return {"kind": "python", "program": program}
+
+
+def _started(code: str) -> Instance:
+    """A `start` that seeds a global generator before it draws leaves that the same each time, and any other doesn't."""
+
+    def generators() -> bytes:
+        return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
+
+    before, instance = generators(), Instance(code)
+    if (after := generators()) != before:
+        twin = Instance(code)
+        if generators() != after and twin.save() != instance.save():
+            raise instance.mistake(
+                "`start` draws from a global random generator, which workers have not seeded; "
+                "make one in `start`, as in `np.random.default_rng(42)`"
+            )
+    return instance
 
 
 def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:
@@ -235,9 +253,9 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             # cloudpickle gives each class a random name.
             self._classes += 1
             self._sent[value] = None
-            random = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
+            drawn = cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_BY_CLASS.get(value, self)
             steady = f"{self._identity}-{self._classes}"
-            arguments = tuple(steady if it is random else it for it in reduced[1])
+            arguments = tuple(steady if it is drawn else it for it in reduced[1])
             self.found.note_class(value)
             reduced = self._needs.mend_class(value, (reduced[0], arguments, *reduced[2:]))
         return reduced
