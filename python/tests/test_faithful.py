@@ -4,6 +4,7 @@ import abc
 import dataclasses
 import decimal
 import enum
+import math
 import os
 import random
 import subprocess
@@ -103,6 +104,23 @@ def test_a_stage_has_the_settings_that_it_was_packed_with_and_no_others():
         coarse = Instance(pack(stage_of(third))[0])
     fine = Instance(pack(stage_of(third))[0])
     assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (coarse, fine)] == [0.33, 1 / 3]
+
+
+def test_a_stage_has_the_print_options_that_it_was_packed_with_and_no_others():
+    stage = stage_of(lambda: [len(str(np.array([1 / 3])))])
+    with np.printoptions(formatter={"float": lambda it: f"{it:.1f}"}):
+        short = Instance(pack(stage)[0])
+    usual = Instance(pack(stage)[0])
+    assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (short, usual)] == [5, 12]
+
+
+def test_a_modules_nan_is_itself_in_a_stage_and_after_a_restore():
+    marks = {np.nan: 1, math.nan: 2}
+    instance = Instance(pack(stage_of(lambda: [marks[np.nan], marks[math.nan]]))[0])
+    assert np.frombuffer(instance.fire_apart([])[0][1]).tolist() == [1, 2]
+    instance.state.marks = [np.nan, math.nan, float("nan")]
+    instance.restore(instance.save())
+    assert [marks.get(it) for it in instance.state.marks] == [1, 2, None]
 
 
 def test_a_setting_of_another_package_is_sent():

@@ -13,7 +13,7 @@ from typing import Any
 import cloudpickle
 import numpy as np
 
-from . import tables
+from . import nans, tables
 from .arrays import Arrays, owning
 from .code import Code, Name
 from .constants import Constants, Held, Place, kind_of
@@ -101,12 +101,12 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
         return {*self.memo.copy(), *self._arrays.owners(), *self._sets}
 
     def persistent_id(self, value: Any) -> object:
-        """The only hook that sees a set, a list or a dict."""
+        """The only hook that sees a set, a list, a dict or a float."""
         if self._held and id(value) in self._held:
             return _Within(self._held[id(value)])
         if (type(value) is set or type(value) is frozenset) and needs_layout(value):
             return self._sets.setdefault(id(value), Ordered(value))
-        return None
+        return nans.STAND_INS.get(id(value))
 
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):

@@ -15,6 +15,7 @@ Settings = dict[str, dict[str, Any]]
 
 DECIMAL = ["prec", "rounding", "Emin", "Emax", "capitals", "clamp"]
 NUMPY_DEFAULTS: dict[str, Any] = {"all": "warn", "under": "ignore"}
+PRINTING_DEFAULTS: dict[str, Any] = {**contextvars.Context().run(np.get_printoptions)}
 ASTROPY_DEFAULTS = {
     "astropy.cosmology:default_cosmology": "Planck18",
     "astropy.coordinates:solar_system_ephemeris": "builtin",
@@ -28,6 +29,8 @@ def changed(modules: set[str]) -> Settings:
         "numpy": {error: "raise" for error, mode in np.geterr().items() if mode == "raise"},
         "decimal": context if context != _of_decimal(decimal.Context()) else {},
     }
+    if printing := {name: it for name, it in np.get_printoptions().items() if it != PRINTING_DEFAULTS[name]}:
+        settings["printing"] = printing
     if "astropy" in modules and (states := _of_astropy()):
         settings["astropy"] = states
     return settings if any(settings.values()) else {}
@@ -81,4 +84,5 @@ def caller(settings: Settings) -> Callable[..., Any]:
 def _adopt(settings: Settings) -> None:
     """NumPy and `decimal` keep theirs in the current `contextvars.Context`."""
     np.seterr(**NUMPY_DEFAULTS | settings.get("numpy", {}))
+    np.set_printoptions(**PRINTING_DEFAULTS | settings.get("printing", {}))
     decimal.setcontext(decimal.Context(**settings.get("decimal", {})))

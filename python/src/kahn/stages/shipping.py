@@ -25,7 +25,7 @@ import cloudpickle
 import numpy as np
 
 from ..errors import StageError
-from . import environment, settings
+from . import environment, nans, settings
 from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
@@ -129,7 +129,7 @@ def pack(stage: Stage) -> tuple[str, set[str]]:
     identity = hashlib.sha256(survey.pack(stage)[0]).hexdigest()
     pickled, modules = _Packer(identity, survey.arrays.again() or Arrays(), survey.found).pack(stage)
     if changed := settings.changed(modules):
-        pickled += pickle.dumps(changed)
+        pickled += cloudpickle.dumps(changed, pickle.DEFAULT_PROTOCOL)
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
@@ -210,7 +210,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
     def persistent_id(self, value: object) -> object:
         """The only hook that sees a set, whose own order differs from one run of a script to the next."""
         if type(value) not in (set, frozenset):
-            return None
+            return nans.STAND_INS.get(id(value))
         assert isinstance(value, set | frozenset)
         is_plain = len(value) < 2 or all(isinstance(item, int | float) for item in value)
         # What the script has made by going through a set must line up with it on a worker.
