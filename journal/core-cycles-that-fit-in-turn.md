@@ -19,3 +19,6 @@ A cycle that has waited 3 s gains only the token that frees it. A longer turn wa
 `paced_pipelines_whose_backlogs_fit_only_in_turn_take_turns`.
 
 **Notes:** It doesn't help if a queue gets under three tokens a second, or a checkpoint has saved the backlogs. The drill `pipelines_of_two_tokens_a_second_take_turns` is expected to fail.
+
+**A longer turn failed:** With a turn of three gaps between tokens, up to 2 s, that drill was still out of memory. Its first run lasts for minutes, so checkpoints save the four equal
+backlogs, and the second run starts with them. It would have to start from before them, which live input and mends rule out in general.

@@ -115,8 +115,11 @@ impl Availability {
                 let is_for_memory = checker.lacks_memory_for(now, &cause);
                 let is_excused = self.excused_until.get(&job).is_some_and(|&until| now < until)
                     && self.adoption_due.is_none();
-                let is_doomed = self.doomed.remove(&run);
+                // A loss is logged in the run that follows it.
+                let lost = checker.begun.iter().rfind(|&&earlier| earlier < run);
+                let is_doomed = lost.is_some_and(|lost| self.doomed.remove(lost));
                 assert!(is_for_memory || is_excused || is_doomed, "a run is lost for nothing: {cause}");
+                tally.add("runs lost only to an earlier death", (is_doomed && !is_excused).into());
                 tally.add("turns given up for memory", cause.contains("its queues need").into());
             }
             EventKind::Recovery { paused_ms, .. } => {

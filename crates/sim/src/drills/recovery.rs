@@ -58,6 +58,26 @@ fn a_move_to_a_spare_that_has_just_died_is_recovered() {
     assert!(tally.count("runs given to a dead worker") > 0, "{tally}");
 }
 
+/// The job starts on few workers, and proves to need the rest. No other fault excuses the loss of its run.
+#[test]
+fn a_spread_onto_an_idle_worker_that_has_just_died_is_recovered() {
+    let job = Pipelines {
+        count: 1,
+        tokens_a_second: 20,
+        firing_time: 40 * MILLISECOND,
+        ring: None,
+        ..Pipelines::light(3, 8)
+    };
+    let cut = |seed| {
+        let traps = [Trap { skips: 5 + seed % 16, ..after(0, Fault::PowerCut, 5) }];
+        let mut scenario = super::scenario(3, (AMPLE_MEMORY, 0), vec![job.workload(0)], &traps);
+        scenario.machines.iter_mut().for_each(|machine| machine.is_as_timed = false);
+        super::simulate(seed, &scenario)
+    };
+    let tally = (0..96).map(cut).fold(Tally::default(), Tally::merge);
+    assert!(tally.count("runs lost only to an earlier death") > 0, "{tally}");
+}
+
 /// The worker may fetch only one piece at a time, and one job has a great many.
 #[test]
 fn a_restore_does_not_wait_for_the_whole_of_another() {
