@@ -76,7 +76,10 @@ impl Reads<'_> {
 #[inline]
 fn why_empty(queue: &mut Queue, port: usize) -> Option<Blocked> {
     match queue.ending().filter(|_| queue.hole().is_empty()) {
-        Some(Ending::Ended) => None,
+        Some(Ending::Ended) => {
+            queue.note_end_seen();
+            None
+        }
         Some(Ending::Stuck) => Some(Blocked::Stuck),
         None => {
             queue.want_next();

@@ -67,6 +67,15 @@ impl Queue {
         self.wanted = self.head + self.taken + 1;
     }
 
+    pub(crate) fn note_end_seen(&mut self) {
+        self.is_end_seen = true;
+    }
+
+    /// How many tokens the reader has read or come for, or `u64::MAX` once it has found that there are no more.
+    pub fn asked(&self) -> u64 {
+        if self.is_end_seen { u64::MAX } else { self.head.max(self.wanted) }
+    }
+
     pub(crate) fn rewind(&mut self) {
         self.taken = 0;
     }
