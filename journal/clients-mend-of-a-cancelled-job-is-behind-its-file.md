@@ -6,7 +6,7 @@
 
 **Cause.** The mend judged the checkpoint by the log, which hears of a `write_file`'s progress only later.
 
-**Fix.** The mend asks each affected sink whether its output may have gone beyond its state. `write_file` looks at its label, and says yes if the client cannot see the file. The job then replays to a stand first.
+**Fix.** The mend asks each affected sink whether its output has gone beyond its state. `write_file` looks at its label. Unless that rules it out, the job replays to a stand first.
 
 **Test.** `clients/mend_of_a_cancelled_job_is_behind_its_file`.
 

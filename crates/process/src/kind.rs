@@ -125,10 +125,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         0
     }
 
-    /// For a sink that uses `left_to_replay`: whether its output may hold more than this state has written. A mend of a job
-    /// that is not running asks this on the client, with no `open` or `start`, and has the job replay first if so.
-    fn may_have_gone_beyond(&self, _state: &Self::State) -> bool {
-        false
+    /// For a sink that uses `left_to_replay`: whether the [job](crate::engine::JobRun::job) has put more in its output
+    /// than this state has, or `None` if that cannot be seen from here. A mend asks on the client, with no `open` or `start`.
+    fn has_gone_beyond(&self, _state: &Self::State, _job: &str) -> Option<bool> {
+        Some(false)
     }
 
     /// For a sink that writes outside the store: makes all that it has written durable. It is called

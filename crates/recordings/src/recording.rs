@@ -300,7 +300,7 @@ impl Kind for Recording {
     }
 }
 
-/// Version 2, whose cursor knew of no mistimed frames. It played a whole file as this one does.
+/// Version 2, whose cursor knew of no mistimed frames. It played an undamaged file as this one does.
 pub(crate) struct Second;
 
 /// A position's sample, its cursor's four numbers, and its faults.

@@ -1,7 +1,7 @@
 //! TLS to S3 and etcd. Certificate files are read at each handshake, so that renewing them needs no restart.
 
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{ResolvesClientCert, WebPkiServerVerifier, verify_server_name};
@@ -43,7 +43,7 @@ pub fn configuration(service: &Service, settings: &Settings) -> Result<ClientCon
     let mut configuration = match service.identity.map(|names| (names, names.map(file))) {
         None | Some((_, [None, None])) => builder.with_no_client_auth(),
         Some((_, [Some(certificate), Some(key)])) => {
-            let identity = Identity { certificate, key, provider };
+            let identity = Identity { certificate, key, provider, last: Mutex::default() };
             identity.load()?;
             builder.with_client_cert_resolver(Arc::new(identity))
         }
@@ -78,19 +78,28 @@ struct Identity {
     certificate: PemFile,
     key: PemFile,
     provider: Arc<CryptoProvider>,
+    /// The last pair that matched. The files are renewed one by one, and systemd gives only a copy of the key.
+    last: Mutex<Option<Arc<CertifiedKey>>>,
 }
 
 impl Identity {
-    fn load(&self) -> Result<CertifiedKey> {
+    fn load(&self) -> Result<()> {
         let key = PrivateKeyDer::from_pem_file(&self.key.path).map_err(|error| self.key.refuse(error))?;
-        CertifiedKey::from_der(self.certificate.certificates()?, key, &self.provider)
-            .map_err(|error| self.key.refuse(error))
+        let pair = CertifiedKey::from_der(self.certificate.certificates()?, key, &self.provider);
+        *self.last.lock().expect("no holder panics") =
+            Some(pair.map_err(|error| self.key.refuse(error))?.into());
+        Ok(())
     }
 }
 
 impl ResolvesClientCert for Identity {
     fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
-        self.load().inspect_err(|error| tracing::warn!("{error}")).ok().map(Arc::new)
+        if let Err(error) = self.load() {
+            tracing::warn!(
+                "{error}; the earlier certificate is used, so mend that or restart before it expires"
+            );
+        }
+        self.last.lock().expect("no holder panics").clone()
     }
 
     fn has_certs(&self) -> bool {

@@ -1,7 +1,7 @@
 //! The sink that writes a file.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -51,6 +51,11 @@ enum Tail {
         length: u32,
         checksum: u32,
     },
+    /// The same, while all has only been compared with a file that was there.
+    Compared {
+        length: u32,
+        checksum: u32,
+    },
 }
 
 /// The open file. Nothing in it is ever cut off or changed, but for zeros that a power cut has left.
@@ -92,7 +97,8 @@ impl WriteFile {
             let cause = "a later run of this job has written it; if the store has been put back from a backup, delete";
             return Err(anyhow::anyhow!("{cause} {label}").context(Temporary));
         }
-        let is_new = progress.written == 0 && earlier.is_none();
+        let is_new =
+            earlier.is_none() && (progress.written == 0 || matches!(progress.tail, Tail::Compared { .. }));
         if is_new && self.run.is_inherited && !self.run.is_restored && !self.path.try_exists()? {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored`";
@@ -104,9 +110,7 @@ impl WriteFile {
                 "this job came with a copy or a backup of a store, and the original may have written the file; \
                  if not, move it away"
             );
-            // Not truncated, since a process that was thought dead may still be writing there.
-            fs::remove_file(&self.path)
-                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?;
+            self.replace_file(progress)?;
         }
         let mut options = File::options();
         let file = options.read(true).write(true).create(progress.written == 0).open(&self.path)?;
@@ -114,7 +118,7 @@ impl WriteFile {
             Output { file, real_path: self.path.canonicalize()?, label: None, found: 0, witness: None };
         let tail = output.checked_tail(progress)?;
         output.note_witness(progress.written - tail.len() as u64, &tail);
-        if !is_new || output.file.metadata()?.len() == 0 {
+        if !is_new || self.replace || output.file.metadata()?.len() == 0 {
             output.label = Some(Label::put(&output.real_path, self.run.clone(), earlier.as_ref())?);
         } else {
             // It is compared with what is on the disk, and not with what a failed sync has left in the cache.
@@ -123,6 +127,22 @@ impl WriteFile {
         }
         let noted = output.label.as_ref().map_or(Ok(0), Label::end)?;
         Ok(Output { found: noted.max(output.file.metadata()?.len()), ..output })
+    }
+
+    /// Keeps only what has proved equal. The file is not truncated, since a process that was thought dead may still be writing there.
+    fn replace_file(&self, progress: &Progress) -> Result<()> {
+        if progress.written == 0 {
+            let removed = fs::remove_file(&self.path);
+            return Ok(removed
+                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?);
+        }
+        let (old, real_path) = (File::open(&self.path)?, self.path.canonicalize()?);
+        let mut new = tempfile::NamedTempFile::new_in(real_path.with_file_name(""))?;
+        new.as_file().set_permissions(old.metadata()?.permissions())?;
+        ensure!(io::copy(&mut io::Read::take(old, progress.written), &mut new)? == progress.written, CUT);
+        new.as_file().sync_all()?;
+        new.persist(real_path)?;
+        Ok(())
     }
 }
 
@@ -139,7 +159,7 @@ impl Output {
         }
         let is_other = |(old, new): (&u8, &u8)| old != new && !(self.label.is_some() && *old == 0);
         if let Some(index) = old.iter().zip(token).position(is_other) {
-            bail!(other_contents(offset + index as u64));
+            bail!(self.other_contents(offset, index));
         }
         let label = match &mut self.label {
             Some(label) => label,
@@ -156,6 +176,17 @@ impl Output {
         }
         self.note_witness(offset, token);
         Ok(())
+    }
+
+    /// For a byte of the token at this offset. The job may have moved past those before it, and cannot write them again.
+    fn other_contents(&self, offset: u64, index: usize) -> String {
+        let remedy = match (offset, &self.label) {
+            (0, None) => "move it away, or set `replace = true`",
+            (0, Some(_)) => "move it away",
+            (_, None) => "copy it if you need it, and mend the job with `replace = true`",
+            (_, Some(_)) => "put back what this job has written, or start the job again after `kahn rm`",
+        };
+        format!("from byte {} on it holds something else; {remedy}", offset + index as u64)
     }
 
     fn note_witness(&mut self, offset: u64, bytes: &[u8]) {
@@ -195,7 +226,9 @@ impl Output {
     /// Its last bytes, if it still ends as this job has written it.
     fn checked_tail(&self, progress: &Progress) -> Result<Vec<u8>> {
         self.length_from(progress.written)?;
-        let Tail::Summed { length, checksum } = progress.tail else { return Ok(vec![]) };
+        let (Tail::Summed { length, checksum } | Tail::Compared { length, checksum }) = progress.tail else {
+            return Ok(vec![]);
+        };
         let mut tail = vec![0; length as usize];
         self.file.read_exact_at(&mut tail, progress.written - u64::from(length))?;
         ensure!(
@@ -204,10 +237,6 @@ impl Output {
         );
         Ok(tail)
     }
-}
-
-fn other_contents(offset: u64) -> String {
-    format!("from byte {offset} on it holds something else; move it away, or set `replace = true`")
 }
 
 fn unwritable(path: &Path) -> String {
@@ -256,7 +285,7 @@ impl Kind for WriteFile {
         match (&mut self.output, token) {
             (Some(output), Some(token)) => output.write(&self.run, offset, &token),
             (Some(output), None) => output.length_from(offset).and_then(|length| {
-                ensure!(length == offset, other_contents(offset));
+                ensure!(length == offset, output.other_contents(offset, 0));
                 output.check_is_at(&self.path)
             }),
             (None, token) => {
@@ -264,23 +293,28 @@ impl Kind for WriteFile {
                 Ok(())
             }
         }
-        .with_context(|| unwritable(&self.path))
+        .with_context(|| unwritable(&self.path))?;
+        if let Tail::Summed { length, checksum } = progress.tail
+            && self.output.as_ref().is_some_and(|output| output.label.is_none())
+        {
+            progress.tail = Tail::Compared { length, checksum };
+        }
+        Ok(())
     }
 
     fn left_to_replay(&self, progress: &Progress) -> u64 {
         self.output.as_ref().map_or(0, |output| output.found.saturating_sub(progress.written))
     }
 
-    fn may_have_gone_beyond(&self, progress: &Progress) -> bool {
+    fn has_gone_beyond(&self, progress: &Progress, job: &str) -> Option<bool> {
         let real_path = kahn_network::real_path(&self.path);
-        match Label::of(&real_path) {
-            Ok(Some(label)) => {
-                let ends = [label.end(), real_path.metadata().map(|file| file.len())];
-                ends.iter().any(|end| !end.as_ref().is_ok_and(|&end| end <= progress.written))
-            }
+        match Label::of(&real_path).ok()? {
+            Some(label) if label.run.job == job => Some(
+                label.end().ok()?.max(real_path.metadata().map_or(0, |file| file.len())) > progress.written,
+            ),
+            Some(_) => Some(false),
             // Nothing is written before the label is there, if this machine would see one.
-            Ok(None) => progress.written > 0 || !real_path.with_file_name("").is_dir(),
-            Err(_) => true,
+            None => (progress.written == 0 && real_path.with_file_name("").is_dir()).then_some(false),
         }
     }
 

@@ -118,8 +118,8 @@ impl Process for Checked {
         self.process.left_to_replay()
     }
 
-    fn may_have_gone_beyond(&self) -> bool {
-        self.process.may_have_gone_beyond()
+    fn has_gone_beyond(&self, job: &str) -> Option<bool> {
+        self.process.has_gone_beyond(job)
     }
 
     fn sync(&mut self) -> Result<()> {

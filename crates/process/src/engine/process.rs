@@ -96,8 +96,8 @@ pub trait Process: Send {
     /// Calls [`Kind::left_to_replay`].
     fn left_to_replay(&self) -> u64;
 
-    /// Calls [`Kind::may_have_gone_beyond`].
-    fn may_have_gone_beyond(&self) -> bool;
+    /// Calls [`Kind::has_gone_beyond`].
+    fn has_gone_beyond(&self, job: &str) -> Option<bool>;
 
     /// Calls [`Kind::sync`].
     fn sync(&mut self) -> Result<()>;
@@ -286,8 +286,8 @@ impl<K: Kind> Process for Instance<K> {
         self.kind.left_to_replay(&self.state)
     }
 
-    fn may_have_gone_beyond(&self) -> bool {
-        self.kind.may_have_gone_beyond(&self.state)
+    fn has_gone_beyond(&self, job: &str) -> Option<bool> {
+        self.kind.has_gone_beyond(&self.state, job)
     }
 
     fn sync(&mut self) -> Result<()> {

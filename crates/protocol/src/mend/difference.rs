@@ -109,7 +109,7 @@ impl<'a> Difference<'a> {
     fn check(&self, job: &Job, id: ProcessId) -> Result<()> {
         let new = self.new.graph.process(id);
         if self.old_process(id).is_none() || self.afresh.contains(&id) {
-            self.check_written_file(new)?;
+            self.check_written_file(job, new)?;
             ensure!(
                 job.checkpoint.is_none() || !self.is_tied_to_time(id),
                 "it cannot start afresh in the middle of a job, since all that follows would be for the wrong time; \
@@ -178,7 +178,7 @@ impl<'a> Difference<'a> {
     }
 
     /// A sink that starts from nothing would write from the start of its file.
-    fn check_written_file(&self, new: &GraphProcess) -> Result<()> {
+    fn check_written_file(&self, job: &Job, new: &GraphProcess) -> Result<()> {
         let file = |process: &GraphProcess| {
             let kind = self.registry.get(&process.kind).filter(|_| process.role == Role::Sink)?;
             let declared = guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?;
@@ -191,8 +191,28 @@ impl<'a> Difference<'a> {
                 path.display(),
                 old.name
             ),
+            None if self.has_gone_beyond(job, new, None) == Some(true) => anyhow::bail!(
+                "{} has the output of a sink that this job has had; move it away with its label, or use another file",
+                path.display()
+            ),
             None => Ok(()),
         }
+    }
+
+    /// Asks a sink in this state, or its first. One that cannot read it is refused elsewhere, with better advice.
+    pub(super) fn has_gone_beyond(
+        &self,
+        job: &Job,
+        sink: &GraphProcess,
+        state: Option<&[u8]>,
+    ) -> Option<bool> {
+        let Some(kind) = self.registry.get(&sink.kind) else { return Some(false) };
+        let ask = || {
+            let mut instance = (kind.instantiate)(&sink.params)?;
+            state.map(|state| instance.restore(state)).transpose()?;
+            Ok(instance.has_gone_beyond(&job.submission.folder))
+        };
+        guarded(ask).unwrap_or(Some(false))
     }
 
     pub(super) fn old_process(&self, id: ProcessId) -> Option<&'a GraphProcess> {

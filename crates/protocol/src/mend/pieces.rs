@@ -126,13 +126,7 @@ impl Difference<'_> {
         if stands_still || self.afresh.contains(&id) || old.params != new.params {
             return false;
         }
-        let ask = |kind: &kahn_process::KindEntry| {
-            let mut instance = (kind.instantiate)(&new.params)?;
-            snapshot.map(|snapshot| instance.restore(&snapshot.state)).transpose()?;
-            Ok(instance.may_have_gone_beyond())
-        };
-        // A state that cannot be read is refused later, with better advice.
-        self.registry.get(&new.kind).is_some_and(|kind| guarded(|| ask(kind)).unwrap_or(false))
+        self.has_gone_beyond(job, new, snapshot.map(|snapshot| &snapshot.state[..])) != Some(false)
     }
 
     /// Where a new channel's writer and its reader stand.

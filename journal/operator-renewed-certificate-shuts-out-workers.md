@@ -1,0 +1,13 @@
+# A renewed client certificate shut out workers under systemd
+
+**Found by** an independent tester (a model).
+
+**How it showed.** After a renewal with a new key, and a restart of etcd, the worker stayed up and never reached etcd again.
+
+**Cause.** The unit gives a copy of the key, made as it starts, beside the live certificate. With a pair that did not match, none was presented.
+
+**Fix.** The last pair that matched is presented, with a warning. That also covers the moment between the two files.
+
+**Test.** `operator/renewed_client_certificate_shuts_out_workers_under_systemd`.
+
+**Limit.** Under the units, a new key still takes a restart before the old certificate expires. Exiting at a mismatch was not chosen: a restart between the two files exits 2, and stays down.
