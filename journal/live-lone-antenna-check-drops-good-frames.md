@@ -7,4 +7,11 @@
 - **Test:** `paused_listener_drops_a_lone_antennas_last_frames.py`, `good_antenna_is_dropped_with_its_mistimed_neighbour.py` and `paused_listener_saves_a_mistimed_lone_antenna.py` in `tests/bugs/holders`.
 - **Tried:** Giving the mistimed one no time while its neighbour had one stalled the job, since a holder borrows the time only if it has none at all.
 - **Cost:** A lone clock that falls behind by small steps is noticed later.
-- **Left:** The mistimed one of two still sets the time if it began first and is within 2 s of the date, so the good one is lost if it is ahead of that one, or behind by more than the lateness. `tests/bugs/holders/mistimed_neighbour_makes_a_good_antenna_late.py` shows the latter, on 665b144 too. A rival that agrees with a checked date should win. Read from the code, not run: the date's check holds for 10 s, so after a longer pause a mistimed backlog can be drafted.
+- **Left:** Read from the code, not run: the date's check holds for 10 s, so after a longer pause a mistimed backlog can be drafted.
+
+## The mistimed one still set the time
+
+- **How it showed:** If it began first and was within 2 s of the date, its good neighbour was lost: as ahead, or as later than the lateness. So it was on 665b144.
+- **Cause:** Between two antennas the date decided only beyond 2 s, even once other listeners' antennas had confirmed it.
+- **Fix:** While the date is confirmed, an antenna that fits it takes over at once from a lone one that does not, whose waiting frames are dropped. The wrong time no longer closes the blocks of stations that have yet to be heard.
+- **Test:** `tests/bugs/holders/mistimed_neighbour_makes_a_good_antenna_late.py`.

@@ -93,6 +93,9 @@ impl Listener {
     /// before which it has been given every frame that came.
     pub fn tick(&mut self, moment: Moment, mut tell: impl FnMut(Station, Heard)) -> Vec<Dropped> {
         let mut dropped = self.assembler.tick(moment);
+        if self.is_date_right && self.astray_since.is_some() {
+            dropped.extend(self.assembler.side_with_date(moment));
+        }
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
         let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))
         else {
@@ -112,14 +115,12 @@ impl Listener {
         }
         let mistimed = astray.filter(|_| self.is_date_right);
         // Another antenna that tells another time may be right, and needs a time to be drafted by.
-        if mistimed.is_some_and(|lone| self.assembler.doubted_since(Duration::ZERO).all(|it| it.0 == lone)) {
-            for station in Vec::from_iter(self.assembler.stations()) {
-                let held = self.assembler.stream_mut(station);
-                let over =
-                    draft_blocks(held, self.rate, overdue, |_| dropped.push(Dropped::Mistimed(station)));
-                held.release(self.rate.positions(over).start);
-                tell(station, Heard::NoTime);
-            }
+        let is_alone = |&lone: &Station| self.assembler.doubted_since(Duration::ZERO).all(|it| it.0 == lone);
+        if let Some(lone) = mistimed.filter(is_alone) {
+            let held = self.assembler.stream_mut(lone);
+            let over = draft_blocks(held, self.rate, overdue, |_| dropped.push(Dropped::Mistimed(lone)));
+            held.release(self.rate.positions(over).start);
+            self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         }
         let (rate, is_confirmed) = (self.rate, self.assembler.is_confirmed(moment));

@@ -254,7 +254,26 @@ impl Clock {
         self.reviewed = moment;
         let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached, stations));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
-        let Some(mut timeline) = best.map(|index| self.rivals.remove(index)) else { return VecDeque::new() };
+        best.map(|index| self.believe(index)).unwrap_or_default()
+    }
+
+    /// Changes from an antenna that is [astray](Clock::astray) to another that is not, since the date is known to be
+    /// right. Returns the former, and the frames of the latter.
+    pub fn side_with_date(
+        &mut self,
+        moment: Moment,
+        lateness: Duration,
+    ) -> Option<(Station, VecDeque<Arrival>)> {
+        let lone = self.astray(moment, lateness)?;
+        let is_right = |(&station, pace): (&Station, &Pace)| {
+            station != lone && pace.last.1 + RECENT >= moment.now && self.fits_date(pace, moment, lateness)
+        };
+        let index = self.rivals.iter().position(|rival| rival.stations.iter().any(is_right))?;
+        Some((lone, self.believe(index)))
+    }
+
+    fn believe(&mut self, rival: usize) -> VecDeque<Arrival> {
+        let mut timeline = self.rivals.remove(rival);
         let frames = std::mem::take(&mut timeline.waiting);
         self.first.get_or_insert(timeline.first.0);
         self.believed = Some(Timeline { waiting_bytes: 0, ..timeline });
@@ -320,14 +339,18 @@ impl Clock {
         })
     }
 
-    /// The antenna whose time alone is believed, if that is too far from the date for both to be right. Its quickest
-    /// frames count, since the last may have been held up.
-    pub fn astray(&self, Moment { now, date }: Moment, lateness: Duration) -> Option<Station> {
+    /// Whether an antenna and the date can both be right. Its quickest frames count, since the last may have been held up.
+    fn fits_date(&self, pace: &Pace, Moment { now, date }: Moment, lateness: Duration) -> bool {
         let allowed =
             self.rate.bytes(date.saturating_sub(SPREAD.max(lateness)))..self.rate.bytes(date + SPREAD);
+        allowed.contains(&pace.ceiling(self.rate, now))
+    }
+
+    /// The antenna whose time alone is believed, if that does not fit the date.
+    pub fn astray(&self, moment: Moment, lateness: Duration) -> Option<Station> {
         let stations = &self.believed.as_ref()?.stations;
         let (&station, pace) = stations.first_key_value().filter(|_| stations.len() == 1)?;
-        (!allowed.contains(&pace.ceiling(self.rate, now))).then_some(station)
+        (!self.fits_date(pace, moment, lateness)).then_some(station)
     }
 
     pub fn stands(&self, now: Duration) -> bool {

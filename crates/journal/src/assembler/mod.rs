@@ -8,7 +8,7 @@ mod sheets;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -177,6 +177,23 @@ impl Assembler {
             let stations = std::mem::take(&mut self.streams).into_keys();
             self.listen_to(stations);
         }
+        self.keep(believed)
+    }
+
+    /// Takes the time from an antenna that agrees with the date, if another that does not has set it alone. Call it only
+    /// while the date is known to be right.
+    pub(crate) fn side_with_date(&mut self, moment: Moment) -> Vec<Dropped> {
+        let Some((mistimed, believed)) = self.clock.side_with_date(moment, self.lateness) else {
+            return Vec::new();
+        };
+        // Its frames must not be drafted by the right time.
+        let stations = Vec::from_iter(self.stations());
+        self.streams.remove(&mistimed);
+        self.listen_to(stations);
+        self.keep(believed)
+    }
+
+    fn keep(&mut self, believed: VecDeque<Arrival>) -> Vec<Dropped> {
         let keep = |arrival: Arrival| self.streams.get_mut(&arrival.frame.station)?.hear(arrival, 0).err();
         believed.into_iter().filter_map(keep).collect()
     }

@@ -329,3 +329,48 @@ fn a_step_back_beyond_the_lateness_is_never_believed() {
     });
     night.assert_lacks(0, 500..3500);
 }
+
+/// Four antennas, of which the first has a route with this delay, and a clock with this error at each frame.
+fn night_with_route(delay: i64, error: impl Fn(i64) -> i64) -> Night {
+    let mut night = Night::new(4, 0, true);
+    for now in 0..40 * SECOND {
+        if let sent @ 0.. = now - delay {
+            let (position, samples) = ((DUSK + sent + error(sent)) as u64 * FRAME, samples(sent, 1).to_vec());
+            let frame = Frame { station: 0, position, samples: samples.into() };
+            _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now));
+        }
+        (1..4).for_each(|station| night.send(station, 0, 1));
+        night.step();
+    }
+    night
+}
+
+/// The known issues of clocks come in such pairs, so no rule can be right for both.
+#[test]
+fn a_wrong_clock_and_one_that_is_set_right_can_give_the_same_timestamps() {
+    let step = |at, before, after| move |sent| if sent < at { before } else { after };
+    for (goes_wrong, is_set_right) in [
+        (night_with_route(0, step(1500, 0, -15)), night_with_route(15, step(1485, 15, 0))),
+        (night_with_route(28, step(1472, 0, 28)), night_with_route(0, step(1500, -28, 0))),
+    ] {
+        let gaps = |night: &Night| Vec::from_iter(night.flaws(0).0.into_iter().filter(|&it| it > SECOND));
+        assert_eq!(gaps(&goes_wrong), gaps(&is_set_right));
+        assert!(goes_wrong.flaws(0).1.contains(&3000) && !is_set_right.flaws(0).1.contains(&3000));
+    }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_back_within_the_lateness_is_never_believed() {
+    let night = night_with_route(0, |sent| if sent < 1500 { 0 } else { -15 });
+    assert!(night.flaws(0).1.is_empty(), "saved at a wrong time");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "right frames are lost")]
+fn a_clock_that_is_set_back_on_a_slow_route_loses_nothing() {
+    let night = night_with_route(15, |sent| if sent < 1485 { 15 } else { 0 });
+    assert!(night.flaws(0).0.iter().all(|&it| it < 1520), "right frames are lost");
+}
