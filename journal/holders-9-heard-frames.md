@@ -15,3 +15,5 @@ Found by an independent tester (a model). Killing all workers lost up to 0.3 s. 
 **Left.** The block that is being heard is only in memory, and no fix is possible: a frame cannot be on a disk in the instant in which it comes, and
 an antenna cannot resend. Writing each frame would only shorten the time, at 60 times the syncs. Nothing of it was acknowledged, and it has its `gap` event.
 `the_block_that_is_being_heard_survives_all_listeners` is expected to fail.
+
+**A second reader (a model) agrees.** Memory that outlives the process would save the block from a kill, but not from a power cut, and frames in the socket's buffer from neither. With no acknowledgement to the antenna, some frame is always heard and not yet durable.

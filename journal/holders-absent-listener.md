@@ -25,3 +25,5 @@ Setting each hole aside as a stretch in doubt: that takes an epoch for each lost
 see the same in both, and so act alike. In the first the job must save again within 15 s, which needs the block released with a gap. So it is in the second, and a released block never changes, since the job has saved output from it.
 Using the frame after the return would give a replay, or a later job, other bytes. So it is with the last moments of a listener that stays down for over 4 s. The gap has its event, and the frame stays on that disk until its room is needed.
 `frames_of_a_listener_that_shows_no_life_are_kept` is expected to fail.
+
+**A second reader (a model) agrees.** The other two and the store get the same messages in both runs, so a longer wait only moves the limit. Filling the frame in later would change a released block, and waiting for the operator would stop a night at one dead machine.

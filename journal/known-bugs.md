@@ -72,7 +72,7 @@ A test named `area/name` is a script in `tests/bugs`. Any other is a path, a Rus
 | K63 | A move stands a large job still | Open: a miss of speed, in the README | |
 | K64 | A failure costs a large job a minute | Open: a miss of speed, in the README | |
 | K65 | A live job lost 10 s when two machines were cut off | No sample was lost. [A reader's needless wait](live-two-machines-cut-off.md) is fixed, and the rest is within the 15 s | `a_reader_follows_the_holders_that_replace_two_silent_ones` |
-| K66 | A finished job keeps used input | Open | `leads/finished_job_keeps_used_input`\* |
+| K66 | A finished job keeps used input | Fixed | `leads/finished_job_keeps_used_input` |
 | K67 | Other jobs are blamed for a lost worker | Fixed | `known/lost_worker_is_blamed_on_other_jobs` |
 | K68 | Huge cycles and very many like queues pass the 5 s | For like queues it [could not be shown](core-still-open.md). Open for a cycle that crosses shards 100,000 times | `a_cycle_of_very_many_crossings_is_found_in_time`\* |
 | K69 | Starved queues take memory from each other | Fixed where nothing moved. That two starved queues take turns while their sink moves is no bug: each step is needed, and reported | `core/growth_of_like_queues_never_ends` |

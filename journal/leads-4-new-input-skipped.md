@@ -18,3 +18,5 @@ Found by the same tester: 8,000 other bytes at `--offset 4000` lost their first 
 - **Cost:** About 600 bytes in each record, and one more CRC of the input. A true repeat that ends within a freed stretch, short of the stream's end, exits 2; it has nothing new to deliver.
 - **Still open, and why:** An input that begins within a freed stretch, and matches all that follows, is taken for a repeat. A change in those first bytes alone goes unnoticed (`leads/feed_misses_a_change_where_it_resumes.py`).
   Whatever could check every suffix of a stream could also spell the stream out, byte by byte from its end, so it would be as large. Refusing instead would break the resume from any offset that the contract promises, and strand the new samples behind.
+
+**A second reader (a model) agrees.** A check of the suffix from each offset gives that offset's byte in 256 tries, so it cannot be smaller than the freed input. The stream itself is never changed by this: the bytes that are skipped are ones that the job has already used.

@@ -17,3 +17,5 @@ No fix is possible short of a write to the log for each release: every disk and 
 replaced, from which a night must go on by itself. While a job reads, its log is about a second behind, or up to 30 s while an antenna is dead. The lost blocks get `gap` events.
 Noticing would save none of them, since all three copies are gone. Telling a copied disk by its files' inodes would miss a snapshot of a device, and would stop a night whose disks were moved with `cp`.
 `an_old_disk_beside_two_new_ones_is_noticed` is expected to fail.
+
+**A second reader (a model) agrees.** Only something outside the three disks can tell, and the log is the only such thing. Reserving blocks in it ahead of their release gives an upper bound, which a good disk falls short of too. Distrusting every lone disk would stop the night after the loss of two machines, from which it must go on.

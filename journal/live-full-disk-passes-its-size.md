@@ -10,3 +10,6 @@ Known from the design. Still open.
 or the night stands, or the disk deletes later drafts, which may be the only copies. A holder cannot know the lag, so it cannot keep the right room free either. Of the three, only the first loses no samples.
 
 **Test.** `a_small_disk_keeps_to_its_size` in `crates/journal/src/sim/drills.rs` is expected to fail.
+
+**A second reader (a model) agrees,** and made no new attempt. The test's job never moves its checkpoint, and a holder cannot tell it from one that will after the next block. So whatever passes the test stops the other for good.
+Reserving the whole two minutes would keep the size, but a disk that is smaller than that could then hold nothing, and a larger one would drop new samples sooner.

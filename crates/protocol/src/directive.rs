@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::ProcessId;
+use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use crate::finding::Finding;
@@ -162,6 +162,19 @@ pub struct Survey {
     pub is_replaying: bool,
     /// For the processes that were asked about.
     pub standings: Vec<(ProcessId, Standing)>,
+    /// For the channels from live sources.
+    pub taken: Vec<Taken>,
+}
+
+/// How much of a channel its reader has taken.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Taken {
+    /// The channel.
+    pub channel: ChannelId,
+    /// At least so many, counting its initial ones.
+    pub tokens: u64,
+    /// Whether it will never take more.
+    pub is_all: bool,
 }
 
 /// How far a process has come on each port.

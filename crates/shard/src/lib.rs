@@ -443,6 +443,7 @@ impl Shard {
         }
         self.outbox.notify(Notice::Surveyed(Survey {
             reached,
+            taken: self.channels.taken(),
             settings_reached: if with_settings { self.setting_positions() } else { vec![] },
             is_replaying: self.replaying_sink().is_some()
                 || self.channels.is_input_replaying()

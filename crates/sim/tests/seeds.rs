@@ -13,6 +13,7 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         (0..2000).into_par_iter().map(|seed| summary(seed).tally).reduce(Tally::default, Tally::merge);
     for reached in [
         "growths: deadlock",
+        "live sources that are freed short of their end",
         "growths: starvation",
         "growths: predicted",
         "jobs finished",

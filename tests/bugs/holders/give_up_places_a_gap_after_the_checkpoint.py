@@ -1,5 +1,5 @@
 """A job has saved an antenna's samples beyond its last checkpoint, which a slow command holds up. All disks are lost, and given up.
-Right: no event places a gap where real samples are saved."""
+Right: no event places a gap where real samples are saved, also once the replay has failed. An export of its zeros places them."""
 
 import time
 
@@ -23,6 +23,10 @@ with Cluster(3, ["--disk-size", "512MiB", "--allow-programs"]) as cluster:
     cluster.start(0, 1, 2)
     time.sleep(10)
     assert comes_true(lambda: cluster.kahn("give-up", "night", check=False).returncode == 0, 40)
+    assert cluster.reaches("night", "failed", 60)
     count, zeros, _ = cluster.judge("night", 0, start)
     false = sorted(set(cluster.reported("night", 0)) & set(range(count)) - set(zeros))
+    cluster.kahn("export", "night", cluster.folder / "input", "--input")
+    assert (cluster.folder / "input/antenna_0.bin").read_bytes().startswith(bytes(count * FRAME))
+    assert set(cluster.reported("night", 0)) >= set(range(count)), "exported zeros have no event"
 verdict(false and f"an event has a gap in real samples, at {spans(false)}", "saved samples are in no gap")

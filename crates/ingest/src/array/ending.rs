@@ -18,9 +18,9 @@ use crate::Complaints;
 use crate::troubles::Troubles;
 
 /// No samples are handed on by a view of the log that is older than this.
-const LEASE: Duration = Duration::from_secs(2);
+pub(super) const LEASE: Duration = Duration::from_secs(2);
 /// Far more than two clocks drift apart during a lease.
-const MARGIN: Duration = Duration::from_millis(200);
+pub(super) const MARGIN: Duration = Duration::from_millis(200);
 
 impl Array {
     /// Ends a job's streams. No source may have read beyond `length`, which only a stop in lockstep makes sure of.

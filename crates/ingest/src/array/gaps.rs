@@ -85,6 +85,14 @@ impl Array {
         within.end = binding.stations.values().map(reach).fold(within.end, u64::min);
         best.retain(|station, _| binding.stations.values().any(|read| read == station));
 
+        // The job may have finished with no holder noticing, so its log is asked before anything is reported.
+        let is_whole = |station| best.get(station).is_some_and(|it| it.1 == 0) && cut(station).is_none();
+        let is_uneventful = within.is_empty() || binding.stations.values().all(is_whole);
+        let read =
+            if is_uneventful && job.needed.is_some() { None } else { jobs.read_in_all(folder).await? };
+        let own_end = read.and_then(|tokens| binding.early_end(tokens)).filter(|&end| end <= within.end);
+        within.end = own_end.map_or(within.end, |end| end.max(within.start));
+
         let uncut =
             |station: &Station| within.start..cut(station).map_or(within.end, |it| it.at.min(within.end));
         let lossy = best.iter().filter(|(station, it)| it.1 > 0 && !uncut(station).is_empty());
@@ -101,7 +109,7 @@ impl Array {
             }
         }
         if found.values().any(|(gaps, _)| gaps.bytes > 0) {
-            jobs.report(folder, |told| event(binding, &found, told)).await?;
+            jobs.report(folder, |job| event(binding, &found, &job.gaps_told)).await?;
         }
         let mut unknown =
             binding.stations.iter().filter(|(_, it)| !best.contains_key(it) && !uncut(it).is_empty());
@@ -117,14 +125,19 @@ impl Array {
         let ranges: usize = found.values().map(|(gaps, _)| gaps.ranges.len()).sum();
         let spell = if (1..FEW_RANGES).contains(&ranges) { job.logged.spell.saturating_add(1) } else { 0 };
         let bytes = found.iter().map(|(&station, (gaps, _))| (station, gaps.bytes));
-        let logged =
-            Logged { to: within.end - binding.origin(), bytes: bytes.collect(), by, turns: 1, spell };
+        let to = (within.end - binding.origin()).max(own_end.and(binding.length).unwrap_or(0));
+        let logged = Logged { to, bytes: bytes.collect(), by, turns: 1, spell };
         log.change(|array| {
             let is_next = array.jobs.get(folder).is_some_and(|now| now.logged.to == job.logged.to)
                 && array.cuts.get(folder) == cuts.as_ref();
             Ok(is_next.then(|| Change::Logged(folder.into(), logged.clone())))
         })
-        .await
+        .await?;
+        if own_end.is_some() && by.is_some() {
+            jobs.release_if_spent(self, folder.into()).await
+        } else {
+            Ok(())
+        }
     }
 
     async fn list_gaps(

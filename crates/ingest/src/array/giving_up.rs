@@ -1,20 +1,25 @@
 //! Giving up the samples that a job waits for, on the operator's word.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_journal::{Block, Doubt, Epoch, Station, find_lost, give_up_absent, give_up_lost};
-use kahn_protocol::ledger::{Event, EventKind};
+use kahn_protocol::ledger::{
+    Dependence, Event, EventKind, GivenUpChange, Job, JobChange, Stretches, extract,
+};
+use tokio::time::sleep;
 
 use super::Array;
+use super::ending::{LEASE, MARGIN};
+use super::gaps::alarm;
 use super::jobs::Jobs;
-use super::map::{Bound, Change, Logged};
+use super::map::{self, Bound, Change, Logged};
 use super::survey::CALLS_AT_ONCE;
 use crate::Refused;
 
-const CAUSE: &str = "its disks were given up; output that the job had made of it before stays as it is";
+type Runs = BTreeMap<Station, Vec<Range<Block>>>;
 
 impl Array {
     /// A station of the job that waits for the workers' date, which no giving up changes.
@@ -33,11 +38,13 @@ impl Array {
     }
 
     /// Has the holders go on without the machines that are out of reach, and returns how many of the job's released
-    /// bytes thereby become gaps. `events` gives all events of the job in a folder.
+    /// bytes thereby become gaps. For the job in a folder, `events` gives all its events, and `dependence` how its output
+    /// depends on some sources.
     pub async fn give_up(
         &self,
         folder: &str,
         events: impl AsyncFn(&str) -> Result<Vec<Event>>,
+        dependence: impl AsyncFn(&str, &BTreeSet<String>) -> Result<Dependence>,
     ) -> Result<u64> {
         let (log, links) = (self.log().await?, &self.0.links);
         log.refresh().await?;
@@ -59,7 +66,27 @@ impl Array {
                 .await
         };
         // It fails if the holders are not at work, and must then have changed nothing.
-        find_all().await?;
+        let at_risk = self.with_tails(find_all().await?).await?;
+        let reports = Jobs::new(links.store.clone());
+        let mut withholding = Vec::new();
+        for (folder, job) in jobs.iter().filter(|(_, job)| job.needed.is_some()) {
+            let sources = stretches(job, &at_risk, &(0..u64::MAX)).into_keys().collect();
+            if !at_risk.is_empty() && reports.read_in_all(folder).await?.is_none() {
+                let dependence = dependence(folder, &sources).await?;
+                withholding.extend(
+                    self.withhold(&reports, folder, job, &at_risk, dependence).await?.then_some(folder),
+                );
+            }
+        }
+        if !withholding.is_empty() {
+            sleep(LEASE + MARGIN).await;
+            // If a disk has come back meanwhile, a reader may have passed without a word.
+            if self.with_tails(find_all().await?).await? != at_risk {
+                for folder in withholding {
+                    self.place_given_up(folder).await?;
+                }
+            }
+        }
         let stations = stream::iter(binding.stations.values()).map(Ok);
         stations
             .try_for_each_concurrent(CALLS_AT_ONCE, |&it| give_up_absent(links, it, blocks.clone()))
@@ -67,16 +94,11 @@ impl Array {
         let lost = find_all().await?;
 
         // Holders log the gaps that come after a job's `logged`. The others are logged first, so none goes untold.
-        let (reports, jobs) = (Jobs::new(links.store.clone()), log.view().state.jobs.clone());
+        let jobs = log.view().state.jobs.clone();
         for (folder, job) in jobs.iter().filter(|_| lost.values().any(|runs| !runs.is_empty())) {
-            let (used, earlier) = (reports.used(folder).await?, events(folder).await?);
-            let Some((event, bytes)) = event(job, &lost, &used, &earlier) else { continue };
-            reports.report(folder, |_| Some(event.clone())).await?;
-            log.change(|array| {
-                let logged = |job: &Bound| Logged { bytes: bytes.clone(), turns: 0, ..job.logged.clone() };
-                Ok(array.jobs.get(folder).map(|job| Change::Logged(folder.clone(), logged(job))))
-            })
-            .await?;
+            if reports.read_in_all(folder).await?.is_none() {
+                self.report_lost(&reports, folder, job, &lost, &events(folder).await?).await?;
+            }
         }
         let stations = stream::iter(lost.iter().filter(|(_, runs)| !runs.is_empty())).map(Ok);
         stations.try_for_each_concurrent(CALLS_AT_ONCE, |(&it, runs)| give_up_lost(links, it, runs)).await?;
@@ -88,6 +110,105 @@ impl Array {
             .map(|[from, to]| to - from)
             .sum())
     }
+
+    /// The stations that have `lost` blocks, with those and their tails that are in doubt, which may have been released too.
+    async fn with_tails(&self, mut lost: Runs) -> Result<Runs> {
+        lost.retain(|_, runs| !runs.is_empty());
+        for (station, history) in self.histories(lost.keys().copied().collect()).await? {
+            let tails = history.iter().filter(|it| it.doubt == Some(Doubt::Tail) && !it.gives_up);
+            lost.entry(station).or_default().extend(tails.map(|it| it.start..it.first_sealed));
+        }
+        Ok(lost)
+    }
+
+    /// Has a job's log withhold the gaps in those of these blocks that its output may be made of. Returns whether there
+    /// are any. Readers learn of it within a lease.
+    async fn withhold(
+        &self,
+        jobs: &Jobs,
+        folder: &str,
+        job: &Bound,
+        at_risk: &Runs,
+        dependence: Dependence,
+    ) -> Result<bool> {
+        let mut used = used(jobs, folder).await?;
+        used.extend(dependence.with_output.iter().map(|source| (source.clone(), vec![[0, u64::MAX]])));
+        let withheld = extract(&mut stretches(job, at_risk, &(job.needed.unwrap_or(0)..u64::MAX)), &used);
+        let Some((source, ranges)) = withheld.first_key_value() else { return Ok(false) };
+        let cause = format!(
+            "the disks of `{source}` and {} more are given up, from byte {} on. What the job may have used of that is placed if it is used again",
+            withheld.len() - 1,
+            ranges[0][0]
+        );
+        jobs.report(folder, |_| Some(alarm(cause.clone(), 0))).await?;
+        let change = JobChange::GivenUp(GivenUpChange::Withhold(withheld, dependence));
+        jobs.change(folder, |_, _| Some(change.clone())).await?;
+        let span = |(source, ranges): (String, Vec<[u64; 2]>)| {
+            Some((source, *ranges.iter().flatten().min()?..*ranges.iter().flatten().max()?))
+        };
+        let spans = BTreeMap::from_iter(jobs.given_up(folder).await?.unread.into_iter().filter_map(span));
+        self.log().await?.change(|_| Ok(Some(Change::Withhold(folder.into(), spans.clone())))).await?;
+        Ok(true)
+    }
+
+    /// Reports the `lost` blocks whose gaps are logged as a job's gaps, less those that `earlier` events have placed.
+    async fn report_lost(
+        &self,
+        jobs: &Jobs,
+        folder: &str,
+        job: &Bound,
+        lost: &Runs,
+        earlier: &[Event],
+    ) -> Result<()> {
+        let Some(needed) = job.needed else { return Ok(()) };
+        let (mut untold, given_up) =
+            (stretches(job, lost, &(needed..job.logged.to)), jobs.given_up(folder).await?);
+        extract(&mut untold, &given_up.gaps);
+        for event in earlier {
+            if let EventKind::Gap { ranges, .. } = &event.kind {
+                extract(&mut untold, ranges);
+            }
+        }
+        // What the checkpoint has used is read again only after a fall back, and so is of note only if it is withheld.
+        let mut used = extract(&mut untold, &used(jobs, folder).await?);
+        let mut bytes = BTreeMap::<Station, u64>::new();
+        for (source, ranges) in &untold {
+            let longest = bytes.entry(job.binding.stations[source]).or_default();
+            *longest = ranges.iter().map(|[from, to]| to - from).sum::<u64>().max(*longest);
+        }
+        for ranges in [extract(&mut used, &given_up.unread), untold] {
+            jobs.report(folder, |_| EventKind::given_up(ranges.clone())).await?;
+        }
+        let logged = |job: &Bound| Logged { bytes: bytes.clone(), turns: 0, ..job.logged.clone() };
+        let decide = |array: &map::Array| {
+            Ok(array.jobs.get(folder).map(|job| Change::Logged(folder.into(), logged(job))))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    /// Tells the job's log if these offsets, which have just been read, reach input that was given up.
+    pub(crate) async fn tell_of_given_up(&self, folder: &str, source: &str, read: Range<u64>) -> Result<()> {
+        let log = self.log().await?;
+        let withheld = |array: &map::Array| array.withheld.get(folder)?.get(source).cloned();
+        let is_reached = |span: &Range<u64>| span.start.max(read.start) < span.end.min(read.end);
+        let Some(span) = withheld(&log.view().state).filter(is_reached) else { return Ok(()) };
+        let change = JobChange::GivenUp(GivenUpChange::Read(source.into(), read.start));
+        Jobs::new(self.0.links.store.clone()).change(folder, |_, _| Some(change.clone())).await?;
+        let rest = || Change::Withhold(folder.into(), [(source.into(), span.start..read.start)].into());
+        log.change(|array| Ok((withheld(array).as_ref() == Some(&span)).then(rest))).await
+    }
+
+    /// Places all of a job's input that was given up, as one must who exports it.
+    pub async fn place_given_up(&self, folder: &str) -> Result<()> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        if !log.view().state.withheld.contains_key(folder) {
+            return Ok(());
+        }
+        let place =
+            |job: &Job, _| (!job.given_up.is_empty()).then_some(JobChange::GivenUp(GivenUpChange::PlaceAll));
+        Jobs::new(self.0.links.store.clone()).change(folder, place).await
+    }
 }
 
 /// The offsets of these blocks in a job's streams, as far as they are `within` some.
@@ -96,36 +217,17 @@ fn offsets(job: &Bound, blocks: &Range<Block>, within: &Range<u64>) -> [u64; 2] 
     [blocks.start, blocks.end].map(|block| offset(block).min(within.end).max(within.start))
 }
 
-/// With the bytes of each station. It leaves out what each source has `used`, and the gaps that `earlier` events have placed.
-fn event(
-    job: &Bound,
-    lost: &BTreeMap<Station, Vec<Range<Block>>>,
-    used: &BTreeMap<String, u64>,
-    earlier: &[Event],
-) -> Option<(EventKind, BTreeMap<Station, u64>)> {
-    let (needed, mut gap_bytes, mut ranges, mut bytes) = (job.needed?, 0, BTreeMap::new(), BTreeMap::new());
-    for (source, station) in &job.binding.stations {
-        let within = used.get(source).map_or(needed, |&used| used.max(needed))..job.logged.to;
-        let placed = earlier.iter().filter_map(|event| match &event.kind {
-            EventKind::Gap { ranges, .. } => ranges.get(source),
-            _ => None,
-        });
-        let mut new =
-            Vec::from_iter(lost.get(station).into_iter().flatten().map(|it| offsets(job, it, &within)));
-        for &[start, end] in placed.flatten() {
-            let rest = new.iter().flat_map(|&[from, to]| [[from, to.min(start)], [from.max(end), to]]);
-            new = rest.filter(|[from, to]| from < to).collect();
-        }
-        new.retain(|[from, to]| from < to);
-        if !new.is_empty() {
-            let length = new.iter().map(|[from, to]| to - from).sum::<u64>();
-            gap_bytes += length;
-            bytes.insert(*station, length.max(bytes.get(station).copied().unwrap_or(0)));
-            ranges.insert(source.clone(), new);
-        }
-    }
-    let sources = ranges.keys().cloned().collect();
-    (gap_bytes > 0).then(|| {
-        (EventKind::Gap { sources, gap_bytes, ranges, dropped_packets: 0, cause: CAUSE.into() }, bytes)
-    })
+/// The same for some blocks of each station, by source.
+fn stretches(job: &Bound, runs: &Runs, within: &Range<u64>) -> Stretches {
+    let of = |(source, station): (&String, &Station)| {
+        let ranges = runs.get(station)?.iter().map(|blocks| offsets(job, blocks, within));
+        let ranges = Vec::from_iter(ranges.filter(|[from, to]| from < to));
+        (!ranges.is_empty()).then(|| (source.clone(), ranges))
+    };
+    job.binding.stations.iter().filter_map(of).collect()
+}
+
+/// What a job's checkpoint has used.
+async fn used(jobs: &Jobs, folder: &str) -> Result<Stretches> {
+    Ok(jobs.used(folder).await?.into_iter().map(|(source, to)| (source, vec![[0, to]])).collect())
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_journal::{Block, Station};
-use kahn_protocol::ledger::{self, Event, EventKind, Job, JobChange, JobState, Ledger, LogTail, Record};
+use kahn_protocol::ledger::{
+    self, Event, EventKind, GivenUp, Job, JobChange, JobState, Ledger, LogTail, Record,
+};
 use kahn_store::Store;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
@@ -65,6 +67,11 @@ impl Jobs {
         Ok(array.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }
 
+    /// See [`Job::read_in_all`].
+    pub async fn read_in_all(&self, folder: &str) -> Result<Option<u64>> {
+        Ok(in_folder(&*self.ledger().await?, folder).and_then(|(_, job)| job.read_in_all()))
+    }
+
     /// The offset from which each live source reads after the job's checkpoint.
     pub async fn used(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         let ledger = self.ledger().await?;
@@ -74,24 +81,33 @@ impl Jobs {
         Ok(sources.filter_map(|(id, name)| Some((name.clone(), *fed.get(id)?))).collect())
     }
 
-    /// Logs the event, if any, that `make` makes in view of the offset up to which each source's gaps are placed.
-    pub async fn report(
-        &self,
-        folder: &str,
-        make: impl Fn(&BTreeMap<String, u64>) -> Option<EventKind>,
-    ) -> Result<()> {
-        loop {
-            let (ledger, time) = (self.ledger().await?, moment().date.as_secs_f64());
-            let Some((name, job)) = in_folder(&ledger, folder) else { return Ok(()) };
-            let Some(kind) = make(&job.gaps_told) else { return Ok(()) };
-            let mut told = BTreeMap::new();
+    /// The input that has been given up, and that no event has placed yet.
+    pub async fn given_up(&self, folder: &str) -> Result<GivenUp> {
+        Ok(in_folder(&*self.ledger().await?, folder).map(|(_, job)| job.given_up.clone()).unwrap_or_default())
+    }
+
+    /// Logs the event, if any, that `make` makes in view of the job as it then is.
+    pub async fn report(&self, folder: &str, make: impl Fn(&Job) -> Option<EventKind>) -> Result<()> {
+        self.change(folder, |job, time| {
+            let (kind, mut told) = (make(job)?, BTreeMap::new());
             if let EventKind::Gap { ranges, .. } = &kind {
                 told.extend(
                     ranges.iter().filter_map(|(source, gaps)| Some((source.clone(), gaps.last()?[1]))),
                 );
             }
-            let change = ledger::Change::Job(name.clone(), JobChange::ReportGaps(Event { time, kind }, told));
-            let record = ledger::encode(&Record { author: crate::unique(), time, changes: vec![change] });
+            Some(JobChange::ReportGaps(Event { time, kind }, told))
+        })
+        .await
+    }
+
+    /// Logs the change, if any, that `make` makes in view of the job and the time.
+    pub async fn change(&self, folder: &str, make: impl Fn(&Job, f64) -> Option<JobChange>) -> Result<()> {
+        loop {
+            let (ledger, time) = (self.ledger().await?, moment().date.as_secs_f64());
+            let Some((name, job)) = in_folder(&ledger, folder) else { return Ok(()) };
+            let Some(change) = make(job, time) else { return Ok(()) };
+            let changes = vec![ledger::Change::Job(name.clone(), change)];
+            let record = ledger::encode(&Record { author: crate::unique(), time, changes });
             if self.store.log().append(ledger.index + 1, record).await? {
                 return Ok(());
             }
@@ -116,7 +132,7 @@ impl Jobs {
         }
     }
 
-    async fn release_if_spent(&self, array: &Array, folder: String) -> Result<()> {
+    pub async fn release_if_spent(&self, array: &Array, folder: String) -> Result<()> {
         let state = in_folder(&*self.ledger().await?, &folder).map(|(_, job)| job.state);
         match state {
             Some(JobState::Finished) => {

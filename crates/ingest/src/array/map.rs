@@ -122,6 +122,13 @@ impl Binding {
         self.rate().bytes(Duration::from_secs(self.start))
     }
 
+    /// The position after so many tokens, unless the streams have no whole token beyond it.
+    pub(super) fn early_end(&self, tokens: u64) -> Option<u64> {
+        let bytes = tokens.checked_mul(self.token_bytes)?;
+        let rest = self.length.unwrap_or(u64::MAX / 4).saturating_sub(bytes);
+        (rest >= self.token_bytes).then(|| self.origin() + bytes)
+    }
+
     /// The blocks that have any of the first `length` bytes of the streams.
     pub(super) fn blocks(&self, length: u64) -> Range<Block> {
         let end = self.origin() + length.min(self.length.unwrap_or(u64::MAX / 4));
@@ -200,6 +207,10 @@ pub struct Array {
     /// See [`Plan::dropped`]. Older snapshots end before this field too.
     #[serde(deserialize_with = "unless_absent")]
     dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
+    /// By folder and source: the given-up offsets of which a reader must tell the job's log. Older snapshots end before
+    /// this field too.
+    #[serde(deserialize_with = "unless_absent")]
+    pub withheld: BTreeMap<String, BTreeMap<String, Range<u64>>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -217,6 +228,8 @@ pub enum Change {
     Release(String),
     /// With its date.
     MapAt(AntennaMap, Block),
+    /// These take the place of those sources' [`Array::withheld`].
+    Withhold(String, BTreeMap<String, Range<u64>>),
 }
 
 impl State for Array {
@@ -252,7 +265,9 @@ impl State for Array {
                     .for_each(|(station, more)| *logged.bytes.entry(station).or_default() += more);
             }
             Change::Cut(folder, cuts) => self.cuts.entry(folder).or_default().extend(cuts),
+            Change::Withhold(folder, offsets) => self.withheld.entry(folder).or_default().extend(offsets),
             Change::Forget(folder) => {
+                self.withheld.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.released.remove(&folder))
             }
             Change::Release(folder) => {

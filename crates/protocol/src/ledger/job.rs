@@ -1,5 +1,7 @@
 //! One job as the log has it, and how each change alters that.
 
+pub(super) mod given_up;
+
 use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
@@ -100,9 +102,18 @@ pub struct Job {
     /// By live source, how far events have its gaps: an offset if workers listen to it, and otherwise their length.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub gaps_told: BTreeMap<String, u64>,
+    /// The input that has been given up, and that no event has placed yet.
+    #[serde(default, skip_serializing_if = "GivenUp::is_empty")]
+    pub given_up: GivenUp,
     /// The live sources that have come to their end, each with the last run in which it did.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub used_up: BTreeMap<ProcessId, RunId>,
+    /// By live source: the bytes that its readers are known to have taken. They are freed when it finishes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub taken: BTreeMap<String, u64>,
+    /// See [`Job::read_in_all`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_to: Option<u64>,
     /// By worker: the number of its last finding in this run that the log has. It may tell a new leader again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard: BTreeMap<u64, u64>,
@@ -249,7 +260,10 @@ impl Job {
             pause: None,
             stopping: None,
             gaps_told: BTreeMap::new(),
+            given_up: GivenUp::default(),
             used_up: BTreeMap::new(),
+            taken: BTreeMap::new(),
+            read_to: None,
             heard: BTreeMap::new(),
             journal_trouble: None,
             recent: Chapter::default(),
@@ -265,6 +279,11 @@ impl Job {
     /// Whether it can always start again from its beginning. Live input is freed, and a mend leaves a network behind.
     pub fn can_replay(&self) -> bool {
         self.submission.live_sources.is_empty() && self.mends == 0
+    }
+
+    /// Once it has finished: the most tokens that any of its live sources has read, or `u64::MAX` if that is unknown.
+    pub fn read_in_all(&self) -> Option<u64> {
+        (self.state == JobState::Finished).then(|| self.read_to.unwrap_or(u64::MAX))
     }
 
     /// Whether it has given its last checkpoint up for the one before.
@@ -311,7 +330,7 @@ impl Job {
             }
             JobChange::Report(event) => self.recent.events.push(event.clone()),
             JobChange::ReportGaps(event, told) => {
-                self.recent.events.push(event.clone());
+                self.recent.events.extend(self.given_up.withhold_from(event.clone()));
                 for (source, &told) in told {
                     let before = self.gaps_told.entry(source.clone()).or_default();
                     *before = told.max(*before);
@@ -320,6 +339,7 @@ impl Job {
             &JobChange::InputUsed(run, source) if run == self.run && !self.state.is_final() => {
                 _ = self.used_up.insert(source, run)
             }
+            JobChange::GivenUp(change) => self.change_given_up(change, time),
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
                 let blank = Stopping { asked_at: time, fed: BTreeMap::new(), positions: None, looping: None };
@@ -417,6 +437,7 @@ impl Job {
     }
 
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
+        self.place_given_up_before(change, time);
         match change {
             RunChange::Running { workers, origin, memory } => {
                 self.most_memory = self.most_memory.max(*memory);
@@ -506,6 +527,8 @@ impl Job {
                 self.set_lights([self.light.clone(), self.earlier_light.clone()]);
             }
             RunChange::Reached(reached) => raise(&mut self.reached, reached),
+            RunChange::Taken(taken) => self.taken.extend(taken.iter().cloned()),
+            RunChange::Unsurveyed => self.read_to = Some(u64::MAX),
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
             RunChange::SettingAt(number, at) => {
                 // This run may not have restored it, and so may be behind it.
@@ -529,6 +552,10 @@ impl Job {
                 (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
                 (self.usage, self.light, self.earlier_light) = (Some(usage.clone()), None, None);
                 if state.is_final() {
+                    let reached =
+                        |(source, _): &(ProcessId, _)| self.reached.get(source).copied().unwrap_or(0);
+                    self.read_to = self.read_to.or(self.submission.live_sources.iter().map(reached).max());
+                    self.taken.clear();
                     (self.checkpoint, self.reached, self.settings_reached, self.used_up) = Default::default();
                     self.spare_checkpoint = None;
                 }

@@ -12,6 +12,7 @@ use kahn_process::engine::Ending;
 use kahn_process::{KindEntry, Registry, Role, earlier};
 use serde::{Deserialize, Serialize};
 
+pub use super::job::given_up::{Dependence, GivenUp, GivenUpChange, Stretches, extract};
 use super::{Archive, Event, RunId, WorkerId};
 use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;
@@ -67,6 +68,8 @@ pub enum JobChange {
     Report(Event),
     /// A `gap` event, which raises [`Job::gaps_told`](super::Job::gaps_told) to these.
     ReportGaps(Event, BTreeMap<String, u64>),
+    /// Something happens to input that is given up.
+    GivenUp(GivenUpChange),
     /// A live source has come to its end in this run.
     InputUsed(RunId, ProcessId),
     /// Its journal cannot be written, or with `None`, nobody says so any more.
@@ -163,6 +166,10 @@ pub enum RunChange {
     Reached(Vec<(ProcessId, u64)>),
     /// The same for processes that have settings, by the positions at which those change.
     SettingsReached(Vec<(ProcessId, u64)>),
+    /// The readers of the live sources with these names have taken so many bytes.
+    Taken(Vec<(String, u64)>),
+    /// Its last sinks end with no [`RunChange::Reached`], since a shard has not answered.
+    Unsurveyed,
     /// The change of settings with this number takes effect here.
     SettingAt(usize, Positions),
     /// The sources with these names end here.

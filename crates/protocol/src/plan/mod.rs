@@ -159,6 +159,8 @@ pub struct EndPlan {
     pub feedback: bool,
     /// As in the graph. Only such a channel can be part of a deadlock.
     pub on_cycle: bool,
+    /// Whether its writer is a live source.
+    pub is_live: bool,
     /// Channels between the same kinds and ports have the same class.
     pub class: u32,
     /// How many channels of its class have an end on this worker.

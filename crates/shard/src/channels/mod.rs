@@ -19,6 +19,7 @@ use kahn_network::ChannelId;
 use kahn_network::placement::Slot;
 use kahn_process::engine::{Ending, Queue};
 use kahn_process::{Registry, Token};
+use kahn_protocol::directive::Taken;
 use kahn_protocol::finding::Evidence;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, Place, ShardPlan};
 use kahn_protocol::time::Time;
@@ -54,6 +55,8 @@ pub(crate) struct End {
     pub moved_at: Time,
     /// Its reader will never read again.
     pub closed: bool,
+    /// For a channel from a live source: how many tokens had been read when it was closed, which its queue forgets.
+    taken: Option<u64>,
     owes_credit: bool,
     replay: Replay,
 }
@@ -91,6 +94,7 @@ impl End {
             stages: plan.stages,
             moved_at: 0,
             closed: false,
+            taken: plan.is_live.then_some(0),
             owes_credit: false,
             replay: Replay::default(),
         }
@@ -305,10 +309,21 @@ impl Channels {
     pub fn close(&mut self, index: QueueIndex, outbox: &mut Outbox) {
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
+        end.taken = end.taken.map(|_| self.queues[index].head());
         self.queues[index].close();
         if matches!(end.far, Far::Writer(_)) {
             self.tell(index, ChannelMessage::Close, outbox);
         }
+    }
+
+    /// What the readers here have taken from live sources. One that was restored as over no longer knows.
+    pub fn taken(&self) -> Vec<Taken> {
+        let taken = |(end, queue): (&End, &Queue)| {
+            let at_close = end.reader.and(end.taken)?;
+            let tokens = if end.closed { at_close } else { queue.head() };
+            (tokens < u64::MAX).then_some(Taken { channel: end.channel, tokens, is_all: end.closed })
+        };
+        self.iter().filter_map(taken).collect()
     }
 
     /// Sends an urgent message to a channel's other end.

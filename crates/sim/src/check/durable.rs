@@ -175,10 +175,12 @@ impl Checker<'_> {
                 );
                 self.tally.add("waits after five deaths", (runs == 5).into())
             }
+            RunChange::Unsurveyed => self.tally.add("jobs that end with no last survey", 1),
             RunChange::Hold(_)
             | RunChange::Dropped(_)
             | RunChange::Standing
             | RunChange::Reached(_)
+            | RunChange::Taken(_)
             | RunChange::SettingsReached(_)
             | RunChange::Consumed(_)
             | RunChange::Aged(_)
@@ -327,6 +329,7 @@ impl Checker<'_> {
 
     /// It is enough that the leader asks, since a store that is away doesn't keep a job from its end.
     pub fn note_trimming(&mut self, needed: &BTreeMap<String, u64>) {
+        self.input.note_trimming(needed);
         self.used_up.retain(|&source, _| needed[&self.workload.graph.process(source).name] < u64::MAX);
     }
 
@@ -342,6 +345,7 @@ impl Checker<'_> {
     /// Reads the whole job back as a client would, once it has stopped for good.
     pub fn conclude(mut self, objects: &Objects) -> Tally {
         let (job, meaning) = (self.job(), &self.right.meaning);
+        let partly_freed = if meaning.is_finished() { self.input.assert_freed() } else { 0 };
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
         self.check_deadlock_times();
         assert_eq!(job.state, right, "the job stops in the wrong state");
@@ -359,6 +363,7 @@ impl Checker<'_> {
             "output is lost"
         );
         self.tally.add("objects of tails deleted", dropped);
+        self.tally.add("live sources that are freed short of their end", partly_freed as u64);
         self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
         self.tally
     }

@@ -8,6 +8,7 @@
 //! - `availability`: no job is rolled back or left idle without a cause.
 //! - `shortages`: nor for a lack of memory that is not real.
 //! - `durable`: what the log and the store hold is right, and stays so.
+//! - `input`: a job that finishes frees the live input that it has used.
 //! - `course`: a stop or a change of settings alters nothing that is saved.
 //! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
 //! - `tokens`: which tokens a checkpoint must hold.
@@ -17,6 +18,7 @@ mod causes;
 mod costs;
 mod course;
 mod durable;
+mod input;
 mod outages;
 mod picture;
 mod promptness;
@@ -38,6 +40,7 @@ use kahn_protocol::time::Time;
 use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard, WaitView};
 
 pub use self::availability::Availability;
+use self::input::Input;
 use self::outages::Outage;
 use self::picture::Picture;
 use self::restores::Restores;
@@ -81,6 +84,7 @@ pub struct Checker<'a> {
     outage: Outage,
     /// When it last ran or restored something, or had no need to.
     going_at: Time,
+    input: Input,
     restores: Restores,
     shortages: Shortages,
     /// The live sources that have been read to their ends, and when. Their journals are yet to be freed.
@@ -120,6 +124,7 @@ impl<'a> Checker<'a> {
             found_stalls: BTreeMap::new(),
             outage: Outage::default(),
             going_at: 0,
+            input: Input::default(),
             restores: Restores::default(),
             shortages: Shortages::default(),
             used_up: BTreeMap::new(),
@@ -150,6 +155,7 @@ impl<'a> Checker<'a> {
     }
 
     pub fn observe(&mut self, now: Time, run: RunId, shard: &Shard) {
+        self.note_taken(run, shard);
         if self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
             if let widenings @ 1.. = std::mem::take(&mut self.picture(run).widenings) {

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
-use kahn_protocol::directive::{Directive, Survey};
+use kahn_protocol::directive::{Directive, Survey, Taken};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
-use kahn_protocol::limits::HEARTBEAT;
+use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE};
 use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
 
@@ -20,7 +20,8 @@ use super::roster::Roster;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
-const LAST_SURVEY_TIMEOUT: Time = HEARTBEAT;
+/// A worker that is lost has been given up by then, and another run tells what this one could not.
+const LAST_SURVEY_TIMEOUT: Time = LONGEST_SILENCE + HEARTBEAT;
 
 type Pending = Vec<(RunChange, Option<OnCommit>)>;
 
@@ -116,13 +117,17 @@ impl Changes {
             let is_ending = |(change, _): &(RunChange, _)| matches!(change, RunChange::EndSink { .. });
             self.covered.retain(is_ending);
             self.uncovered.retain(is_ending);
-            // A survey's answers come after the news of which live input is used up, which is then freed.
+            // A survey tells which live input is used, and so is freed, and beyond which no gap is the job's.
             let wait = if job.submission.live_sources.is_empty() { 0 } else { LAST_SURVEY_TIMEOUT };
             self.finish_at.get_or_insert(scope.io.now + wait);
         }
         if self.finish_at.is_some_and(|at| scope.io.now >= at) {
             // Nothing is left to stop, and a process that doesn't return must not keep the job from its end.
-            return commit(scope, self.covered.drain(..).chain(self.uncovered.drain(..)).collect());
+            let mut endings = Vec::from_iter(self.covered.drain(..).chain(self.uncovered.drain(..)));
+            if !endings.is_empty() && !job.submission.live_sources.is_empty() {
+                endings.insert(0, (RunChange::Unsurveyed, None));
+            }
+            return commit(scope, endings);
         }
         let is_choosing = job.stopping.is_some()
             && !job.awaits_fed()
@@ -156,11 +161,12 @@ impl Changes {
         self.found.settings_reached.extend(part.settings_reached);
         self.found.is_replaying |= part.is_replaying;
         self.found.standings.extend(part.standings);
+        self.found.taken.extend(part.taken);
         self.unanswered = self.unanswered.checked_sub(1).expect("each shard answers a survey once");
         if self.unanswered > 0 {
             return;
         }
-        let Survey { mut reached, mut settings_reached, is_replaying, mut standings } =
+        let Survey { mut reached, mut settings_reached, is_replaying, mut standings, taken } =
             std::mem::take(&mut self.found);
         if let Some(loops) = &mut self.loops {
             loops.review(scope, graph, std::mem::take(&mut standings));
@@ -184,6 +190,10 @@ impl Changes {
         if !pending.is_empty() && !reached.is_empty() {
             pending.insert(0, (RunChange::Reached(reached), None));
         }
+        let taken = newly_taken(job, graph, &taken, self.finish_at.is_some());
+        if !pending.is_empty() && !taken.is_empty() {
+            pending.insert(0, (RunChange::Taken(taken), None));
+        }
         settings_reached.retain(|(process, position)| job.settings_reached.get(process) < Some(position));
         if !settings_reached.is_empty() {
             pending.insert(0, (RunChange::SettingsReached(settings_reached), None));
@@ -199,6 +209,19 @@ fn token_bytes(graph: &Graph, source: ProcessId) -> Option<u64> {
         Role::Live { token_bytes } => Some(token_bytes as u64),
         _ => None,
     }
+}
+
+/// The bytes of each live source that all its readers have taken, where that is news. Until the job's end, only a
+/// reader that is over counts: no later run can tell of it.
+fn newly_taken(job: &Job, graph: &Graph, taken: &[Taken], is_end: bool) -> Vec<(String, u64)> {
+    let taken = taken.iter().filter(|it| is_end || it.is_all).map(|it| (it.channel, it.tokens));
+    let taken = BTreeMap::from_iter(taken);
+    let own = |&id| taken.get(&id).unwrap_or(&0).saturating_sub(graph.channel(id).initial.len() as u64);
+    let news = |(source, name): &(ProcessId, String)| {
+        let bytes = graph.process(*source).outputs.iter().map(own).min()? * token_bytes(graph, *source)?;
+        (bytes > job.taken.get(name).copied().unwrap_or(0)).then(|| (name.clone(), bytes))
+    };
+    job.submission.live_sources.iter().filter_map(news).collect()
 }
 
 fn fed_tokens(stopping: &Stopping, graph: &Graph, source: ProcessId) -> Option<u64> {

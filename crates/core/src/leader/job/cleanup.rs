@@ -131,7 +131,9 @@ impl Cleanup {
             if let (Some(offset), Role::Live { token_bytes }) =
                 (used.get_mut(&writer), graph.process(writer).role)
             {
-                *offset = tokens.indexes.start.saturating_mul(token_bytes as u64).min(*offset);
+                let own =
+                    tokens.indexes.start.saturating_sub(graph.channel(tokens.channel).initial.len() as u64);
+                *offset = own.saturating_mul(token_bytes as u64).min(*offset);
             }
         }
         // A job that a deadlock is about to stop keeps its input.
@@ -196,13 +198,12 @@ impl Cleanup {
         let wait = if self.has_last_tails { FOLLOWING_SECONDS as Time * SECOND } else { 0 };
         self.tails_due = scope.io.now + wait;
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
-        let used = self
-            .ended_sources
-            .iter()
-            .chain(scope.job.used_up.keys())
-            .filter(|_| is_finished)
-            .map(|&source| (source, u64::MAX))
-            .collect();
+        let job = scope.job;
+        let used = |(source, name): &(ProcessId, String)| {
+            let has_ended = self.ended_sources.contains(source) || job.used_up.contains_key(source);
+            Some((*source, if has_ended { u64::MAX } else { *job.taken.get(name)? }))
+        };
+        let used = job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
         self.begin(scope, (&used, &BTreeSet::new()), Obsolete::All);
         wait
     }

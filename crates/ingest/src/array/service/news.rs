@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use kahn_journal::{Drops, Notice, Station};
-use kahn_protocol::ledger::EventKind;
+use kahn_protocol::ledger::{EventKind, Job, JobState};
 use tokio::time::sleep;
 
 use crate::Complaints;
@@ -116,7 +116,9 @@ impl News {
             for (folder, job) in bound {
                 for event in events(&job, &stations) {
                     is_quiet = false;
-                    if let Err(error) = jobs.report(&folder, |_| Some(event.clone())).await {
+                    let unless_finished =
+                        |job: &Job| (job.state != JobState::Finished).then(|| event.clone());
+                    if let Err(error) = jobs.report(&folder, unless_finished).await {
                         self.lock().complaints.make(format_args!("cannot log an event: {error:#}"));
                     }
                 }

@@ -1,7 +1,10 @@
 //! `give-up`: letting a job go on without samples whose machines are gone for good.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use kahn_client::Cursor;
+use kahn_client::ledger::Dependence;
 use kahn_ingest::Journal;
 
 use super::blame;
@@ -21,8 +24,13 @@ pub async fn give_up(JobArgument { name, store }: &JobArgument) -> Result<()> {
         }
         Ok(events)
     };
+    let dependence = async |folder: &str, sources: &BTreeSet<String>| {
+        let job = client.ledger().jobs.values().find(|job| job.submission.folder == folder);
+        let Some(job) = job else { return Ok(Dependence::default()) };
+        Ok(client.stored_graph(job).await?.map(|graph| job.dependence(&graph, sources)).unwrap_or_default())
+    };
     let (journal, folder) = (Journal::new(client.store().clone()), &client.job(name)?.submission.folder);
-    let lost = journal.array().give_up(folder, events).await.map_err(blame)?;
+    let lost = journal.array().give_up(folder, events, dependence).await.map_err(blame)?;
     let outcome = match journal.array().station_ahead(folder).await? {
         Some(station) => format!(
             "still waits, since the clock of station {station} is ahead of the workers' date: set the wrong one right. It does"
