@@ -168,6 +168,15 @@ impl Site {
         found.read_only.clone().map_or(Ok(()), Err)?;
         let (mut lead, mut goes_back) = (None, false);
         match (marks, &adoption) {
+            (None, Some(Adoption::Restored(_))) if let Root::Directory(path) = root => {
+                let log = DirectoryLog::new(path, LOG, None, Absence::Damage);
+                if off_thread(&self.location, move || log.shows_a_backup()).await? {
+                    return Err(self.refusal(
+                        "a backup seems to have been copied over newer files of the log, which would undo it. Empty \
+                         the directory and copy the backup again, or to keep the newer log, delete the folder `marks`",
+                    ));
+                }
+            }
             (None, _) => {}
             // A log that cannot be read costs no key.
             (Some(marks), Some(Adoption::Restored(_))) => {

@@ -9,6 +9,7 @@
 //! short of it has lost files, or has been put back from a backup.
 
 use std::fs;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -90,6 +91,18 @@ impl DirectoryLog {
         [&self.records, &self.snapshots]
             .into_iter()
             .any(|folder| indexes(folder).is_ok_and(|all| !all.is_empty()))
+    }
+
+    /// Whether a backup seems to have been copied over the store, and has left the newer records. A power cut can leave
+    /// the same signs, so they are no ground for dropping any.
+    pub fn shows_a_backup(&self) -> Result<bool> {
+        let (mark, mut newest) = (self.mark.get(), 0);
+        for folder in [&self.records, &self.snapshots] {
+            newest = optional(indexes(folder))?.into_iter().flatten().fold(newest, u64::max);
+        }
+        // A writer may have been killed between its record and the mark.
+        let is_mark_back = mark > 0 && newest > mark + 1;
+        Ok(is_mark_back || self.witness.as_ref().map_or(Ok(false), Witness::has_an_earlier_count)?)
     }
 
     /// Runs a call on the log, unless the store has a new key, or its logs and objects differ in age. Says what a missing folder means.
@@ -257,12 +270,13 @@ impl DirectoryLog {
         self.reserve().refill(&self.staging)
     }
 
-    /// Readers ask often, so it writes only to a disk that is nearly full.
+    /// Readers ask often, so it syncs only on a disk that is nearly full. Any other may yet lack inodes, or quota.
     pub fn check_room(&self) -> Result<()> {
         if rustix::fs::statvfs(&self.root)
             .is_ok_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) > PLENTY_BYTES)
         {
-            return Ok(());
+            let trial = tempfile::tempfile_in(&self.staging);
+            return trial.and_then(|mut file| file.write_all(&[1; USUAL_RECORD_BYTES])).at(&self.staging);
         }
         Staged::write(&self.staging, &[&[1; USUAL_RECORD_BYTES]]).map(drop)
     }

@@ -74,6 +74,13 @@ impl Witness {
         });
     }
 
+    /// Whether both sides have a count back that a higher one had replaced.
+    pub fn has_an_earlier_count(&self) -> Result<bool> {
+        let counts = |folder: &Path| Result::<_>::Ok(optional(indexes(folder))?.unwrap_or_default());
+        let (begun, found) = (counts(&self.begun)?, counts(&self.objects.join(MARKS))?);
+        Ok(found.iter().any(|count| begun.contains(count) && found.iter().any(|other| other > count)))
+    }
+
     /// Takes the objects to belong to the log, whichever is older.
     pub fn forget(&self) -> Result<()> {
         let folder = self.objects.join(MARKS);
