@@ -46,6 +46,9 @@ pub enum Request {
     /// Answered by [`Reply::Stored`] once the bytes are durable. The object's name is `name`, or that of a request
     /// gathered with this one, followed by a dot and more.
     PutUnique { name: String, chunks: Vec<Bytes>, is_read_back: bool, gathering: Option<Gathering> },
+    /// Stores each of these objects again, as its [twin](kahn_protocol::checkpoint::twin_of), unless it has one or has
+    /// gone. Answered by [`Reply::Done`].
+    Twin { names: Vec<String> },
     /// Answered by [`Reply::Bytes`] or [`Reply::Missing`].
     Get { name: String, range: Range<u64> },
     /// Answered by [`Reply::Names`].
@@ -68,6 +71,8 @@ pub enum Request {
     TrimJournal { folder: String, needed: BTreeMap<String, u64>, over: Vec<String> },
     /// Answered by [`Reply::Lengths`]. It fails while any of them is unknown.
     MeasureJournal { folder: String },
+    /// Answered by [`Reply::Names`]: the live sources that have freed any of their input.
+    ListFreed { folder: String },
     /// Ends these live sources' streams where they are. Answered by [`Reply::Done`].
     EndJournal { folder: String, sources: Vec<String> },
 }

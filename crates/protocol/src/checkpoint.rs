@@ -163,6 +163,18 @@ pub fn locate(entries: &mut [PieceEntry], manifest: &Extent) {
     }
 }
 
+/// The run and the number of the checkpoint that wrote an object.
+pub fn writer_of(object: &str) -> Option<(u64, u64)> {
+    let file = object.rsplit_once("/checkpoints/").map_or(object, |(_, file)| file);
+    let mut numbers = file.split('-').map(|number| number.parse().ok());
+    numbers.next().flatten().zip(numbers.next().flatten())
+}
+
+/// Where an object that two checkpoints share is stored a second time, if their job cannot replay.
+pub fn twin_of(object: &str) -> String {
+    format!("{object}-twin")
+}
+
 /// A value as it is stored.
 pub fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![CHECKPOINT_VERSION]).expect("a vector has room").into()

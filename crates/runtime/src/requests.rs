@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kahn_core::io::{QUIET_AFTER, Reply, Request};
 use kahn_ingest::{Journal, Lost};
+use kahn_protocol::checkpoint::twin_of;
 use kahn_protocol::ledger::LogTail;
 use kahn_store::{Store, Tail};
 
@@ -29,6 +30,12 @@ impl Storage {
             Request::Put { name, chunks } => objects.put(&name, chunks).await.map(|()| Reply::Done)?,
             Request::PutUnique { name, chunks, is_read_back, gathering } => {
                 Reply::Stored(self.puts.put(name, chunks, is_read_back, gathering).await?)
+            }
+            Request::Twin { names } => {
+                for name in names {
+                    objects.duplicate(&name, &twin_of(&name)).await?;
+                }
+                Reply::Done
             }
             Request::Get { name, range } => match objects.get_range(&name, range).await {
                 Err(error) if error.is_not_found() || error.is_corrupt() => Reply::Missing,
@@ -59,6 +66,10 @@ impl Storage {
             Request::MeasureJournal { folder } => {
                 let progress = self.journal.known_progress(&folder).await?;
                 Reply::Lengths(progress.into_iter().map(|(source, it)| (source, it.durable)).collect())
+            }
+            Request::ListFreed { folder } => {
+                let progress = self.journal.progress(&folder).await?.into_iter();
+                Reply::Names(progress.filter(|(_, it)| it.trimmed > 0).map(|(source, _)| source).collect())
             }
             Request::EndJournal { folder, sources } => {
                 self.journal.end(&folder, &sources.into_iter().map(|source| (source, 0)).collect()).await?;

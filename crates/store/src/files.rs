@@ -36,6 +36,21 @@ pub fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).at(path)
 }
 
+/// Copies a file durably, unless its new name is taken. It is staged as an object's put is.
+pub(crate) fn copy_once(from: &Path, to: &Path) -> Result<()> {
+    let (folder, name) = to.parent().zip(to.file_name()).expect("it is in the store");
+    if !to.exists() {
+        let draft = format!("{}#{}", name.display(), fastrand::u32(..));
+        let mut staged =
+            tempfile::Builder::new().prefix(&draft).rand_bytes(0).tempfile_in(folder).at(folder)?;
+        std::io::copy(&mut File::open(from).at(from)?, staged.as_file_mut())
+            .and_then(|_| staged.as_file().sync_all())
+            .at(to)?;
+        Staged(staged).create(to)?;
+    }
+    sync_directory(folder)
+}
+
 /// Frees the pages that cache a synced file. It is only advice, so a failure is ignored.
 pub(crate) fn forget_cached(path: &Path) {
     _ = File::open(path).map(|file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed));

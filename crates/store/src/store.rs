@@ -98,6 +98,11 @@ impl Store {
         self.0.guard.put(self.0.objects.put_again(name, chunks)).await
     }
 
+    /// Stores an object once more, as `twin`, unless that is there or the object has gone.
+    pub async fn duplicate(&self, name: &str, twin: &str) -> Result<()> {
+        self.0.guard.put(self.0.objects.duplicate(name, twin)).await
+    }
+
     /// Makes a put of bytes that another process has been putting since `start`. It waits its turn among this
     /// process's own repeats, since the store may only be slow.
     pub async fn repeat_put<T, E>(

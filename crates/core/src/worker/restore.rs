@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use bytes::Bytes;
 use kahn_process::Buffer;
 use kahn_protocol::budget::{Budget, Staged};
-use kahn_protocol::checkpoint::{Piece, PieceEntry};
+use kahn_protocol::checkpoint::{Piece, PieceEntry, twin_of, writer_of};
 use kahn_protocol::ledger::{Extent, RunId};
 use kahn_protocol::plan::WorkerPlan;
 use kahn_shard::Order;
@@ -36,6 +36,7 @@ enum Target {
 pub(super) struct Fetch {
     range: Range<u64>,
     extents: Vec<(Extent, Target)>,
+    is_of_twin: bool,
     _charge: Option<Staged>,
 }
 
@@ -67,6 +68,8 @@ pub(super) struct Restore {
     unasked: Vec<Fetch>,
     in_flight: usize,
     largest_fetch: u64,
+    /// The checkpoint. What earlier ones wrote may have a twin.
+    id: Option<(RunId, u64)>,
     /// Snapshots that are stored in chunks. There is memory for a copy of only one, so they take turns.
     large: VecDeque<(Place, Vec<Extent>)>,
     assembling: Option<(Place, Vec<u8>)>,
@@ -75,6 +78,7 @@ pub(super) struct Restore {
 impl Restore {
     pub fn new(plan: &mut WorkerPlan, staging_limit: u64) -> Self {
         let (mut snapshots, mut whole) = (BTreeMap::<Place, Vec<Extent>>::new(), vec![]);
+        let id = plan.restore.iter().filter_map(|(.., piece)| writer_of(&piece.extent.object)).max();
         for (thread, index, PieceEntry { tokens, extent, .. }) in std::mem::take(&mut plan.restore) {
             match tokens {
                 Some(_) => whole.push((extent, Target::Piece((thread, index)))),
@@ -89,6 +93,7 @@ impl Restore {
             unasked: fetches(whole, largest_fetch),
             in_flight: 0,
             largest_fetch,
+            id,
             large,
             assembling: None,
         }
@@ -120,7 +125,8 @@ impl Restore {
         {
             // Once as read, and once decoded.
             fetch._charge = Some(budget.stage_fetched(2 * (fetch.range.end - fetch.range.start)));
-            let request = Request::Get { name: fetch.object().to_owned(), range: fetch.range.clone() };
+            let name = if fetch.is_of_twin { twin_of(fetch.object()) } else { fetch.object().to_owned() };
+            let request = Request::Get { name, range: fetch.range.clone() };
             requests.ask(io, request, (run, Purpose::Fetch(fetch)));
             self.in_flight += 1;
         }
@@ -143,9 +149,13 @@ impl Restore {
         fetch: Fetch,
         reply: Reply,
     ) -> Result<()> {
-        let bytes = match reply {
-            Reply::Bytes(bytes) if bytes.len() as u64 == fetch.range.end - fetch.range.start => bytes,
-            _ => bail!("the object {} is missing or cut short", fetch.object()),
+        let parts = match fetch.parts_of(reply) {
+            Err(_) if !fetch.is_of_twin && writer_of(fetch.object()) < self.id => {
+                self.unasked.push(Fetch { is_of_twin: true, _charge: None, ..fetch });
+                self.in_flight -= 1;
+                return Ok(());
+            }
+            parts => parts?,
         };
         let mut give = |(thread, index): Place, bytes: Bytes| -> Result<()> {
             let order =
@@ -153,10 +163,7 @@ impl Restore {
             io.act(Action::Order(run, thread, order));
             Ok(())
         };
-        for (extent, target) in fetch.extents {
-            let within = |offset: u64| (offset - fetch.range.start) as usize;
-            let bytes = bytes.slice(within(extent.range.start)..within(extent.range.end));
-            extent.verify(&bytes)?;
+        for ((_, target), bytes) in fetch.extents.into_iter().zip(parts) {
             match (target, &mut self.assembling) {
                 (Target::Piece(place), _) => give(place, bytes)?,
                 (Target::Chunk(offset), Some((_, whole))) => {
@@ -180,6 +187,20 @@ impl Fetch {
     fn object(&self) -> &str {
         &self.extents[0].0.object
     }
+
+    /// The checked bytes of each extent.
+    fn parts_of(&self, reply: Reply) -> Result<Vec<Bytes>> {
+        let bytes = match reply {
+            Reply::Bytes(bytes) if bytes.len() as u64 == self.range.end - self.range.start => bytes,
+            _ => bail!("the object {} is missing or cut short", self.object()),
+        };
+        let within = |offset: u64| (offset - self.range.start) as usize;
+        let part = |(extent, _): &(Extent, Target)| {
+            let part = bytes.slice(within(extent.range.start)..within(extent.range.end));
+            extent.verify(&part).map(|()| part)
+        };
+        self.extents.iter().map(part).collect()
+    }
 }
 
 /// Joins extents that lie near each other.
@@ -197,7 +218,12 @@ fn fetches(mut extents: Vec<(Extent, Target)>, largest: u64) -> Vec<Fetch> {
                 last.range.end = range.end;
                 last.extents.push((extent, target));
             }
-            _ => fetches.push(Fetch { range, extents: vec![(extent, target)], _charge: None }),
+            _ => fetches.push(Fetch {
+                range,
+                extents: vec![(extent, target)],
+                is_of_twin: false,
+                _charge: None,
+            }),
         }
     }
     fetches

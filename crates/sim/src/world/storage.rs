@@ -169,6 +169,13 @@ impl World<'_> {
                 self.tally.add("puts that share an object", (start > 0).into());
                 return Reply::Stored(Stored { object, start, object_bytes: bytes.len() as u64 });
             }
+            Request::Twin { names } => {
+                for name in names {
+                    if let Some(bytes) = objects.get(&name).cloned() {
+                        objects.entry(kahn_protocol::checkpoint::twin_of(&name)).or_insert(bytes);
+                    }
+                }
+            }
             Request::Get { name, .. }
                 if name.contains("/checkpoints/")
                     && self.now < self.checkers[job_in(&name)].checkpoint_lost_until =>
@@ -221,6 +228,11 @@ impl World<'_> {
                     feed.arrivals.iter().rfind(|it| it.0 <= self.now).map_or(0, |it| it.1)
                 };
                 return Reply::Lengths(feeds.map(|(name, feed)| (name.clone(), arrived(feed))).collect());
+            }
+            Request::ListFreed { folder } => {
+                let freed =
+                    journal_starts.iter().filter(|&((job, _), &start)| *job == job_in(&folder) && start > 0);
+                return Reply::Names(freed.map(|((_, source), _)| source.clone()).collect());
             }
             // Simulated feeders get all of their bytes in first, and end their streams themselves.
             Request::EndJournal { .. } => {}

@@ -21,11 +21,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::errors::{convert_in_put, passing};
 use super::{Objects, timeouts};
-use crate::error::Kind;
+use crate::error::{Kind, optional};
 use crate::{Error, ReadBack, Result, files, s3};
 
 /// Large objects are seldom read soon, and pages that are used again cost less than new ones.
 const UNCACHED_BYTES: usize = 1 << 20;
+/// The server is given time to copy this much.
+const COPIED_BYTES: u64 = 64 << 20;
 
 impl Objects {
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
@@ -75,6 +77,27 @@ impl Objects {
             });
         }
         Ok(winner)
+    }
+
+    /// Gives an object's bytes a second name, unless that is taken. They don't pass through this process.
+    pub async fn duplicate(&self, name: &str, twin: &str) -> Result<()> {
+        let ((from, place), (to, _)) = (self.locate(name)?, self.locate(twin)?);
+        let sources = [vec![from.clone()], self.spares(&from, &place).await?].concat();
+        if let Some(file) = self.local_path(&to) {
+            let (_held, sources) =
+                (self.hold().await?, Vec::from_iter(sources.iter().flat_map(|it| self.local_path(it))));
+            let copy = move || {
+                sources.iter().find(|it| it.exists()).map_or(Ok(()), |it| files::copy_once(it, &file))
+            };
+            return optional(files::off_thread(place, copy).await).map(drop);
+        }
+        if !self.spares(&to, &place).await?.is_empty() {
+            return Ok(());
+        }
+        // The plain key may hold what a failed put left.
+        let (source, to) = (sources.last().expect("it has the plain key"), &to);
+        let attempt = |server| async move { ObjectStoreExt::copy(server, source, &spare_key(to)).await };
+        optional(self.call(&place, timeouts("copy", COPIED_BYTES), attempt).await).map(drop)
     }
 
     pub async fn repeat_put<T, E>(
@@ -170,7 +193,7 @@ async fn put_new_key(
             }
         }
     }
-    let spare = spare_folder(path).join(format!("{:016x}", fastrand::u64(..)));
+    let spare = spare_key(path);
     server.put_opts(&spare, payload, options).await?;
     confirm_readable(server, &spare).await
 }
@@ -201,6 +224,10 @@ async fn either_copy(
         (Err(first), Err(second)) if second.is_transient() && !first.is_transient() => Err(second),
         (Err(first), Err(second)) => Err(if first.is_not_found() { second } else { first }),
     }
+}
+
+fn spare_key(path: &Path) -> Path {
+    spare_folder(path).join(format!("{:016x}", fastrand::u64(..)))
 }
 
 /// A `~` in a caller's name is escaped, so this is nobody's.

@@ -12,6 +12,7 @@ use kahn_protocol::ledger::{Checkpoint, Extent, RunChange, RunId};
 use super::lifecycle::Wait;
 use super::reads::Reads;
 use super::roster::Layout;
+use super::twins::{Twins, with_twins};
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::leader::scope::Scope;
 
@@ -30,11 +31,12 @@ pub(super) struct Manifests {
     /// Why the checkpoint cannot be read. That matters only if there is no light one.
     pub damage: Option<String>,
     merges: Requests<Checkpoint>,
+    pub twins: Twins,
 }
 
 impl Manifests {
     pub fn owns(&self, ticket: Ticket) -> bool {
-        self.reads.owns(ticket) || self.merges.owns(ticket)
+        self.reads.owns(ticket) || self.merges.owns(ticket) || self.twins.owns(ticket)
     }
 
     pub fn cancel(&mut self, io: &mut Io) {
@@ -42,6 +44,7 @@ impl Manifests {
             self.forget(io);
         }
         self.merges.cancel(io, |_| true);
+        self.twins.cancel(io);
     }
 
     pub fn forget(&mut self, io: &mut Io) {
@@ -57,7 +60,7 @@ impl Manifests {
     pub fn objects_of(&self, checkpoint: &Checkpoint) -> Option<BTreeSet<String>> {
         let pieces = self.pieces().filter(|_| self.known.0 == (checkpoint.run, checkpoint.number))?;
         let extents = pieces.iter().map(|piece| &piece.extent).chain(&checkpoint.manifests);
-        Some(extents.map(|extent| extent.object.clone()).collect())
+        Some(with_twins(extents.map(|extent| extent.object.clone()).collect()))
     }
 
     pub fn advance(&mut self, io: &mut Io) -> Option<Wait> {
@@ -107,7 +110,9 @@ impl Manifests {
         ticket: Ticket,
         result: Result<Reply, String>,
     ) -> Result<()> {
-        if self.merges.owns(ticket) {
+        if self.twins.owns(ticket) {
+            self.twins.take_answer(scope.io, ticket, result);
+        } else if self.merges.owns(ticket) {
             if let Some((merged, Reply::Done)) = self.merges.answer(scope.io, ticket, result)
                 && self.next.is_none()
                 && (merged.run, merged.number) == self.known.0

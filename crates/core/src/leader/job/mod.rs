@@ -19,6 +19,7 @@ mod lifecycle;
 mod light;
 mod loading;
 mod loops;
+mod loss;
 mod manifests;
 mod moves;
 mod order;
@@ -36,6 +37,7 @@ mod spreading;
 mod states;
 mod store_waits;
 mod trial;
+mod twins;
 mod unlike;
 mod warm_up;
 
@@ -110,6 +112,7 @@ pub(super) struct Job {
     manifests: Manifests,
     cleanup: Cleanup,
     fed: Fed,
+    loss: loss::Loss,
     retries: Retries,
     /// Between runs, what the last one has left for balancing.
     moves: History,
@@ -139,6 +142,7 @@ impl Job {
             manifests: Manifests::default(),
             cleanup: Cleanup::default(),
             fed: Fed::default(),
+            loss: loss::Loss::default(),
             retries: Retries::default(),
             moves: History::default(),
             audit: None,
@@ -271,6 +275,7 @@ impl Job {
             || self.manifests.owns(ticket)
             || self.cleanup.owns(ticket)
             || self.fed.owns(ticket)
+            || self.loss.owns(ticket)
     }
 
     pub fn cancel_requests(&mut self, io: &mut Io) {
@@ -278,6 +283,7 @@ impl Job {
         self.manifests.cancel(io);
         self.cleanup.cancel(io);
         self.fed.cancel(io);
+        self.loss.cancel(io);
     }
 
     pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
@@ -285,6 +291,8 @@ impl Job {
             self.cleanup.take_answer(scope, ticket, result);
         } else if self.fed.owns(ticket) {
             self.fed.take_answer(scope, ticket, result);
+        } else if self.loss.owns(ticket) {
+            self.loss.take_answer(scope.io, ticket, result);
         } else if self.manifests.owns(ticket) {
             if let Err(error) = self.manifests.take_answer(scope, ticket, result) {
                 self.manifests.damage = Some(format!("{error:#}"));
@@ -363,9 +371,10 @@ impl Job {
                     .note_committed(scope.io.now, scope.health.store_latency.max(self.cleanup.duration));
                 self.cleanup.recall_spare(scope, &self.manifests);
                 self.manifests.note_committed(scope, &run.roster.layout);
+                self.manifests.twins.follow_checkpoint(scope, &objects);
                 let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
                 placement.note_checkpoint(pieces);
-                self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, objects);
+                self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, twins::with_twins(objects));
                 // A restart loses least now.
                 run.checkpoints.urged_at = None;
                 let (roster, began) = (&run.roster, run.checkpoints.began);
@@ -484,7 +493,7 @@ impl Job {
         let absent = attendance::awaited(scope, since);
         if light.is_none()
             && absent.is_none()
-            && let Some(damage) = self.manifests.damage.clone()
+            && let Some(damage) = self.manifests.damage.clone().or(self.loss.cause(scope.job))
         {
             return self.lose_checkpoint(scope, &damage);
         }
@@ -724,11 +733,21 @@ impl Job {
         if scope.job.mends > 0 {
             return self.fail(scope, format!("{cause}, and it had another network at its beginning"));
         }
-        let mut fed = scope.job.checkpoint.iter().flat_map(|last| &last.fed);
-        let freed = fed.find(|(_, offset)| *offset > 0);
-        let live = &scope.job.submission.live_sources;
-        if let Some((_, name)) = freed.and_then(|(freed, _)| live.iter().find(|(source, _)| source == freed))
-        {
+        let fed = Vec::from_iter(
+            scope.job.checkpoint.iter().flat_map(|last| &last.fed).filter(|(_, offset)| *offset > 0),
+        );
+        let live = scope.job.submission.live_sources.iter();
+        let read = live.filter(|(source, _)| fed.iter().any(|(read, _)| read == source));
+        let mut freed = Vec::from_iter(read.map(|(_, name)| name.clone()));
+        // A first checkpoint frees nothing, unless an earlier release took it.
+        if !freed.is_empty() && scope.job.spare_checkpoint.is_none() {
+            match self.loss.freed(scope, error) {
+                Some(sources) => freed = sources,
+                None if self.placed().is_some() => return self.restart(scope, Interruption::Failure(cause)),
+                None => return,
+            }
+        }
+        if let Some(name) = freed.first() {
             return self
                 .fail(scope, format!("{cause}, and the source `{name}` no longer holds all of its input"));
         }
