@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
-use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::checkpoint::{PieceEntry, writer_of};
 use kahn_protocol::ledger::{FOLLOWING_SECONDS, JobChange, RunChange, RunId, Sink, output_folder};
 use kahn_protocol::time::{SECOND, Time};
 
@@ -26,10 +26,7 @@ enum Obsolete {
 impl Obsolete {
     fn includes(&self, name: &str) -> bool {
         let Self::Before(run, checkpoint, kept) = self else { return true };
-        let file = name.rsplit_once("/checkpoints/").map_or(name, |(_, file)| file);
-        let mut numbers = file.split('-').map(|number| number.parse::<u64>().ok());
-        numbers.next().flatten().zip(numbers.next().flatten()).is_some_and(|of| of < (*run, *checkpoint))
-            && !kept.contains(name)
+        writer_of(name).is_some_and(|of| of < (*run, *checkpoint)) && !kept.contains(name)
     }
 }
 
