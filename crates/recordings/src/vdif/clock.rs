@@ -204,8 +204,7 @@ impl Clock<'_> {
             };
             let Some((later, own)) = own else { break };
             if later == earlier {
-                let contents = frames.contents(&own)?.to_vec();
-                return Ok(Some(frames.contents(&twin)? != contents));
+                return Ok(Some(!frames.are_equal(&own, &twin)?));
             }
             slot = later;
         }

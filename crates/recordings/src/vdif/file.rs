@@ -95,6 +95,11 @@ impl<'a> Frames<'a> {
         self.window.bytes(frame.offset, self.format.frame_bytes)
     }
 
+    pub fn are_equal(&mut self, one: &Frame, other: &Frame) -> Result<bool> {
+        let contents = self.contents(one)?.to_vec();
+        Ok(self.contents(other)? == contents)
+    }
+
     pub fn is_filled(&mut self, offset: u64) -> Result<bool> {
         Ok(memchr::memmem::find(self.window.bytes(offset, 11)?, &FILL_PATTERN.repeat(2)).is_some())
     }

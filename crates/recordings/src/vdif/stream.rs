@@ -278,7 +278,14 @@ impl Stream {
         }
         let skipped = cursor.next_slot..=slot;
         // The last of the slots that it and its successors take without a break.
-        let (mut last, near) = (slot, following(frames, frame.end(), REORDER_FRAMES)?);
+        let (mut last, mut near, mut met) = (slot, Vec::new(), BTreeMap::from([(slot, frame)]));
+        for (later, other) in following(frames, frame.end(), REORDER_FRAMES)? {
+            // A frame that is sent again says nothing of the time.
+            let first = *met.entry(later).or_insert(other);
+            if first.offset == other.offset || !frames.are_equal(&first, &other)? {
+                near.push((later, other));
+            }
+        }
         for (index, &(later, ref other)) in near.iter().enumerate() {
             let goes_back =
                 skipped.contains(&later) || (self.slot_in_step(cursor, other)..=last).contains(&later);
@@ -292,9 +299,9 @@ impl Stream {
         let distances = std::iter::successors(Some(REORDER_FRAMES), |distance| Some(2 * distance));
         let places = distances.map(|distance| frame.offset + self.thread.bytes_for(distance));
         for from in places.take_while(|&from| jump > REORDER_FRAMES && from < self.file.bytes) {
-            if let [(later, ref other), (then, _), ..] = following(frames, from, 4)?[..]
+            if let [(later, _), (then, _), ..] = following(frames, from, 4)?[..]
                 && then == later + 1
-                && (skipped.contains(&later) || (later - self.slot_in_step(cursor, other)).abs() <= 1)
+                && skipped.contains(&later)
             {
                 return Ok(true);
             }

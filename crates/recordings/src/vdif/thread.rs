@@ -182,8 +182,8 @@ impl Thread {
         Ok(frames as i64)
     }
 
-    /// For a file that states no rate: one more than the highest frame number in its first seconds, or what is
-    /// `given` if the numbers allow it. Only a number that has the one before it nearby is believed.
+    /// For a file that states no rate: one more than the highest frame number in its first seconds and some others, or what is
+    /// `given` if the numbers allow it. Only a number that has the one before it nearby, or is in two seconds, is believed.
     fn count_frames_per_second(&self, frames: &mut Frames, given: Option<f64>) -> Result<Option<i64>> {
         let (mut previous, mut seconds, mut last_numbers) = (None, BTreeSet::new(), Vec::new());
         let (mut highest, mut met, mut nearby) = (0, 0, Nearby::default());
@@ -201,6 +201,10 @@ impl Thread {
             // Three ends of a second are seen, so that a lost frame does not shorten them all.
             (seconds.len() > 3 || met > 4 * MOST_FRAMES_PER_SECOND).then_some(())
         })?;
+        // The first seconds may all have lost their ends.
+        for from in frames.places(VOTES as u64) {
+            self.meet_end_of_second(frames, from, highest, &mut nearby)?;
+        }
         let ends_at = |last: u32| last_numbers.iter().filter(|&&number| number == last).count();
         // One number that is out of order may be damaged, so it does not outvote two ends of a second.
         let needed = if ends_at(highest) > 1 { 2 } else { 1 };
@@ -216,6 +220,30 @@ impl Thread {
         );
         Ok(Some(expected))
     }
+
+    /// Goes through the last frames of the second at this byte, which has about `highest`.
+    fn meet_end_of_second(
+        &self,
+        frames: &mut Frames,
+        from: u64,
+        highest: u32,
+        nearby: &mut Nearby,
+    ) -> Result<()> {
+        let own = |frames: &mut Frames, from: u64, count: i64| {
+            frames.all(from, from + self.bytes_for(count), |frame| self.has(&frame.header).then_some(*frame))
+        };
+        let Some(&(mut last)) = own(frames, from, VOTES as i64)?.first() else { return Ok(()) };
+        let mut stride = i64::from(highest);
+        while stride > REORDER_FRAMES / 2 {
+            stride /= 2;
+            let found = own(frames, last.offset + self.bytes_for(stride), VOTES as i64)?;
+            last = found.into_iter().find(|it| it.header.second == last.header.second).unwrap_or(last);
+        }
+        for Frame { header, .. } in own(frames, last.offset, REORDER_FRAMES)? {
+            nearby.meet(header.second, header.number);
+        }
+        Ok(())
+    }
 }
 
 /// How far each second is counted, by frames that may be out of order.
@@ -225,6 +253,8 @@ struct Nearby {
     latest: VecDeque<(u32, u32)>,
     times: BTreeSet<(u32, u32)>,
     highest: BTreeMap<u32, u32>,
+    /// A second for each number that has come with no neighbour.
+    lone: BTreeMap<u32, u32>,
 }
 
 impl Nearby {
@@ -238,10 +268,21 @@ impl Nearby {
         }
         let has = |number| self.times.contains(&(second, number));
         let later = [number + 1, number].into_iter().find(|&later| later > 0 && has(later) && has(later - 1));
-        let Some(later) = later else { return false };
-        let highest = self.highest.entry(second).or_default();
-        *highest = later.max(*highest);
+        let Some(later) = later else {
+            // Two seconds are not damaged alike.
+            let other = *self.lone.entry(number).or_insert(second);
+            for second in [second, other].into_iter().filter(|_| other != second) {
+                self.reach(second, number);
+            }
+            return false;
+        };
+        self.reach(second, later);
         true
+    }
+
+    fn reach(&mut self, second: u32, number: u32) {
+        let highest = self.highest.entry(second).or_default();
+        *highest = number.max(*highest);
     }
 
     /// The highest number that this many seconds reach.

@@ -367,6 +367,18 @@ fn a_wrong_clock_is_known_though_its_error_changes() {
     }
 }
 
+#[test]
+fn frequent_repeats_cost_nothing_behind_a_gap_or_beside_a_late_thread() {
+    for (lost, every) in [(20, 50), (400, 50), (150, 2), (200, 5), (3, 1)] {
+        let repeated = |slot| frame(timed(0, slot), slot).repeat(1 + usize::from(slot % every == 0));
+        for (threads, start) in [(1, 200), (2, 200), (2, 0)] {
+            let night =
+                Night::new(threads).with(0..FRAMES, repeated).with(start..start + lost, |_| Vec::new());
+            night.assert_loses(start..start + lost, &format!("a repeat every {every}"));
+        }
+    }
+}
+
 /// A frame that states no rate.
 fn unrated(slot: i64) -> FrameHeader {
     FrameHeader { extended: [0; 4], ..timed(0, slot) }
@@ -387,6 +399,10 @@ fn reordered_frames_do_not_change_a_counted_rate() {
         night.turns.swap(first as usize - 1, first as usize);
     }
     night.assert_loses(0..0, "swaps at the ends of seconds");
+    let is_last_but_one = |slot: i64| (slot + 17) % PER_SECOND == PER_SECOND - 2;
+    let night = unstated()
+        .with(0..FRAMES, |slot| if is_last_but_one(slot) { Vec::new() } else { frame(unrated(slot), slot) });
+    assert!(night.play().0.into_iter().eq((0..FRAMES).map(|slot| (!is_last_but_one(slot)).then_some(slot))));
     let beyond = |slot| frame(FrameHeader { number: PER_SECOND as u32, ..unrated(slot) }, slot);
     unstated().with(200..201, beyond).assert_loses(200..201, "a damaged number");
 }
