@@ -20,3 +20,22 @@ Found by an independent tester (a model).
 - **What that broke:** A tester (a model) found that `stop` never ended if the join waited for a generator whose tokens were all filtered out. That now counts as passing the input over, while the sources move.
   So a trigger that is rarer than one in 5 s leaves input unused, with an event. The test is `tests/bugs/changes/stop_waits_for_ever_for_a_filtered_generator.py`.
 - **A wrong guess:** I took a join that had read its last live token and was waiting to be done with it. A `zip` holds that token in its state, and one run lost it. A join must now have written since, or have had 5 s to.
+
+## Timers stood in for what the joins were doing
+
+Found by an independent tester (a model).
+
+| how it showed | cause | test, in `tests/bugs/core` |
+| --- | --- | --- |
+| A `zip` lost its last round beside a slow clock, with no event | It was taken to be done after 5 s | `stop_drops_the_last_token_beside_a_slow_generator.py` |
+| A `merge` kept its last token from a second join | Any write was taken for that token's | `stop_drops_the_token_that_a_merge_holds.py` |
+| A link that was cut for 9 s lost the whole backlog | A wait for the live input itself counted as one for the generator | `stop_beside_a_cut_link_drops_acknowledged_input.py` |
+| `stop` never ended | A filter behind another join was not seen as a generator's | `stop_waits_for_ever_behind_a_filtered_join.py` |
+| `stop` never ended, if a `merge` hid its input and kept a later join busy | All joins shared one timer, which any of them reset | `stop_treats_each_join_by_itself.py` |
+
+- **Fix:** A survey says at which port a process waits, and how many tokens it has come for at each. The leader follows a join's wait upstream, and counts time only while a stage there drops tokens or the join
+  reads others. A `merge`, or a user's join, has passed its last token only once it has come back for another. Each join is given up on by itself, and the rest of the input is still followed.
+- **Cost:** A stop waits for a slow generator's next token, or for a silent one until a `cancel`. A join of a user's kind that never comes back to its input delays it by 5 s, with an event. So does a `merge`
+  that had seen the end of its input before a recovery, since a checkpoint doesn't have that.
+- **What failed:** The first try followed a wait into a live source, whose journal is no channel, and the leader panicked.
+- **What cannot be fixed:** A filter that will pass a token in a minute looks like one that never will, and `stop` must end for that one. The same holds for a `merge` whose clock is far behind. Both are told by an event.

@@ -184,8 +184,12 @@ pub struct Standing {
     pub read: Vec<u64>,
     /// The tokens that it has written.
     pub written: Vec<u64>,
-    /// It waits for a token, so all that follows from those before is written.
-    pub is_idle: bool,
+    /// The tokens that it has read or come for, or `u64::MAX` for an input at which it has found the end.
+    pub asked: Vec<u64>,
+    /// The port at which it waits for a token, so all that follows from those before is written.
+    pub awaited_input: Option<usize>,
+    /// The port at which it waits for room.
+    pub full_output: Option<usize>,
     /// It will never fire again.
     pub is_over: bool,
 }

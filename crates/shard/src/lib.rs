@@ -463,7 +463,9 @@ impl Shard {
         Standing {
             read: process.inputs().map(queue).map(read).collect(),
             written: process.outputs().map(queue).map(Queue::pushed).collect(),
-            is_idle: matches!(process.wait, Wait::Read(_)),
+            asked: process.inputs().map(queue).map(Queue::asked).collect(),
+            awaited_input: process.inputs().position(|input| process.wait == Wait::Read(input)),
+            full_output: process.outputs().position(|output| process.wait == Wait::Write(output)),
             is_over: process.ending().is_some(),
         }
     }

@@ -173,10 +173,7 @@ impl Changes {
         }
         let is_early = self.progress == Progress::Replaying
             && (is_replaying
-                || self
-                    .joins
-                    .as_mut()
-                    .is_some_and(|joins| joins.await_input(scope, graph, standings, &reached)));
+                || self.joins.as_mut().is_some_and(|joins| joins.await_input(scope, graph, standings)));
         match self.progress {
             Progress::Replaying if self.joins.is_none() => {}
             Progress::Replaying if is_early => self.ask_again_at = scope.io.now + self.backoff.pause(),

@@ -2,7 +2,10 @@
 //!
 //! A join that loses its generator may end, and drop what waits on its other inputs. So the end of the live input is
 //! followed downstream, survey by survey. A process has passed it once it is over, or has read all that its writers had
-//! written when they passed it, and has finished that firing. Lockstep has a rule of its own.
+//! written when they passed it, and holds none of it. Lockstep has a rule of its own.
+//!
+//! Nothing can tell whether a join that ignores its input will ever use it, so that one join is given up on in the end. Only
+//! tokens that the generators have really made and lost count towards that, and never a wait for a clock, a link or a stage.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,36 +19,53 @@ use crate::leader::scope::Scope;
 
 /// A wait of this length is logged. Joins that pass their live input over for so long may want a generator to end first.
 const PATIENCE: Time = 5 * SECOND;
+/// What a survey finds counts for no longer than this, however late it comes.
+const LONGEST_GAP: Time = SECOND / 2;
 
 pub(super) struct Joins {
     /// The processes on the way from a live source to a join with a generator, upstream first.
     order: Vec<ProcessId>,
-    last: BTreeMap<ProcessId, Standing>,
-    /// By place in that order: when and how it was first seen at its marks, and what it had written when it had passed them.
-    arrived: BTreeMap<usize, (Time, Standing)>,
+    /// All that are upstream of such a join, since it may be waiting for any.
+    watched: Vec<ProcessId>,
+    last: Standings,
+    /// By place in that order: how it was first seen at its marks, and what it had written when it had passed them.
+    arrived: BTreeMap<usize, Standing>,
     marks: BTreeMap<usize, Vec<u64>>,
-    /// The sum of the sources' positions.
-    generated: u64,
-    /// The time of the last survey, and for how long the input has been passed over.
     surveyed_at: Time,
-    passed_over: Time,
+    /// For how long each has passed its input over, or has been held back by one that is given up on.
+    passed_over: BTreeMap<ProcessId, Time>,
     /// When the wait is to be logged, unless it has been.
     tell_at: Option<Time>,
 }
 
+type Standings = BTreeMap<ProcessId, Standing>;
+
+/// What one survey shows.
+#[derive(Default)]
+struct Course {
+    /// The processes that have yet to pass the end of the input.
+    short: BTreeSet<ProcessId>,
+    /// Those that have some of it before them or in their state, each with its channel.
+    unused: BTreeMap<ProcessId, ChannelId>,
+}
+
+/// The processes that lead to a join of live input with a generator.
+fn before_joins(graph: &Graph) -> BTreeSet<ProcessId> {
+    let [fed, generated] = [true, false].map(|is_live| graph.downstream_of(sources(graph, is_live)));
+    graph.upstream_of(fed.intersection(&generated).copied().filter(|&id| graph.process(id).inputs.len() > 1))
+}
+
+fn sources(graph: &Graph, is_live: bool) -> impl Iterator<Item = ProcessId> {
+    let all = (0..).zip(&graph.processes).filter(|(_, process)| process.inputs.is_empty());
+    all.filter(move |(_, process)| matches!(process.role, Role::Live { .. }) == is_live).map(|(id, _)| id)
+}
+
 /// Writers come before their readers, but where the input comes back in a loop. If it may also enter that loop at another
 /// place, all from there on come a second time.
-fn on_the_way(graph: &Graph) -> Vec<ProcessId> {
-    let sources = (0..).zip(&graph.processes).filter(|(_, process)| process.inputs.is_empty());
-    let (live, generators): (Vec<_>, Vec<_>) =
-        sources.partition(|(_, it)| matches!(it.role, Role::Live { .. }));
-    let [fed, generated] =
-        [&live, &generators].map(|sources| graph.downstream_of(sources.iter().map(|it| it.0)));
-    let joins = fed.intersection(&generated).copied().filter(|&id| graph.process(id).inputs.len() > 1);
-    let way = graph.upstream_of(joins);
+fn on_the_way(graph: &Graph, way: &BTreeSet<ProcessId>) -> Vec<ProcessId> {
     let readers = |id| graph.process(id).outputs.iter().map(|&output| graph.channel(output).reader);
     let (mut order, mut seen) = (vec![], BTreeSet::new());
-    let mut pending = Vec::from_iter(live.iter().map(|it| (it.0, false)));
+    let mut pending = Vec::from_iter(sources(graph, true).map(|id| (id, false)));
     while let Some((id, is_done)) = pending.pop() {
         if is_done {
             order.push(id);
@@ -78,23 +98,22 @@ fn on_the_way(graph: &Graph) -> Vec<ProcessId> {
 
 impl Joins {
     pub fn new(job: &Job, graph: &Graph, now: Time) -> Self {
-        let order = if job.submission.lockstep { vec![] } else { on_the_way(graph) };
-        let (last, arrived, marks) = Default::default();
+        let way = if job.submission.lockstep { BTreeSet::new() } else { before_joins(graph) };
+        let (last, arrived, marks, passed_over) = Default::default();
         Self {
-            order,
+            order: on_the_way(graph, &way),
+            watched: way.into_iter().collect(),
             last,
             arrived,
             marks,
-            generated: 0,
             surveyed_at: now,
-            passed_over: 0,
+            passed_over,
             tell_at: Some(now + PATIENCE),
         }
     }
 
     pub fn watched(&self) -> Vec<ProcessId> {
-        let mut seen = BTreeSet::new();
-        self.order.iter().copied().filter(|&id| seen.insert(id)).collect()
+        self.watched.clone()
     }
 
     /// Takes a survey's answers, and returns whether the generators must go on.
@@ -103,101 +122,157 @@ impl Joins {
         scope: &mut Scope,
         graph: &Graph,
         found: Vec<(ProcessId, Standing)>,
-        sources: &[(ProcessId, u64)],
     ) -> bool {
         // It may be a survey that was ordered before the stop.
-        if found.len() < self.watched().len() {
+        if found.len() < self.watched.len() {
             return true;
         }
-        let (found, now) = (BTreeMap::from_iter(found), scope.io.now);
-        let (is_through, unread) = self.follow(now, graph, &found);
-        let last = std::mem::replace(&mut self.last, found);
-        let moves = |&channel: &ChannelId| {
-            let channel = graph.channel(channel);
-            let (old, new) = (&last.get(&channel.reader)?.read, &self.last[&channel.reader].read);
-            (old != new).then(|| old[channel.reader_port as usize] != new[channel.reader_port as usize])
-        };
-        // Of the readers that have moved, whether any has taken some of it.
-        let is_taken = unread.iter().filter_map(moves).max();
-        // A join also passes it over if it waits for generators that go on, and yet give it nothing.
-        let generated = sources.iter().map(|it| it.1).fold(0, u64::wrapping_add);
-        let is_generating = std::mem::replace(&mut self.generated, generated) != generated;
-        let awaits_generator = |&channel: &ChannelId| {
-            let reader = graph.channel(channel).reader;
-            let own = &self.last[&reader];
-            own.is_idle
-                && graph.process(reader).inputs.len() > 1
-                && graph.process(reader).inputs.iter().zip(&own.read).all(|(input, &read)| {
-                    read == u64::MAX
-                        || unread.contains(input)
-                        || !self.last.contains_key(&graph.channel(*input).writer)
-                })
-        };
-        let is_taken = is_taken.or((is_generating && unread.iter().any(awaits_generator)).then_some(false));
-        let gap = now - std::mem::replace(&mut self.surveyed_at, now);
-        self.passed_over =
-            is_taken.map_or(self.passed_over, |it| if it { 0 } else { self.passed_over + gap });
-        let is_given_up = self.passed_over >= PATIENCE;
-        if let Some(&channel) = unread.last()
-            && (is_given_up || self.tell_at.take_if(|at| now >= *at).is_some())
-        {
-            let (name, reader) = (graph.channel_name(channel), graph.process(graph.channel(channel).reader));
-            let cause = match is_given_up {
-                true => format!(
+        let (found, now) = (Standings::from_iter(found), scope.io.now);
+        if self.last.is_empty() {
+            self.last = found.clone();
+        }
+        let course = self.follow(graph, &found);
+        let gap = LONGEST_GAP.min(now - std::mem::replace(&mut self.surveyed_at, now));
+        for &id in &course.short {
+            if course.unused.contains_key(&id) && self.passes_over(graph, &found, &course, id)
+                || self.is_held_for_good(graph, &found, id)
+            {
+                *self.passed_over.entry(id).or_default() += gap;
+            }
+        }
+        self.last = found;
+
+        let is_through = course.short.is_empty();
+        let mut tell =
+            |reader: ProcessId, cause| scope.record_stall(vec![graph.process(reader).name.clone()], cause);
+        for (&id, &channel) in course.unused.iter().filter(|_| is_through) {
+            let name = graph.channel_name(channel);
+            tell(
+                id,
+                format!(
                     "the stop ends the generators, since the live input in the channel {name} is passed over"
                 ),
-                false => format!(
+            );
+        }
+        if let Some((&id, &channel)) = course.unused.iter().rfind(|(id, _)| course.short.contains(id))
+            && self.tell_at.take_if(|at| now >= *at).is_some()
+        {
+            let name = graph.channel_name(channel);
+            tell(
+                id,
+                format!(
                     "the stop lets the generators go on until the live input in the channel {name} is read"
                 ),
-            };
-            scope.record_stall(vec![reader.name.clone()], cause);
+            );
         }
-        !is_through && !is_given_up
+        !is_through
     }
 
-    /// Returns whether all have passed the end of the input, and the channels in which some of it waits.
-    fn follow(
-        &mut self,
-        now: Time,
-        graph: &Graph,
-        found: &BTreeMap<ProcessId, Standing>,
-    ) -> (bool, Vec<ChannelId>) {
-        let (mut before, mut passed, mut unread) = (BTreeMap::new(), BTreeSet::new(), vec![]);
+    fn is_given_up(&self, id: ProcessId) -> bool {
+        self.passed_over.get(&id) >= Some(&PATIENCE)
+    }
+
+    /// Whether a process has read other tokens since the last survey, or waits for some that a stage before it has dropped.
+    fn passes_over(&self, graph: &Graph, found: &Standings, course: &Course, id: ProcessId) -> bool {
+        if found[&id].read != self.last[&id].read {
+            return graph.process(id).inputs.len() > 1;
+        }
+        let (mut reader, mut seen) = (id, BTreeSet::new());
+        while seen.insert(reader) {
+            // A live source waits for its journal, which is no channel.
+            let inputs = &graph.process(reader).inputs;
+            let Some(port) = found[&reader].awaited_input.filter(|&port| port < inputs.len()) else {
+                return false;
+            };
+            let channel = graph.channel(inputs[port]);
+            let (old, new) = (&self.last[&channel.writer], &found[&channel.writer]);
+            let written = new.written[channel.writer_port as usize];
+            if new.is_over
+                || written >= found[&reader].asked[port]
+                || written != old.written[channel.writer_port as usize]
+            {
+                return false;
+            } else if new.read != old.read || new.written != old.written {
+                // It may be working through live input of its own, unless that has to come from this process.
+                let mut earlier = self.order.iter().take_while(|&&other| other != id);
+                return !(course.short.contains(&channel.writer) && earlier.any(|&it| it == channel.writer));
+            }
+            reader = channel.writer;
+        }
+        // It waits on a true deadlock.
+        true
+    }
+
+    /// Whether a process stands behind full queues that end at one that is given up on.
+    fn is_held_for_good(&self, graph: &Graph, found: &Standings, id: ProcessId) -> bool {
+        let reader = |writer: &ProcessId| {
+            let port = found.get(writer)?.full_output?;
+            Some(graph.channel(*graph.process(*writer).outputs.get(port)?).reader)
+        };
+        let mut readers = std::iter::successors(reader(&id), reader).take(found.len());
+        found[&id].written == self.last[&id].written && readers.any(|reader| self.is_given_up(reader))
+    }
+
+    fn follow(&mut self, graph: &Graph, found: &Standings) -> Course {
+        let (mut before, mut passed, mut course) = (BTreeMap::new(), BTreeSet::new(), Course::default());
         for (place, &id) in self.order.iter().enumerate() {
-            let (own, inputs) = (&found[&id], &graph.process(id).inputs);
-            let mut has_arrived = !inputs.is_empty();
-            for (&input, &read) in inputs.iter().zip(&own.read) {
-                let (writer, port) = (graph.channel(input).writer, graph.channel(input).writer_port as usize);
+            let (old, own, process) = (&self.last[&id], &found[&id], graph.process(id));
+            let (mut has_arrived, mut has_come_back) = (!process.inputs.is_empty(), true);
+            // A zip comes round to every input.
+            let mut is_taking = process.inputs.is_empty() && own.written != old.written
+                || process.kind == "zip" && own.read != old.read;
+            let (mut first_fed, mut unread) = (None, None);
+            for (port, &input) in process.inputs.iter().enumerate() {
+                let (writer, from) = (graph.channel(input).writer, graph.channel(input).writer_port as usize);
                 let Some(earlier) = before.get(&writer).filter(|_| !own.is_over) else { continue };
                 let mark = match found[&writer].is_over {
                     true => Some(u64::MAX),
-                    false => passed.contains(earlier).then(|| self.marks[earlier][port]),
+                    false => passed.contains(earlier).then(|| self.marks[earlier][from]),
                 };
-                has_arrived &= mark.is_some_and(|mark| read >= mark);
-                if read < found[&writer].written[port].min(mark.unwrap_or(u64::MAX)) {
-                    unread.push(input);
+                let end = mark.unwrap_or(u64::MAX);
+                first_fed.get_or_insert(port);
+                has_arrived &= mark.is_some() && own.read[port] >= end;
+                has_come_back &= own.asked[port] > end.min(u64::MAX - 1);
+                is_taking |= own.read[port] != old.read[port] && old.read[port] < end;
+                if own.read[port] < found[&writer].written[from].min(end) {
+                    unread = Some(input);
                 }
             }
             before.insert(id, place);
-            let has_gone_on = has_arrived && {
-                let (since, then) = self.arrived.entry(place).or_insert_with(|| (now, own.clone()));
-                match inputs.len() {
-                    1 => own.is_idle || own.read != then.read,
-                    // A join may hold the last token in its state, until its other inputs have theirs.
-                    _ => {
-                        own.written != then.written
-                            || now >= *since + PATIENCE && (own.is_idle || own.read != then.read)
-                    }
+            if is_taking && self.passed_over.remove(&id) >= Some(PATIENCE) {
+                self.marks.remove(&place);
+                self.arrived.remove(&place);
+            }
+            // Any other join may hold the last token in its state, until its other inputs have theirs.
+            let holds_none =
+                process.inputs.len() == 1 || ["gather", "select", "switch"].contains(&&*process.kind);
+            let has_gone_on = has_arrived && (holds_none || process.kind == "zip" || has_come_back) && {
+                let then = self.arrived.entry(place).or_insert_with(|| own.clone());
+                match &*process.kind {
+                    _ if holds_none => own.awaited_input.is_some() || own.read != then.read,
+                    // It comes for an input's next token only once it has written the last.
+                    "merge" => true,
+                    // It reads its inputs in order, and writes after the last.
+                    "zip" if own.awaited_input.is_some_and(|port| Some(port) < first_fed) => true,
+                    _ => own.written != then.written,
                 }
             };
-            if own.is_over || has_gone_on || has_arrived && self.marks.contains_key(&place) {
+            let is_given_up = self.passed_over.get(&id) >= Some(&PATIENCE);
+            if own.is_over || has_gone_on || is_given_up || has_arrived && self.marks.contains_key(&place) {
                 self.marks.entry(place).or_insert_with(|| own.written.clone());
                 passed.insert(place);
-            } else if !has_arrived {
-                self.arrived.remove(&place);
-                self.marks.remove(&place);
+            } else {
+                course.short.insert(id);
+                if !has_arrived {
+                    self.arrived.remove(&place);
+                    self.marks.remove(&place);
+                }
+            }
+            let held = first_fed.filter(|_| has_arrived && !holds_none).map(|port| process.inputs[port]);
+            if !has_gone_on && (is_given_up || !passed.contains(&place)) {
+                course.unused.extend(unread.or(held).map(|channel| (id, channel)));
             }
         }
-        (passed.len() == self.order.len(), unread)
+        course
     }
 }
