@@ -93,7 +93,7 @@ impl Client {
         let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
         // It changes no output, and the job keeps its own.
         new.lockstep = old.lockstep;
-        let is_earlier = is_earlier_form(&old, &new);
+        let is_earlier = is_earlier_form(&old, &job.submission.kinds, &new);
         let own_graph = is_earlier.then(|| job.submission.resolve(&old, registry)).transpose()?;
         let graph = own_graph.as_ref().unwrap_or(graph);
         // Earlier builds stored paths as they were given.

@@ -39,6 +39,7 @@ pub use client::Client;
 pub use damage::{Damage, Loss};
 pub use demand::JobDemand;
 pub use destination::{Durability, PartialFolder};
+pub use earlier::as_run_with;
 pub use export::SinkFiles;
 pub use freeing::Freed;
 pub use history::Cursor;

@@ -15,6 +15,7 @@ use kahn_protocol::ledger::{Change, Checkpoint, Job, JobChange, JobState, Submis
 use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version};
 
+use crate::earlier::in_form_of;
 use crate::{Client, bad_input};
 
 const READS_AT_ONCE: usize = 64;
@@ -38,6 +39,7 @@ impl Client {
         let kept = earlier.processes.iter().filter(|process| !is_afresh(&process.name));
         let mut network = network.with_file_sums(kept, registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
+        let network = in_form_of(&earlier, &job.submission.kinds, &network).unwrap_or(network);
         let (old, json) = (&job.submission, Bytes::from(network.to_json()));
         let graph = old.with_stand_ins(&network, registry).resolve(registry).map_err(bad_input)?;
         let folder = format!("{}/mends/{:016x}", old.folder, fastrand::u64(..));

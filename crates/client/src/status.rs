@@ -41,6 +41,8 @@ pub struct Status<'a> {
     pub stop: Option<StopStatus<'a>>,
     /// The changes of settings that have been asked for, in order.
     pub changes: &'a [kahn_network::changes::SettingChange],
+    /// The version of each kind that it was submitted with.
+    pub kinds: &'a BTreeMap<String, u32>,
     /// By name.
     pub sinks: BTreeMap<&'a str, SinkStatus>,
     /// Its last run's counters, once it has stopped.
@@ -170,6 +172,7 @@ impl Client {
                 .as_ref()
                 .map(|stop| StopStatus { asked_at: stop.asked_at, positions: stop.positions.as_ref() }),
             sinks: sinks.collect(),
+            kinds: &job.submission.kinds,
             changes: &job.settings,
             usage: job.usage.as_ref(),
         })

@@ -10,7 +10,7 @@ use schemars::JsonSchema;
 use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Damage, Declaration, Kind, Read, Reads, Result, Settings, Writes};
+use crate::{Damage, Declaration, Kind, KindEntry, Read, Reads, Registry, Result, Settings, Writes};
 
 /// The setting that ends an earlier version's way of working.
 pub const UPGRADED: &str = "upgraded";
@@ -18,6 +18,11 @@ pub const UPGRADED: &str = "upgraded";
 /// What a registry calls an earlier version of a kind.
 pub fn name(kind: &str, version: u32) -> String {
     format!("{kind}@{version}")
+}
+
+/// The built-in kind that stands in for this version of one, if there is a later version.
+pub fn stand_in<'a>(kind: &str, version: u32, registry: &'a Registry) -> Option<&'a KindEntry> {
+    registry.get(&name(kind, version)).filter(|_| !registry.is_own(kind))
 }
 
 /// The kind and the version in such a name.

@@ -1,5 +1,7 @@
 """A simulated night that df82f81 begins and today's build takes over."""
 
+import zlib
+
 from _science import *
 
 ARRAY = ["--antennas", 4, "--channels", 64, "--sample-rate", "128e3"]
@@ -24,3 +26,16 @@ def upgraded_night(old):
         with started(*WORKER, cwd=here):
             until(lambda: status("night", here)["changes"], 60)
             yield here
+
+
+def differing_sinks(here):
+    """Waits for the night's end, and gives the sinks that are not what its reference is."""
+    kahn("wait", "night", cwd=here)
+    last = status("night", here)
+    (here / "status.json").write_text(json.dumps(last))
+    reference = kahn(*NIGHT, "--reference", "right", "--changes", "status.json", cwd=here, check=False)
+    if reference.returncode:
+        verdict(reference.stderr.strip().replace("\n", " "), "")
+    right = {path.stem: zlib.crc32(path.read_bytes()) for path in (here / "right").glob("*.bin")}
+    saved = {name: own["crc32"] for name, own in last["sinks"].items()}
+    return sorted(name for name in right.keys() | saved.keys() if right.get(name) != saved.get(name))

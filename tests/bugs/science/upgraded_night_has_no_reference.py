@@ -1,9 +1,7 @@
-"""`observe --reference --changes` fails on the status of a night that df82f81 began. Right: it runs."""
+"""`observe --reference --changes` fails on the status of a night that df82f81 began. Right: it gives that night's sinks."""
 
 from _upgraded import *
 
 with upgraded_night(os.environ["OLD"]) as here:
-    kahn("wait", "night", cwd=here)
-    (here / "status.json").write_text(json.dumps(status("night", here)))
-    reference = kahn(*NIGHT, "--reference", "right", "--changes", "status.json", cwd=here, check=False)
-    verdict(reference.returncode and reference.stderr.strip().replace("\n", " "), "it has a reference")
+    differing = differing_sinks(here)
+    verdict(differing and f"its reference differs in {differing}", "it has a reference")

@@ -68,7 +68,7 @@ impl Observe {
             live::send(&mut self.cluster.store.open().await?, &self.observation, &from).await?;
             return Ok(Exit::Success);
         }
-        if self.reference.is_none() && !self.changes.load()?.is_empty() {
+        if self.reference.is_none() && !self.changes.load()?.changes.is_empty() {
             return Err(bad_input("--changes is for --reference; `kahn set` changes a running job"));
         }
         // The reference executor needs no antennas to say what they would give.
@@ -95,7 +95,7 @@ impl Observe {
             self.observation.record(directory, self.format)?;
         } else if let Some(directory) = &self.reference {
             return export_meaning(
-                &graph,
+                &network,
                 registry,
                 &BTreeMap::new(),
                 (&BTreeMap::new(), &self.changes.load()?),

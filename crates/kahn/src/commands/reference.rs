@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use kahn_client::{Durability, SinkFiles, bad_input};
-use kahn_network::changes::SettingChange;
-use kahn_network::{Graph, NamedFiles, reference};
+use kahn_client::{Durability, SinkFiles, as_run_with, bad_input};
+use kahn_network::{NamedFiles, Network, reference};
 use kahn_process::{Registry, Role};
 
 use super::NetworkFile;
+use super::set::Logged;
 use crate::exit::Exit;
 use crate::terminal::note;
 
@@ -33,7 +33,7 @@ pub struct Reference {
 
 impl Reference {
     pub fn run(self, registry: &Registry) -> Result<Exit> {
-        let (_, graph) = self.network.load(registry)?;
+        let (network, graph) = self.network.load(registry)?;
         let read = |feed: &String| {
             let (source, file) = feed
                 .split_once('=')
@@ -50,7 +50,7 @@ impl Reference {
             stops.extend(meant.into_iter().map(|source| (source.name.clone(), tokens)));
         }
         export_meaning(
-            &graph,
+            &network,
             registry,
             &self.feeds.iter().map(read).collect::<Result<_>>()?,
             (&stops, &self.changes.load()?),
@@ -60,12 +60,14 @@ impl Reference {
 }
 
 pub fn export_meaning(
-    graph: &Graph,
+    network: &Network,
     registry: &Registry,
     feeds: &BTreeMap<String, Vec<u8>>,
-    logged: (&BTreeMap<String, u64>, &[SettingChange]),
+    (stops, status): (&BTreeMap<String, u64>, &Logged),
     directory: &Path,
 ) -> Result<Exit> {
+    let graph = &as_run_with(network, &status.kinds, registry).resolve(registry).map_err(bad_input)?;
+    let logged = (stops, &status.changes[..]);
     let mut live = graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }));
     if let Some(name) = live.find(|source| !feeds.contains_key(&source.name)).map(|source| &source.name) {
         return Err(bad_input(format!(

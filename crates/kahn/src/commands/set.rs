@@ -1,5 +1,6 @@
 //! `set`: changing the settings of a running job.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
@@ -84,14 +85,19 @@ pub struct LoggedChanges {
     changes: Option<PathBuf>,
 }
 
+/// What the reference executor needs of a job's status.
+#[derive(Default, Deserialize)]
+pub struct Logged {
+    pub changes: Vec<SettingChange>,
+    /// Earlier releases did not print them.
+    #[serde(default)]
+    pub kinds: BTreeMap<String, u32>,
+}
+
 impl LoggedChanges {
-    pub fn load(&self) -> Result<Vec<SettingChange>> {
-        #[derive(Deserialize)]
-        struct Status {
-            changes: Vec<SettingChange>,
-        }
-        let Some(path) = &self.changes else { return Ok(vec![]) };
-        let read = || Ok::<Status, anyhow::Error>(serde_json::from_slice(&std::fs::read(path)?)?);
-        Ok(read().map_err(|why| bad_input(format!("{}: {why}", path.display())))?.changes)
+    pub fn load(&self) -> Result<Logged> {
+        let Some(path) = &self.changes else { return Ok(Logged::default()) };
+        let read = || Ok::<Logged, anyhow::Error>(serde_json::from_slice(&std::fs::read(path)?)?);
+        read().map_err(|why| bad_input(format!("{}: {why}", path.display())))
     }
 }
