@@ -74,6 +74,7 @@ pub fn register(registry: &mut Registry) {
         .add::<Earlier<antenna::earlier::RfiFilter2>>()
         .add::<antenna::earlier::WeightMask1>()
         .add::<Earlier<channel::earlier::GainTable2>>()
+        .add::<Earlier<channel::earlier::GainTable3>>()
         .add::<Earlier<channel::earlier::Solver2>>()
         .add::<Earlier<channel::earlier::Solver4>>();
     yardstick::register(registry);

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .drift import DRIFT, JUMP, MEMORY, Lines
+from .drift import JUMP, Courses
 from .sky import BLOCK_FLUX
 from .units import SPECTRA
 
@@ -15,7 +15,7 @@ QUALITY = np.dtype([("error", "<f4"), ("weight", "<u2"), ("beam_weight", "<u2")]
 UNSOLVED = np.array((np.inf, 1, 256), QUALITY)
 SATURATED = 50 * 2 * SPECTRA * (16 * 14.277) ** 2
 GOOD, RIPE, USABLE, LOOSEST = 0.1**2, 0.02, 0.25**2, 0.16
-STEADY_DRIFT = 1e-3
+DRIFT, STEADY_DRIFT, MEMORY, CERTAIN = 1e-5, 1e-3, 0.8, 3.5
 THERMAL = BLOCK_FLUX**2 / SPECTRA
 
 Complex = NDArray[np.complex128]
@@ -93,13 +93,14 @@ class Sums:
     def responses(self, applied: Complex, quality: NDArray[np.void], own: Fit) -> tuple[Complex, Real]:
         """What the band's check gets of this channel: distances from 1, and their weights."""
         is_trusted = is_solved(quality) & (own.power.any() and np.median(own.misfit[own.power > 0]) <= 4)
+        is_trusted &= ~were_wrong(applied, quality, own, 0, CERTAIN)
         square = abs(applied) ** 2
         divisor = self.expected @ (square * is_trusted) * square
         distances = self.projected @ (applied * is_trusted) * applied.conj() / divisor - 1
         common = (self.terms - 1) * self.flux * square / self.power
         variances = (1 + common) * THERMAL / divisor + quality["error"].astype(float) ** 2
-        is_made = is_trusted & (divisor > 0) & (variances > 0.04**2)
-        errors = 0.04 * 2 ** (np.rint(8 * np.log2(np.sqrt(variances) / 0.04)) / 8)
+        is_made = is_solved(quality) & (divisor > 0)
+        errors = 0.04 * 2 ** (np.rint(8 * np.log2(np.sqrt(variances) / 0.04)).clip(-56, 70) / 8)
         steps = np.rint((8 * distances / errors).view(float)).clip(-128, 127).view(complex)
         return np.where(is_made, steps * errors / 8, 0), np.where(is_made, errors**-2, 0)
 
@@ -113,7 +114,8 @@ class Sums:
         expected = self.expected * np.outer(square, square)
         update, divisor, change = _settle(projected, expected, np.sqrt(power / square).astype(complex))
         both = np.outer(update.conj(), update)
-        ratios, turns = _tie(projected * both / THERMAL, expected * abs(both) ** 2 / THERMAL, priors)
+        totals = abs(update) ** 2 * divisor / THERMAL
+        ratios, turns = _tie(projected * both / THERMAL, expected * abs(both) ** 2 / THERMAL, totals, priors)
         if (turns != 1).any():
             update, divisor, change = _settle(projected, expected, update * turns)
         freedom = self.terms - 2 + 1 / np.count_nonzero(power)
@@ -145,13 +147,13 @@ def _settle(projected: Complex, expected: Real, residual: Complex) -> tuple[Comp
     return update, divisor, float(change)
 
 
-def _tie(products: Complex, weights: Real, priors: Real) -> tuple[Real, Complex]:
+def _tie(products: Complex, weights: Real, totals: Real, priors: Real) -> tuple[Real, Complex]:
     """By what the others' errors multiply each variance, and the turns that settle the phases. Up to 64 antennas."""
     all_ratios, all_turns = np.zeros(len(priors)), np.ones(len(priors), complex)
     has = weights.any(axis=1)
     products, weights = products[np.ix_(has, has)], weights[np.ix_(has, has)]
-    totals = weights.sum(axis=1)
-    diagonal = np.diag(2 * totals + 0.25 / len(totals))
+    totals = totals[has]
+    diagonal = np.diag(2 * weights.sum(axis=1) + 0.25 / len(totals))
     phases, amplitudes = np.linalg.inv(diagonal - 2 * weights), np.linalg.inv(diagonal + 2 * weights)
     anchor = np.argmin(1 / totals + priors[has].clip(max=1))
     says = 1 / (phases.diagonal() - 2 * phases[anchor] + phases[anchor, anchor]).clip(2 / totals[anchor])
@@ -168,12 +170,12 @@ def _tie(products: Complex, weights: Real, priors: Real) -> tuple[Real, Complex]
 
 @np.errstate(all="ignore")
 def were_wrong(
-    applied: Complex, quality: NDArray[np.void], new: Fit, tolerance: float = 0.2
+    applied: Complex, quality: NDArray[np.void], new: Fit, tolerance: float = 0.2, least: float = 5
 ) -> NDArray[np.bool_]:
     """Hindsight on one channel's applied gains."""
     stated, ratio = quality["error"].astype(float), new.gain / applied
     errors = np.sqrt(stated**2 + new.variance / abs(applied) ** 2)
-    allowed = np.maximum(tolerance, np.where(stated > 0.1, 7, 5) * errors)
+    allowed = np.maximum(tolerance, np.where(stated > 0.1, 7, least) * errors)
     is_judged = (quality["weight"] == 1) & np.isfinite(allowed) & (new.power > 0)
     voters, shared = is_judged & new.is_usable, np.sign(ratio)
     if np.count_nonzero(voters) >= 3:
@@ -188,15 +190,34 @@ def is_solved(quality: NDArray[np.void]) -> NDArray[np.bool_]:
     return np.asarray((quality["error"] <= np.float32(0.1)) & (quality["weight"] == 1))
 
 
-def doubt(doubts: NDArray[np.int_], distances: Complex, weights: Real, is_fresh: NDArray[np.bool_]) -> None:
+def doubt(
+    doubts: NDArray[np.int_],
+    distances: Complex,
+    weights: Real,
+    is_fresh: NDArray[np.bool_],
+    quality: NDArray[np.void],
+) -> None:
     """Hindsight over the band, on one polarisation. Each is `[antenna][channel]`."""
     weights = weights * (doubts == 0)
     if (has := weights.any(axis=1)).any():
         totals = weights.sum(axis=1)
-        means, least = _divide((distances * weights).sum(axis=1), totals), 5 * np.sqrt(_divide(1, totals))
-        usual = np.median(means[has].real) + 1j * np.median(means[has].imag)
-        has_jumped = (abs(means - usual) > least.clip(0.2)) | (abs(means) > least.clip(0.7))
-        is_new = has_jumped[:, None] & (weights > 0)
+        means, noises = _divide((distances * weights).sum(axis=1), totals), _divide(1, totals)
+        stated = np.array(
+            [
+                np.median(own["error"][is_solved(own)]) if it else 0
+                for own, it in zip(quality, has, strict=True)
+            ]
+        )
+        allowed = (
+            (4 * np.add.outer(stated**2, stated**2))
+            .clip(max=0.2**2)
+            .clip(CERTAIN**2 * np.add.outer(noises, noises))
+        )
+        agree, is_kept = abs(np.subtract.outer(means, means)) ** 2 <= allowed, np.zeros(len(has), bool)
+        may_stay = has & (abs(means) <= (5 * np.sqrt(noises)).clip(0.7))
+        for antenna in np.argsort(abs(means - 1j * np.median(means[has].imag)), kind="stable"):
+            is_kept[antenna] = may_stay[antenna] and agree[antenna, is_kept].all()
+        is_new = ~is_kept[:, None] & (weights > 0)
         doubts[is_new] = (3 - (is_fresh & (weights > 0.2**-2)))[is_new]
 
 
@@ -206,7 +227,9 @@ class Estimates:
     def __init__(self, antennas: int) -> None:
         self.gain, self.trend = np.zeros((2, antennas), complex)
         self.power, self.age = np.zeros((2, antennas))
-        self.lines, self.seconds = Lines.none(antennas), 0.0
+        self.courses, self.seconds = Courses.new(self.gain, self.age, 1), 0.0
+        self.half = np.zeros(antennas)
+        """Half of the seconds of each gain's last fit, or 0 if its courses are not followed."""
         self.variance, self.misfit = np.full(antennas, np.inf), np.inf
         self.excess = np.zeros((3, antennas))
         self.pool: Sums | None = None
@@ -222,14 +245,19 @@ class Estimates:
 
     @np.errstate(all="ignore")
     def _follow(self, ahead: Any, unmeasured: Any) -> tuple[Complex, Real]:
-        return self.lines.follow(self.gain, self.variance / abs(self.gain) ** 2, ahead, unmeasured)
+        then, is_followed = self.courses.after(self.half + ahead).verdict(), (self.half > 0) & self.is_known
+        more = then.covariance[0, 0] - self.variance + abs(then.state[1] * unmeasured) ** 2
+        return np.where(is_followed, then.state[0], self.gain), np.where(
+            is_followed, more / abs(self.gain) ** 2, 0
+        )
 
     def coming(self) -> tuple[Complex, Real]:
         """The gains two integrations on, and what their drifts add to their relative variances."""
         return self._follow(1.5 * self.seconds, self.age)
 
     def turn(self, turn: complex) -> None:
-        self.gain, self.trend, self.lines.gain = self.gain * turn, self.trend * turn, self.lines.gain * turn
+        self.gain, self.trend = self.gain * turn, self.trend * turn
+        self.courses.state *= turn
 
     @np.errstate(all="ignore")
     def update(self, sums: Sums, applied: Complex, seconds: float) -> Fit:
@@ -284,20 +312,25 @@ class Estimates:
             np.maximum(abs(surprise(turn)) ** 2, abs(trend) ** 2 * (1 - MEMORY**2)) > JUMP
         )
         share = np.where(is_fresh, 1, old / (old + new.variance))
-        none = Lines.none(len(has))
-        lines = self.lines.where(self.is_known, none)
-        lines = lines.take_in(
-            new.gain * turn, new.variance, seconds, self.age, surprise(turn), old + new.variance
+        gain, variance = self.gain + share * (new.gain * turn - self.gain), share * new.variance
+        is_followed, gap = self.is_known & (self.half > 0), self.half + self.age - seconds / 2
+        courses = self.courses.take_in(new.gain * turn, new.variance, gap, old - self.variance)
+        courses = courses.where(is_followed, Courses.new(gain, variance, seconds))
+        self.courses, now = courses.where(has, self.courses), courses.verdict()
+        gain, variance = (
+            np.where(is_followed, now.state[0], gain),
+            np.where(is_followed, now.covariance[0, 0], variance),
         )
-        self.lines = lines.where(self.is_known | is_usable, none).where(has, self.lines)
+        share = (variance / new.variance).clip(max=1)
         averaged = [
             (1 - share) ** n * own + share**n * more
             for n, own, more in zip((1, 2, 2), self.excess, new.excess, strict=True)
         ]
         self.excess[:, has] = np.array(averaged)[:, has]
-        self.gain[has] += (share * (new.gain * turn - self.gain))[has]
-        self.variance[has], self.trend[has] = (share * new.variance)[has], np.where(is_fresh, 0, trend)[has]
+        self.gain[has], self.variance[has] = gain[has], variance[has]
+        self.trend[has] = np.where(is_fresh | is_followed, 0, trend)[has]
         self.power[has], self.age[has] = new.power[has], 0
+        self.half[has] = (self.is_known * seconds / 2)[has]
         return True
 
     @property

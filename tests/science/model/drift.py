@@ -1,83 +1,87 @@
-"""The lines through gains' fits, which follow their drifts."""
+"""The courses that a gain may be on, which follow its steps and drifts."""
 
 from dataclasses import dataclass, replace
-from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-JUMP, DRIFT, MEMORY = 16, 1e-5, 0.8
+JUMP, COARSEST = 16, 0.002
+
+# From (rows) and to (columns): still, stepped, steady, bent.
+CHANCES = np.array(
+    [[0.9855, 0.0005, 0.01, 0.004], [0.015, 0.905, 0, 0.08], [0, 0.04, 0.96, 0], [0, 0.04, 0.0125, 0.9475]]
+)
+STEPS = np.array([[0, 64, 0, 0], [0, 0, 0, 0], [0, 0, 0, 0], [0, 0, 0, 0]])
+BENDS = np.array([[0, 0, 0.2, 0.1], [0, 0, 0, 0.1], [0, 0, 0, 0], [0, 0, 0, 0.01]])
+MOVES = np.array([0, 0, 1, 1])
 
 Complex = NDArray[np.complex128]
 Real = NDArray[np.float64]
 
 
 @dataclass
-class Lines:
-    """By antenna. One with no line has a gain of 0."""
+class Courses:
+    """Each ends in `[course][antenna]`, or in `[antenna]` once they are merged."""
 
-    gain: Complex
-    rate: Complex
-    trend: Complex
-    odds: Real
+    state: Complex
+    """`[2]`: the gain and its slope."""
     covariance: Real
-    """`[2][2][antenna]`: of the gain's logarithm, and of the rate."""
+    """`[2][2]`"""
+    chance: Real
 
     @classmethod
-    def none(cls, antennas: int) -> "Lines":
-        gain, rate, trend = np.zeros((3, antennas), complex)
-        return cls(gain, rate, trend, np.zeros(antennas), np.zeros((2, 2, antennas)))
+    def new(cls, gain: Complex, variance: Real, seconds: float) -> "Courses":
+        state, covariance = np.zeros((2, 4, len(gain)), complex), np.zeros((2, 2, 4, len(gain)))
+        state[0], covariance[0, 0] = gain, variance
+        covariance[1, 1, 2] = 0.04 * np.minimum(variance, COARSEST * abs(gain) ** 2) / seconds**2
+        covariance[1, 1, 3] = abs(0.1 * gain / seconds) ** 2
+        return cls(state, covariance, np.outer([0.6988, 0.001, 0.3, 0.0002], np.ones(len(gain))))
 
-    def where(self, is_own: NDArray[np.bool_], other: "Lines") -> "Lines":
+    def where(self, is_own: NDArray[np.bool_], other: "Courses") -> "Courses":
         pairs = zip(vars(self).values(), vars(other).values(), strict=True)
-        return Lines(*(np.where(is_own, own, others) for own, others in pairs))
+        return Courses(*(np.where(is_own, own, others) for own, others in pairs))
 
-    def after(self, seconds: Any) -> "Lines":
-        one, change = np.ones(len(self.gain)), self.rate * seconds
-        step = np.array([[one, one * seconds], [one * 0, one]])
-        covariance = np.einsum("ija,jka,lka->ila", step, self.covariance, step)
-        covariance[0, 0] += DRIFT * seconds
-        gain = self.gain * np.exp(change.real.clip(-1, 1) + 1j * change.imag)
-        return replace(self, gain=gain, covariance=covariance)
-
-    def take_in(
-        self, gain: Complex, variance: Real, seconds: float, age: Real, missed: Complex, spread: Real
-    ) -> "Lines":
-        """The mean was `missed` standard errors from each fit, and their difference had the variance `spread`."""
-        line = self.after(age - seconds / 2)
-        step, noise = gain / line.gain - 1, variance / abs(line.gain) ** 2
-        total = line.covariance[0, 0] + noise
-        surprise = step / np.sqrt(total)
-
-        def anew(old: Lines, of_rate: Any) -> Lines:
-            zero = np.zeros(len(gain))
-            covariance = np.array([[variance / abs(gain) ** 2, zero], [zero, old.covariance[1, 1] + of_rate]])
-            return replace(old, gain=gain, trend=zero.astype(np.complex128), covariance=covariance)
-
-        won = (abs(missed) ** 2).clip(max=JUMP) - abs(surprise) ** 2
-        won += np.log(spread / (total * abs(line.gain) ** 2))
-        trend = line.trend * MEMORY + surprise
-        faded = line.covariance * (abs(trend) ** 2 * (1 - MEMORY**2) / 1.5).clip(1.05)
-        shares = faded[0] / (faded[0, 0] + noise)
-        moved = Lines(
-            line.gain * (1 + shares[0] * step),
-            line.rate + shares[1] * step,
-            trend,
-            (line.odds + won).clip(0, 12),
-            faded - shares[:, None] * faded[0],
+    def after(self, seconds: Real) -> "Courses":
+        one, change = np.ones_like(seconds), self.state[1] / self.state[0] * seconds
+        step = np.array([[one, seconds], [one * 0, one]])
+        covariance = np.einsum("ija,jkca,lka->ilca", step, self.covariance, step)
+        return Courses(
+            self.state * np.exp(change.real.clip(-1, 1) + 1j * change.imag), covariance, self.chance
         )
-        jumped = anew(line, (abs(step) <= 0.2) * abs(step / age / 2) ** 2)
-        first = anew(Lines.none(len(gain)), (0.1 / seconds) ** 2)
-        is_first = (self.gain == 0) | (line.covariance[0, 0] > 1)
-        return first.where(is_first, jumped.where(abs(surprise) ** 2 > JUMP, moved)).after(seconds / 2)
 
-    def follow(self, mean: Complex, of_mean: Real, ahead: Any, unmeasured: Any) -> tuple[Complex, Real]:
-        """The gains so many seconds `ahead`, and what they add to the relative variances of the means."""
-        line = self.after(ahead)
-        distance, variance = abs(line.gain / mean - 1) ** 2, line.covariance[0, 0]
-        odds = np.maximum(self.odds, distance / variance) - variance / 0.0025
-        share = np.rint(2 * (odds - 2)).clip(0, 4) / 4
-        doubt = (1 - share) * distance + 1.15 * (variance - DRIFT * ahead) - of_mean
-        doubt += abs(self.rate * unmeasured) ** 2
-        is_used = (self.gain != 0) & (share > 0)
-        return np.where(is_used, mean + (line.gain - mean) * share, mean), np.where(is_used, share * doubt, 0)
+    def merged(self) -> "Courses":
+        shares = self.chance / self.chance.sum(axis=-2, keepdims=True)
+        mean = (self.state * shares).sum(axis=-2, keepdims=True)
+        apart = self.state - mean
+        covariance = ((self.covariance + (apart[:, None] * apart.conj()).real) * shares).sum(axis=-2)
+        return Courses(mean[..., 0, :], covariance, self.chance.sum(axis=-2))
+
+    def verdict(self) -> "Courses":
+        return replace(self, chance=(self.chance - 0.07).clip(0) ** 1.5).merged()
+
+    def _changed(self, noise: Real, seconds: Real) -> "Courses":
+        """Each course takes in the ways that lead to it, which are `[to][from][antenna]`."""
+        kept = np.array([np.ones(4), MOVES])[:, :, None, None]
+        covariance = self.covariance[:, :, None] * kept * kept[:, None]
+        covariance[0, 0] += STEPS.T[..., None] * noise
+        covariance[1, 1] += BENDS.T[..., None] * noise / seconds**2
+        return Courses(self.state[:, None] * kept, covariance, CHANCES.T[..., None] * self.chance).merged()
+
+    def take_in(self, gain: Complex, variance: Real, gap: Real, wander: Real) -> "Courses":
+        """A fit whose middle is `gap` seconds after the last one's."""
+        old = self._changed(np.minimum(variance, COARSEST * abs(self.state[0, 0]) ** 2), gap).after(gap)
+        old.covariance[0, 0] += wander
+        step, total = gain - old.state[0], old.covariance[0, 0] + variance
+        surprise, shares = abs(step) ** 2 / total, old.covariance[0] / total
+        corrected = Courses(
+            old.state + shares * step,
+            old.covariance - shares[:, None] * old.covariance[0],
+            old.chance * np.exp(-surprise.clip(max=3 * JUMP)) / total,
+        )
+        ratio, expected = gain / old.state[0], old.merged().state[0]
+        jumped = Courses(old.state * ratio, np.zeros_like(old.covariance), old.chance)
+        jumped.covariance[0, 0], jumped.covariance[1, 1] = variance, old.covariance[1, 1] * abs(ratio) ** 2
+        jump = abs(gain - expected)
+        jumped.covariance[1, 1, 3] += (jump <= 0.2 * abs(expected)) * (jump / gap / 2) ** 2
+        new = jumped.where((surprise > JUMP).min(axis=0), corrected)
+        return replace(new, chance=(new.chance / new.chance.sum(axis=0)).clip(1e-6))

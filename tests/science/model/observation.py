@@ -118,7 +118,7 @@ def observe(
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
         distances, strengths, is_fresh = (np.zeros(doubts.shape, kind) for kind in (complex, float, bool))
-        is_off = np.zeros(doubts.shape, bool)
+        is_off, stated = np.zeros(doubts.shape, bool), quality.copy()
         models = cache(sky.block_visibilities)
         for channel in range(band.channels):
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
@@ -135,7 +135,9 @@ def observe(
                     own, quality[side, channel], fit
                 )
                 is_fresh[side, channel] = estimate.age == 0
-                is_off[side, channel] = calibration.were_wrong(own, quality[side, channel], fit, 0.1)
+                is_off[side, channel] = calibration.were_wrong(
+                    own, quality[side, channel], fit, 0, calibration.CERTAIN
+                )
                 quality["weight"][side, channel] &= ~calibration.were_wrong(own, quality[side, channel], fit)
             if len(both) == 2:
                 crosses[channel].hold(*both)
@@ -145,7 +147,7 @@ def observe(
                     estimate.solutions()
                 )
         for side in sides:
-            calibration.doubt(doubts[side], distances[side], strengths[side], is_fresh[side])
+            calibration.doubt(doubts[side], distances[side], strengths[side], is_fresh[side], stated[side])
         summed[first : first + length] &= quality["weight"] == 1
         is_calibrated = calibration.is_solved(quality) & (doubts == 0) & ~(is_off & is_fresh) | (
             not manifest["sources"]

@@ -1,19 +1,30 @@
-//! Hindsight over the whole band. Under a faint calibrator no channel can show a gain's jump by itself until several
-//! integrations are summed, but all of them together show it at once.
+//! Hindsight over the whole band. A gain's stated error is that of many fits, so one channel's next fit is too noisy
+//! to show that it has jumped by a few such errors. But all channels together show it at once.
+
+use std::collections::VecDeque;
 
 use bytemuck::{Pod, Zeroable};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
-use super::hindsight::{ERRORS, TOLERANCE};
+use super::hindsight::{CERTAIN, ERRORS, TOLERANCE};
 use super::solution::Solution;
+use crate::elements::Quality;
 use crate::median;
+use crate::units::SOLUTION_DELAY;
+
+pub mod third;
 
 /// A check's distance from 1 is kept in these steps of its standard error, and that error in these steps of an octave.
 const STEPS: f32 = 8.0;
 
-/// With a smaller error, a channel's own fit shows any jump that matters.
-const SHARPEST: f32 = TOLERANCE / ERRORS[0];
+/// The error that has the first code. The last `FINER` of the `CODES` are for smaller ones.
+const UNIT: f32 = TOLERANCE / ERRORS[0];
+const CODES: i32 = 127;
+const FINER: i32 = 56;
+
+/// A baseline that is off by more than so many stated errors, over the whole band, is wrong.
+const STATED_ERRORS: f32 = 2.0;
 
 /// An antenna this far from 1 is wrong even if the others are too.
 const LOST: f32 = 0.7;
@@ -36,17 +47,26 @@ impl Check {
 
     /// `ratio` is the antenna's response over what was expected, with its variance.
     pub(super) fn new(ratio: Option<(Complex32, f32)>, was_fitted: bool) -> Self {
+        let code = |variance: f32| {
+            let steps = (STEPS * libm::log2f(variance.sqrt() / UNIT)).round() as i32;
+            steps.clamp(-FINER, CODES - FINER - 1).rem_euclid(CODES) as u8 + 1
+        };
+        Self::coded(ratio.map(|(ratio, variance)| (ratio, code(variance))), was_fitted, Self::error)
+    }
+
+    fn coded(ratio: Option<(Complex32, u8)>, was_fitted: bool, error: fn(Self) -> f32) -> Self {
         let mut check = Self { code: was_fitted.into(), ..Self::NONE };
-        if let Some((ratio, variance)) = ratio.filter(|&(_, variance)| variance > SHARPEST * SHARPEST) {
-            check.code += 2 * (STEPS * libm::log2f(variance.sqrt() / SHARPEST) + 1.5).min(127.0) as u8;
-            let distance = (ratio - 1.0) * (STEPS / check.error());
+        if let Some((ratio, code)) = ratio {
+            check.code += 2 * code;
+            let distance = (ratio - 1.0) * (STEPS / error(check));
             check.distance = [distance.re, distance.im].map(|steps| steps.round() as i8);
         }
         check
     }
 
     fn error(self) -> f32 {
-        SHARPEST * libm::exp2f((f32::from(self.code / 2) - 1.0) / STEPS)
+        let steps = (i32::from(self.code / 2) - 1 + FINER) % CODES - FINER;
+        UNIT * libm::exp2f(steps as f32 / STEPS)
     }
 
     fn was_fitted(self) -> bool {
@@ -58,41 +78,117 @@ impl Check {
     }
 }
 
-/// For each input and channel, how many steps its gain is from being trusted again.
+/// What the channels that are still trusted say of one input.
+#[derive(Clone, Copy)]
+struct Mean {
+    /// From 1.
+    distance: Complex32,
+    /// The standard error of that.
+    error: f32,
+    /// The median error that was stated for the applied gains.
+    stated: f32,
+}
+
+impl Mean {
+    fn of(solutions: &[Solution], steps: &[u8], stated: f32, error: fn(Check) -> f32) -> Option<Self> {
+        let (mut sum, mut weights) = (Complex32::ZERO, 0.0);
+        for (Solution { check, .. }, _) in
+            solutions.iter().zip(steps).filter(|(it, doubt)| it.check.is_made() && **doubt == 0)
+        {
+            let ([re, im], error) = (check.distance, error(*check));
+            sum += Complex32::new(re.into(), im.into()) / (STEPS * error);
+            weights += 1.0 / (error * error);
+        }
+        (weights > 0.0).then(|| Self { distance: sum / weights, error: 1.0 / weights.sqrt(), stated })
+    }
+
+    /// Whether the baseline between them may be within its stated error.
+    fn agrees_with(self, other: Self) -> bool {
+        let both = |one: f32, other: f32| one * one + other * other;
+        let stated = STATED_ERRORS * STATED_ERRORS * both(self.stated, other.stated);
+        let noise = CERTAIN * CERTAIN * both(self.error, other.error);
+        (self.distance - other.distance).norm_sqr() <= stated.min(TOLERANCE * TOLERANCE).max(noise)
+    }
+}
+
+/// One antenna's jump moves the others' checks too, and all alike.
+fn median_distance(means: &[Option<Mean>]) -> Complex32 {
+    let part = |of: fn(Complex32) -> f32| {
+        median(&mut Vec::from_iter(means.iter().flatten().map(|mean| of(mean.distance)))).unwrap_or_default()
+    };
+    Complex32::new(part(|it| it.re), part(|it| it.im))
+}
+
+/// Which of one polarisation's antennas must go, so that all baselines among the rest are right. Those that are nearest
+/// to the expected amplitude and the usual phase have the first claim to stay.
+fn disagreeing(means: &[Option<Mean>]) -> Vec<bool> {
+    let usual = Complex32::new(0.0, median_distance(means).im);
+    let mut order = Vec::from_iter(means.iter().enumerate().filter_map(|(at, mean)| Some((at, (*mean)?))));
+    let oddness = |mean: &Mean| (mean.distance - usual).norm_sqr();
+    order.sort_by(|a, b| oddness(&a.1).total_cmp(&oddness(&b.1)));
+    let (mut kept, mut must_go) = (Vec::new(), vec![false; means.len()]);
+    for (antenna, mean) in order {
+        let is_lost = mean.distance.norm_sqr().sqrt() > LOST.max(ERRORS[0] * mean.error);
+        must_go[antenna] = is_lost || !kept.iter().all(|&other| mean.agrees_with(other));
+        kept.extend((!must_go[antenna]).then_some(mean));
+    }
+    must_go
+}
+
+/// Which gains are in doubt.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Doubts(Token);
+pub struct Doubts {
+    /// For each input and channel, how many steps its gain is from being trusted again.
+    steps: Token,
+    /// For the coming integrations, each input's [`Mean::stated`].
+    stated: VecDeque<Vec<f32>>,
+}
 
 impl Doubts {
+    /// The most that it stores.
+    pub fn bytes(inputs: usize, channels: usize) -> usize {
+        inputs * (channels + SOLUTION_DELAY as usize * size_of::<f32>()) + 48
+    }
+
     /// Marks the solutions of an integration, `[input][channel]`, whose applied gains are in doubt.
     pub fn judge(&mut self, inputs: &mut [Token<Solution>], polarisations: usize) {
+        self.judge_by(inputs, polarisations, Check::error, disagreeing);
+    }
+
+    fn judge_by(
+        &mut self,
+        inputs: &mut [Token<Solution>],
+        polarisations: usize,
+        error: fn(Check) -> f32,
+        rule: fn(&[Option<Mean>]) -> Vec<bool>,
+    ) {
         let channels = inputs[0].len();
-        if self.0.is_empty() {
-            self.0 = Token::zeroed(inputs.len() * channels);
+        if self.steps.is_empty() {
+            self.steps = Token::zeroed(inputs.len() * channels);
         }
-        let all = inputs.iter().zip(self.0.chunks(channels));
-        let means = Vec::from_iter(all.map(|(solutions, doubts)| mean_distance(solutions, doubts)));
-        // One antenna's jump moves the others' checks too, and all alike.
-        let usual = Vec::from_iter((0..polarisations).map(|polarisation| {
-            let own = means[polarisation..].iter().step_by(polarisations).flatten();
-            let part = |of: fn(Complex32) -> f32| {
-                median(&mut Vec::from_iter(own.clone().map(|mean| of(mean.0)))).unwrap_or_default()
-            };
-            Complex32::new(part(|it| it.re), part(|it| it.im))
-        }));
+        let usual_error = |solutions: &Token<Solution>| {
+            let solved = solutions.iter().map(|it| it.quality).filter(|it| it.is_solved());
+            median(&mut Vec::from_iter(solved.map(|it| it.error))).unwrap_or(Quality::GOOD_ERROR)
+        };
+        self.stated.push_back(inputs.iter().map(usual_error).collect());
+        let all = inputs.iter().zip(self.steps.chunks(channels)).zip(&self.stated[0]);
+        let means = Vec::from_iter(all.map(|((own, steps), &stated)| Mean::of(own, steps, stated, error)));
+        if self.stated.len() > SOLUTION_DELAY as usize {
+            self.stated.pop_front();
+        }
+        let verdicts = Vec::from_iter(
+            (0..polarisations)
+                .map(|own| rule(&Vec::from_iter(means[own..].iter().step_by(polarisations).copied()))),
+        );
         for (input, (solutions, doubts)) in
-            inputs.iter_mut().zip(self.0.make_mut().chunks_mut(channels)).enumerate()
+            inputs.iter_mut().zip(self.steps.make_mut().chunks_mut(channels)).enumerate()
         {
-            let has_jumped = means[input].is_some_and(|(distance, error)| {
-                let is_over = |distance: Complex32, least: f32| {
-                    distance.norm_sqr().sqrt() > least.max(ERRORS[0] * error)
-                };
-                is_over(distance - usual[input % polarisations], TOLERANCE) || is_over(distance, LOST)
-            });
+            let has_jumped = verdicts[input % polarisations][input / polarisations];
             for (solution, doubt) in solutions.make_mut().iter_mut().zip(doubts) {
                 if has_jumped && *doubt == 0 && solution.check.is_made() {
                     // A fit of hardly more than this integration needs no second: the next check will tell.
                     *doubt =
-                        DOUBT - u8::from(solution.check.was_fitted() && solution.check.error() < TOLERANCE);
+                        DOUBT - u8::from(solution.check.was_fitted() && error(solution.check) < TOLERANCE);
                 }
                 if *doubt > 0 && solution.was_wrong == 0 {
                     solution.was_wrong = Solution::IN_DOUBT;
@@ -101,17 +197,4 @@ impl Doubts {
             }
         }
     }
-}
-
-/// The mean distance from 1 of the channels that are still trusted, and its standard error.
-fn mean_distance(solutions: &[Solution], doubts: &[u8]) -> Option<(Complex32, f32)> {
-    let (mut sum, mut weights) = (Complex32::ZERO, 0.0);
-    for (Solution { check, .. }, _) in
-        solutions.iter().zip(doubts).filter(|(it, doubt)| it.check.is_made() && **doubt == 0)
-    {
-        let ([re, im], error) = (check.distance, check.error());
-        sum += Complex32::new(re.into(), im.into()) / (STEPS * error);
-        weights += 1.0 / (error * error);
-    }
-    (weights > 0.0).then(|| (sum / weights, 1.0 / weights.sqrt()))
 }

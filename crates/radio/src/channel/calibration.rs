@@ -3,14 +3,14 @@
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
-use super::band_check::Check;
+use super::band_check::{Check, third};
 use super::estimates::{Estimates, is_usable};
-use super::hindsight::{TOLERANCE, wrong_gains};
+use super::hindsight::{doubtful_gains, wrong_gains};
 use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
 use super::presence::Presence;
 use super::sky_model::ModelSource;
 use super::solution::Solution;
-use crate::elements::{Cf32, Quality};
+use crate::elements::Cf32;
 use crate::median;
 
 /// A fit is ripe once enough antennas have this relative variance: an error of 14%. Among noisier fits, only those that
@@ -62,15 +62,18 @@ impl Calibration {
         if let Some(pool) = &mut self.pool {
             pool.seconds += seconds;
         }
+        // Version 4 of the solver had no doubts, and other checks.
+        let is_fourth = self.estimates.lags.is_some();
         let (wrong, responses) = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
-            let wrong =
-                [TOLERANCE, Quality::GOOD_ERROR].map(|tolerance| wrong_gains(applied, &own, tolerance));
+            let doubtful = if is_fourth { vec![false; own.len()] } else { doubtful_gains(applied, &own) };
+            let wrong = [wrong_gains(applied, &own), doubtful];
             let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
             let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
-            let trusted =
-                Vec::from_iter(applied.iter().map(|solution| solution.quality.is_solved() && !is_spoilt));
-            let responses = sums.responses(&trusted);
+            let trusted = |(solution, is_off): (&Solution, &bool)| {
+                solution.quality.is_solved() && !is_spoilt && !is_off
+            };
+            let responses = sums.responses(&Vec::from_iter(applied.iter().zip(&wrong[1]).map(trusted)));
             if !may_pool || is_spoilt || sums.is_empty() || self.pool.is_none() && is_ripe(&own) {
                 self.pool.take_if(|pool| pool.seconds >= LONGEST_POOL);
                 if self.estimates.take_in(own, seconds) {
@@ -99,11 +102,13 @@ impl Calibration {
         let checks = responses.into_iter().zip(applied).zip(self.estimates.are_fresh()).map(
             |((response, applied), is_fresh)| {
                 let stated = applied.quality.error * applied.quality.error;
-                Check::new(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
+                let response = response.filter(|_| applied.quality.is_solved());
+                let check = if is_fourth { third::check } else { Check::new };
+                check(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
             },
         );
-        // A fit that was taken for interference casts no doubt. Version 4 of the solver had none.
-        let may_doubt = self.estimates.are_fresh().map(|is_fresh| is_fresh && self.estimates.lags.is_none());
+        // A fit that was taken for interference casts no doubt.
+        let may_doubt = self.estimates.are_fresh();
         let verdict = |((&is_wrong, &is_off), may_doubt): ((&bool, &bool), bool)| match is_wrong {
             false if is_off && may_doubt => Solution::IN_DOUBT,
             _ => is_wrong.into(),

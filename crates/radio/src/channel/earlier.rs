@@ -9,7 +9,7 @@ use super::band_check::Doubts;
 use super::calibration::{Calibration, Integration};
 use super::estimates::{fourth, second};
 use super::gain_table::GainTable;
-use super::hindsight::{TOLERANCE, wrong_gains};
+use super::hindsight::wrong_gains;
 use super::least_squares::second::fits;
 use super::solution::Solution;
 use super::solver::{Solver, Solving};
@@ -26,6 +26,30 @@ impl Version for GainTable2 {
 
     fn convert((): ()) -> (Doubts, ()) {
         Default::default()
+    }
+}
+
+/// It doubted only gains that were 20% from the median antenna's.
+pub struct GainTable3;
+
+impl Version for GainTable3 {
+    type Kind = GainTable;
+    const NAME: &str = "gain_table@3";
+    type Stored = Token;
+    type Rest = ();
+
+    fn convert(steps: Token) -> (Doubts, ()) {
+        (Doubts::of_third(steps), ())
+    }
+
+    fn fire(
+        kind: &mut GainTable,
+        (doubts, ()): (&mut Doubts, &mut ()),
+        solutions: Vec<Token<Solution>>,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        kind.tabulate(&solutions, writes, |inputs| doubts.judge_as_third(inputs, kind.band.polarisations));
+        Ok(())
     }
 }
 
@@ -53,7 +77,7 @@ impl Version for Solver2 {
             let &Integration { measured, presence, model, applied, seconds } = integration;
             let fits = fits(measured, presence, model).into_iter().zip(applied);
             let fits = Vec::from_iter(fits.map(|(fit, applied)| fit.map(|fit| fit.before(applied.gain))));
-            let wrong = wrong_gains(applied, &fits, TOLERANCE);
+            let wrong = wrong_gains(applied, &fits);
             estimates.update(fits, seconds);
             let judged =
                 |(solution, is_wrong): (_, bool)| Solution { was_wrong: is_wrong.into(), ..solution };

@@ -22,13 +22,13 @@ pub const GOOD: f32 = Quality::GOOD_ERROR * Quality::GOOD_ERROR;
 const USABLE: f32 = 0.0625;
 
 /// The relative variance that a gain's drift is taken to add in a second: 1% in 10 s.
-pub const DRIFT: f32 = 1e-5;
+const DRIFT: f32 = 1e-5;
 
 /// While nothing measures a gain, it is taken to go on drifting one way, by this share of itself in a second.
 const STEADY_DRIFT: f32 = 1e-3;
 
 /// How much of a gain's earlier surprises is remembered at each fit.
-pub const MEMORY: f32 = 0.8;
+const MEMORY: f32 = 0.8;
 
 /// Gains that differ by more than this many variances, or four standard errors, are not the same.
 pub const JUMP: f32 = 16.0;
@@ -42,7 +42,7 @@ const LONGEST_DOUBT: f32 = 300.0;
 /// An antenna with up to this times the usual noise has full weight in the beams.
 const ORDINARY_NOISE: f32 = 1.25;
 
-/// One antenna's gain: the mean of all its fits, since choosing among them would bias it.
+/// One antenna's gain: from all its fits, since choosing among them would bias it.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Estimate {
@@ -103,7 +103,7 @@ impl Estimate {
 
     /// See [`Drift::follow`].
     fn follow(&self, ahead: f32, unmeasured: f32) -> (Complex32, f32) {
-        self.drift.follow(self.gain, self.variance / self.gain.norm_sqr(), ahead, unmeasured)
+        self.drift.follow(self.gain, self.variance, ahead, unmeasured)
     }
 
     /// The same, moved along its drift to the middle of a fit of the last so many seconds.
@@ -113,13 +113,23 @@ impl Estimate {
     }
 
     fn take_in(&mut self, fit: &Fit, seconds: f32) {
-        let (variance, surprise) = (self.variance_now(seconds), self.surprise(fit, seconds));
+        if self.is_known() && self.drift.is_followed() {
+            let wander = self.variance_now(seconds) - self.variance;
+            (self.gain, self.variance) = self.drift.take_in(fit, seconds, self.age, wander);
+            self.excess.take_in(fit.excess, (self.variance / fit.variance).min(1.0));
+            (self.trend, self.power, self.age) = (Complex32::ZERO, fit.power, 0.0);
+        } else {
+            self.average(fit, seconds);
+            self.drift = Drift::new(self.gain, self.variance, seconds);
+        }
         if !self.is_known() {
             self.drift = Drift::NONE;
         }
-        if self.is_known() || is_usable(fit) {
-            self.drift.take_in(fit, seconds, self.age, surprise, variance + fit.variance);
-        }
+    }
+
+    /// Takes in a fit while too little is known to follow a drift.
+    fn average(&mut self, fit: &Fit, seconds: f32) {
+        let (variance, surprise) = (self.variance_now(seconds), self.surprise(fit, seconds));
         self.trend = self.trend * MEMORY + surprise;
         let has_jumped = surprise.norm_sqr().max(self.trend.norm_sqr() * (1.0 - MEMORY * MEMORY)) > JUMP;
         if variance.is_infinite() || has_jumped {

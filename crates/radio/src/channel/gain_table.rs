@@ -29,7 +29,7 @@ pub const STATIONS: Out<Solution> = Out::new(2, "station");
 
 impl Kind for GainTable {
     const NAME: &str = "gain_table";
-    const VERSION: u32 = 3;
+    const VERSION: u32 = 4;
     type State = Doubts;
     type Input = Vec<Token<Solution>>;
 
@@ -46,7 +46,7 @@ impl Kind for GainTable {
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
             .traffic(self.band.per_second(STATION_ANTENNAS * bytes) / blocks);
-        declare.state_bytes = self.antennas * self.band.channels + 16;
+        declare.state_bytes = Doubts::bytes(self.antennas, self.band.channels);
         declare.cost = self.band.wide_cost(5.0 * self.antennas as f64 / blocks);
         Ok(())
     }
@@ -56,9 +56,22 @@ impl Kind for GainTable {
     }
 
     fn fire(&mut self, doubts: &mut Doubts, solutions: Self::Input, writes: &mut Writes) -> Result<()> {
+        self.tabulate(&solutions, writes, |inputs| doubts.judge(inputs, self.band.polarisations));
+        Ok(())
+    }
+}
+
+impl GainTable {
+    /// Fires, once `judge` has marked the solutions.
+    pub(super) fn tabulate(
+        &self,
+        solutions: &[Token<Solution>],
+        writes: &mut Writes,
+        judge: impl FnOnce(&mut [Token<Solution>]),
+    ) {
         let mut antennas: Vec<_> =
-            (0..self.antennas).map(|antenna| gathered(&solutions, antenna, 1)).collect();
-        doubts.judge(&mut antennas, self.band.polarisations);
+            (0..self.antennas).map(|antenna| gathered(solutions, antenna, 1)).collect();
+        judge(&mut antennas);
         let all = antennas.iter().flat_map(|solutions| solutions.iter());
         let (gains, qualities): (Vec<_>, Vec<_>) =
             all.map(|solution| (Cf32(solution.gain), solution.quality)).unzip();
@@ -67,6 +80,5 @@ impl Kind for GainTable {
         for (antenna, solutions) in antennas.into_iter().enumerate() {
             writes.write(STATIONS.nth(antenna / STATION_ANTENNAS), solutions);
         }
-        Ok(())
     }
 }

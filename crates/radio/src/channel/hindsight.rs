@@ -12,13 +12,25 @@ pub const TOLERANCE: f32 = 0.2;
 /// By how many standard errors a good gain must be off, and a poor one, in whose place 1 was applied.
 pub const ERRORS: [f32; 2] = [5.0, 7.0];
 
-/// For each antenna, whether its fit contradicts a solved gain that was applied with weight, by over the `tolerance`.
-pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>], tolerance: f32) -> Vec<bool> {
+/// Noise puts a measurement this many standard errors off about five times in a million.
+pub const CERTAIN: f32 = 3.5;
+
+/// For each antenna, whether its fit shows that a gain which was applied with weight has left nothing of use.
+pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
+    contradicted(applied, fits, TOLERANCE, ERRORS)
+}
+
+/// The same for a gain that is not within its stated error, however small that is.
+pub fn doubtful_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
+    contradicted(applied, fits, 0.0, [CERTAIN, ERRORS[1]])
+}
+
+fn contradicted(applied: &[Solution], fits: &[Option<Fit>], tolerance: f32, errors: [f32; 2]) -> Vec<bool> {
     // The fit over the applied gain, and the square of how far that may be from the phase that all share.
     let residual = |(solution, fit): (&Solution, &Option<Fit>)| {
         let fit = fit.filter(|_| solution.quality.error.is_finite() && solution.quality.weight == 1)?;
         let stated = solution.quality.error * solution.quality.error;
-        let errors = ERRORS[usize::from(stated > GOOD)];
+        let errors = errors[usize::from(stated > GOOD)];
         let variance = stated + fit.variance / solution.gain.norm_sqr();
         Some((
             fit.gain / solution.gain,

@@ -261,18 +261,18 @@ impl Sums {
         fits
     }
 
-    /// Each `trusted` antenna's response over what the model expects, if the other trusted ones' gains are 1, and its
+    /// Each antenna's response over what the model expects, if the `trusted` others' gains are 1, and its
     /// variance. It takes no fit, so it is unbiased however faint the model is.
     pub fn responses(&self, trusted: &[bool]) -> Vec<Option<(Complex32, f32)>> {
         if self.is_empty() {
             return vec![None; trusted.len()];
         }
         let gains = Vec::from_iter(trusted.iter().map(|&is_trusted| Complex32::from(f32::from(is_trusted))));
-        let response = |((sum, share), &is_trusted): ((&(Complex32, f32), &Share), &bool)| {
+        let response = |(sum, share): (&(Complex32, f32), &Share)| {
             let common = (share.terms - 1.0) * share.flux / share.power;
-            (is_trusted && sum.1 > 0.0).then(|| (quotient(sum), (1.0 + common) * THERMAL / sum.1))
+            (sum.1 > 0.0).then(|| (quotient(sum), (1.0 + common) * THERMAL / sum.1))
         };
-        sum_baselines(&self.baselines, &gains).iter().zip(&self.antennas).zip(trusted).map(response).collect()
+        sum_baselines(&self.baselines, &gains).iter().zip(&self.antennas).map(response).collect()
     }
 
     /// The anchor is the antenna that is best known and best fitted, so that it stays in one cluster.

@@ -26,5 +26,5 @@ fn sum_with(versions: &[(&str, u32)]) -> u64 {
 fn earlier_versions_save_their_releases_bytes() {
     let of_df82f81 = [("channelizer", 2), ("rfi_filter", 2), ("gain_solver", 2), ("gain_table", 2)];
     assert_eq!(sum_with(&of_df82f81), 0xe259_edef_af6a_a1e6);
-    assert_eq!(sum_with(&[("gain_solver", 4)]), 0x10fa_7632_7475_0578);
+    assert_eq!(sum_with(&[("gain_solver", 4), ("gain_table", 3)]), 0x10fa_7632_7475_0578);
 }

@@ -26,8 +26,9 @@ struct Scene {
     calibration: Calibration,
     /// The solutions of the next two integrations.
     coming: VecDeque<Vec<Solution>>,
-    /// For each antenna, whether the last integration contradicted its applied gain.
+    /// For each antenna, whether the last integration contradicted its applied gain, and what it told the band's check.
     were_wrong: Vec<bool>,
+    checks: Vec<Check>,
     random: Rng,
 }
 
@@ -46,6 +47,7 @@ impl Scene {
             calibration: Calibration::default(),
             coming: vec![vec![Solution::NONE; positions.len()]; 2].into(),
             were_wrong: Vec::new(),
+            checks: Vec::new(),
             random,
         }
     }
@@ -83,7 +85,9 @@ impl Scene {
         let word = [(1 << self.blocks) - 1];
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
         let integration = Integration { measured, presence, model, applied: &applied, seconds };
-        self.were_wrong = self.calibration.update(&integration, true).iter().map(|it| it.0 > 0).collect();
+        let verdicts = self.calibration.update(&integration, true);
+        (self.were_wrong, self.checks) =
+            verdicts.into_iter().map(|(wrong, check)| (wrong > 0, check)).unzip();
     }
 
     /// For each baseline that counts as calibrated: its flux over the true one, and its stated variance.

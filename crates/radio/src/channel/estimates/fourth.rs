@@ -73,8 +73,7 @@ impl Lags {
             let mean = Complex32::new(lag[0], lag[1]) * MEMORY + step * share;
             *lag = [mean.re, mean.im, MEMORY * MEMORY * lag[2] + share * share * variance];
         }
-        estimate.take_in(fit, seconds);
-        estimate.drift = Drift::NONE;
+        estimate.average(fit, seconds);
     }
 
     pub(super) fn bias(&self, antenna: usize, estimate: &Estimate, shared: f32) -> f32 {

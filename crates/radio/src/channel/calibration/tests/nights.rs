@@ -2,6 +2,9 @@
 //! applied. Both wrong values that pass and good ones that are flagged count.
 
 use super::*;
+use crate::channel::band_check::Doubts;
+
+const NARROWEST_BAND: usize = 64;
 
 /// What goes wrong in a night.
 #[derive(Clone, Copy, Debug, Default)]
@@ -10,8 +13,13 @@ struct Trouble {
     drift: f32,
     /// Whether the drifts swing to and fro, with periods of 60 to 200 integrations.
     swings: bool,
+    /// The integrations in which they begin and end, if they do.
+    begins: usize,
+    ends: Option<usize>,
     /// The most radians by which one antenna jumps, every 20 integrations.
     jump: f32,
+    /// Whether half of the array jumps with it.
+    together: bool,
     /// How many sources the model lacks, and the most that the root of their summed squares has of the calibrator's flux.
     unlisted: (usize, f64),
 }
@@ -30,6 +38,16 @@ struct Outcome {
 }
 
 fn nights(seeds: std::ops::Range<u64>, antennas: std::ops::Range<usize>, trouble: Trouble) -> Outcome {
+    nights_in_band(1, seeds, antennas, trouble)
+}
+
+/// The channels share their troubles, but not their noise. If there are several, the band's check judges them too.
+fn nights_in_band(
+    channels: usize,
+    seeds: std::ops::Range<u64>,
+    antennas: std::ops::Range<usize>,
+    trouble: Trouble,
+) -> Outcome {
     const SETTLING: usize = 15;
     const JUDGED: usize = 45;
     let (mut sum, count) = (Outcome::default(), seeds.clone().count() as f64);
@@ -39,41 +57,80 @@ fn nights(seeds: std::ops::Range<u64>, antennas: std::ops::Range<usize>, trouble
         let (flux, (unlisted, most)) = (0.05 * 8f64.powf(random.f64()), trouble.unlisted);
         let other = flux * most * random.f64() / (unlisted as f64).sqrt();
         let fluxes = [flux].into_iter().chain(std::iter::repeat_n(other, unlisted));
-        let sources = fluxes.map(|flux| source(flux, [0; 2].map(|_| 1.2 * random.f64() - 0.6))).collect();
+        let sources: Vec<_> =
+            fluxes.map(|flux| source(flux, [0; 2].map(|_| 1.2 * random.f64() - 0.6))).collect();
         let drift = |_| (trouble.drift * (2.0 * random.f32() - 1.0), TAU / (60.0 + 140.0 * random.f32()));
         let drifts = Vec::from_iter(positions.iter().map(drift));
         let blocks = 1 << random.u32(1..6);
         let seconds = blocks as f32 * [0.01, 0.1, 1.0][random.usize(..3)];
-        let mut scene = Scene { unlisted, ..Scene::new(&positions, sources, blocks, random.fork()) };
-        let each = 2.0 / (count * (JUDGED * positions.len() * (positions.len() - 1)) as f64);
+        let scene = |_| Scene { unlisted, ..Scene::new(&positions, sources.clone(), blocks, random.fork()) };
+        let (mut band, mut doubts) = (Vec::from_iter((0..channels).map(scene)), Doubts::default());
+        let each = 2.0 / (count * (channels * JUDGED * positions.len() * (positions.len() - 1)) as f64);
         for integration in 0..SETTLING + JUDGED {
-            for (gain, (drift, pace)) in scene.gains.iter_mut().zip(&drifts) {
+            let mut turn = |antenna: usize, radians: f32| {
+                band.iter_mut().for_each(|scene| scene.gains[antenna] *= Complex32::cis(radians))
+            };
+            for (antenna, (drift, pace)) in drifts.iter().enumerate() {
                 let swing = if trouble.swings { (pace * integration as f32).cos() } else { 1.0 };
-                *gain *= Complex32::cis(drift * swing);
+                turn(
+                    antenna,
+                    drift
+                        * swing
+                        * f32::from(
+                            integration >= trouble.begins && trouble.ends.is_none_or(|end| integration < end),
+                        ),
+                );
             }
             if integration % 20 == 19 {
-                scene.gains[random.usize(..positions.len())] *= Complex32::cis(trouble.jump * random.f32());
+                let (radians, first) = (trouble.jump * random.f32(), random.usize(..positions.len()));
+                let count = if trouble.together { positions.len() / 2 } else { 1 };
+                (first..first + count).for_each(|antenna| turn(antenna % positions.len(), radians));
             }
-            let applied = scene.coming[0].clone();
-            scene.integrate(seconds);
-            let antenna = |at: usize| {
-                let Solution { gain, quality, .. } = applied[at];
-                (scene.gains[at] / gain, quality.error.powi(2), quality.is_solved() && !scene.were_wrong[at])
-            };
-            let pairs = (0..positions.len()).flat_map(|i| (0..i).map(move |j| (antenna(i), antenna(j))));
-            for (one, other) in pairs.filter(|_| integration >= SETTLING) {
-                let square = (one.0 * other.0.conj() - 1.0).norm_sqr();
-                if one.2 && other.2 {
-                    sum.kept += each;
-                    sum.ratio += each * f64::from(square / (one.1 + other.1));
-                    sum.wrong += each * f64::from(square > 16.0 * (one.1 + other.1));
-                } else {
-                    sum.wasted += each * f64::from(square < 0.07 * 0.07);
+            let applied = Vec::from_iter(band.iter().map(|scene| scene.coming[0].clone()));
+            band.iter_mut().for_each(|scene| _ = scene.integrate(seconds));
+            if channels > 1 {
+                judge_band(&mut band, &mut doubts);
+            }
+            for (scene, applied) in band.iter().zip(applied).filter(|_| integration >= SETTLING) {
+                let antenna = |at: usize| {
+                    let Solution { gain, quality, .. } = applied[at];
+                    (
+                        scene.gains[at] / gain,
+                        quality.error.powi(2),
+                        quality.is_solved() && !scene.were_wrong[at],
+                    )
+                };
+                for (one, other) in
+                    (0..positions.len()).flat_map(|i| (0..i).map(move |j| (antenna(i), antenna(j))))
+                {
+                    let square = (one.0 * other.0.conj() - 1.0).norm_sqr();
+                    if one.2 && other.2 {
+                        sum.kept += each;
+                        sum.ratio += each * f64::from(square / (one.1 + other.1));
+                        sum.wrong += each * f64::from(square > 16.0 * (one.1 + other.1));
+                    } else {
+                        sum.wasted += each * f64::from(square < 0.07 * 0.07);
+                    }
                 }
             }
         }
     }
     Outcome { ratio: (sum.ratio / sum.kept).sqrt(), wrong: sum.wrong / sum.kept, ..sum }
+}
+
+/// Adds the gain table's doubts to the channels' own.
+fn judge_band(band: &mut [Scene], doubts: &mut Doubts) {
+    let of_antenna = |at: usize| {
+        let solution = |scene: &Scene| Solution { check: scene.checks[at], ..scene.coming[1][at] };
+        Token::from_slice(&Vec::from_iter(band.iter().map(solution)))
+    };
+    let mut inputs = Vec::from_iter((0..band[0].gains.len()).map(of_antenna));
+    doubts.judge(&mut inputs, 1);
+    for (antenna, solutions) in inputs.iter().enumerate() {
+        for (scene, solution) in band.iter_mut().zip(solutions.iter()) {
+            scene.were_wrong[antenna] |= solution.was_wrong > 0;
+        }
+    }
 }
 
 /// Arrays of a few, some and many antennas, with other seeds than the solver's constants were fitted to.
@@ -106,7 +163,12 @@ fn unlisted_sources_are_in_the_stated_errors() {
 
 #[test]
 fn drifts_jumps_and_unlisted_sources_may_come_together() {
-    assert_nights(Trouble { drift: 0.03, swings: true, jump: 1.0, unlisted: (2, 0.2) }, 1.5, 0.02, 0.06);
+    assert_nights(
+        Trouble { drift: 0.03, swings: true, jump: 1.0, unlisted: (2, 0.2), ..Trouble::default() },
+        1.5,
+        0.02,
+        0.06,
+    );
 }
 
 #[test]
@@ -117,8 +179,26 @@ fn four_or_five_antennas_show_an_unlisted_source() {
 }
 
 #[test]
-#[should_panic(expected = "are over four errors off")]
 fn a_small_jump_is_flagged_until_it_is_followed() {
-    let Outcome { wrong, .. } = nights(0..300, 6..12, Trouble { jump: 0.2, ..Trouble::default() });
+    let trouble = Trouble { jump: 0.2, ..Trouble::default() };
+    let Outcome { wrong, kept, .. } = nights_in_band(NARROWEST_BAND, 0..300, 6..12, trouble);
     assert!(wrong < 0.005, "{wrong} of the baselines with weight are over four errors off");
+    assert!(kept > 0.93, "{kept} have weight");
+}
+
+#[test]
+fn over_the_band_what_has_weight_is_right_and_most_has_weight() {
+    let quiet = Trouble::default();
+    for (trouble, least_kept) in [
+        (quiet, 0.999),
+        (Trouble { jump: 0.4, together: true, ..quiet }, 0.8),
+        (Trouble { drift: 0.01, ..quiet }, 0.9),
+        (Trouble { drift: 0.04, swings: true, ..quiet }, 0.85),
+        (Trouble { drift: 0.05, ends: Some(25), ..quiet }, 0.9),
+        (Trouble { drift: 0.04, begins: 25, ..quiet }, 0.75),
+    ] {
+        let outcome = nights_in_band(NARROWEST_BAND, 7_000_000..7_000_030, 6..12, trouble);
+        println!("{trouble:?}: {outcome:?}");
+        assert!(outcome.ratio < 1.2 && outcome.wrong < 0.003 && outcome.kept > least_kept);
+    }
 }
