@@ -18,3 +18,8 @@ are 0.7 to 1.1 of the stated ones from six antennas up. The loose test is gone.
 **Limits.** Four or five antennas often take a source up whole, and are off by 2.7 times their stated errors beside one of up to 0.3 of the flux. Seven times the excess did not change that, and only flagged more.
 `four_or_five_antennas_show_an_unlisted_source` is expected to fail. A source that the array
 cannot tell from the calibrator leaves no misfit: the visibilities are those of other gains.
+
+**A last try for four or five antennas.** With the solver's courses they are off by 2.4 stated errors. Unsolving every gain whose array shows an excess of even one standard error made that 3.1, and took 3.5% of
+quiet nights' data: what is left is what shows nothing. If all antennas but one see the source at one phase from the calibrator, the visibilities are exactly those of other gains and no source, and with four or five
+that is often nearly so. Within a channel the two nights cannot be told apart, and a larger error for both would overstate a quiet night's, or flag it. Not tried: a wide band or a long night turns those phases,
+so the excess of other channels or times could bound the error. The solvers have no way to share it.
