@@ -13,6 +13,7 @@ CHANCES = np.array(
 )
 STEPS = np.array([[0, 64, 0, 0], [0, 0, 0, 0], [0, 0, 0, 0], [0, 0, 0, 0]])
 BENDS = np.array([[0, 0, 0.2, 0.1], [0, 0, 0, 0.1], [0, 0, 0, 0], [0, 0, 0, 0.01]])
+FIRST_CHANCES = np.array([[0.6988], [0.001], [0.3], [0.0002]])
 MOVES = np.array([0, 0, 1, 1])
 
 Complex = NDArray[np.complex128]
@@ -35,7 +36,7 @@ class Courses:
         state[0], covariance[0, 0] = gain, variance
         covariance[1, 1, 2] = 0.04 * np.minimum(variance, COARSEST * abs(gain) ** 2) / seconds**2
         covariance[1, 1, 3] = abs(0.1 * gain / seconds) ** 2
-        return cls(state, covariance, np.outer([0.6988, 0.001, 0.3, 0.0002], np.ones(len(gain))))
+        return cls(state, covariance, np.tile(FIRST_CHANCES, len(gain)))
 
     def where(self, is_own: NDArray[np.bool_], other: "Courses") -> "Courses":
         pairs = zip(vars(self).values(), vars(other).values(), strict=True)
