@@ -117,9 +117,10 @@ impl<'a> NamedFiles<'a> {
         Self(files)
     }
 
-    /// All of them.
-    pub fn paths(&self) -> impl Iterator<Item = &Path> {
-        self.0.keys().map(PathBuf::as_path)
+    /// Those that are regular files, and not empty.
+    pub fn with_bytes(&self) -> impl Iterator<Item = &Path> {
+        let has_bytes = |path: &&Path| path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
+        self.0.keys().map(PathBuf::as_path).filter(has_bytes)
     }
 
     /// A process that names this file.

@@ -3,49 +3,7 @@ Right: the file holds only the second job's rows, or that job is refused. In the
 
 from _operators import Site, verdict
 from _own_kinds import build
-
-MAIN = """
-use std::os::unix::fs::FileExt;
-
-use kahn::prelude::*;
-
-#[derive(Serialize, Deserialize, JsonSchema)]
-struct Rows {
-    path: Option<std::path::PathBuf>,
-    #[serde(skip)]
-    file: Option<std::fs::File>,
-}
-
-const IN: In<u64> = In::new(0, "in");
-
-impl Kind for Rows {
-    const NAME: &str = "rows";
-    type State = u64;
-    type Input = Token<u64>;
-    fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        declare.input(IN);
-        declare.sink(Size::AtMost(1));
-        Ok(())
-    }
-    fn open(&mut self) -> Result<()> {
-        let path = self.path.as_deref().unwrap_or("rows".as_ref());
-        self.file = Some(std::fs::File::options().write(true).create(true).truncate(false).open(path)?);
-        Ok(())
-    }
-    fn read(&self, _: &u64, reads: &mut Reads) -> Read<Token<u64>> { reads.read(IN) }
-    fn fire(&mut self, row: &mut u64, token: Token<u64>, _: &mut Writes) -> Result<()> {
-        *row += 1;
-        Ok(self.file.as_ref().unwrap().write_all_at(&token[0].to_le_bytes(), 8 * (*row - 1))?)
-    }
-    fn sync(&mut self, _: &u64) -> Result<()> { Ok(self.file.as_ref().unwrap().sync_data()?) }
-}
-
-fn main() -> std::process::ExitCode {
-    let mut registry = kahn::registry();
-    registry.add::<Rows>();
-    kahn::main(registry)
-}
-"""
+from _startless import MAIN
 
 
 def trial(site, store, file, sink):

@@ -220,9 +220,9 @@ pub struct Submission {
     /// The same for the processes that have settings.
     #[serde(default)]
     pub can_set: bool,
-    /// By name, the user's sinks that are likely to find earlier output where they write, each with the sign of that.
+    /// By name, the user's sinks, each with the signs that it will find earlier output where it writes.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub leftovers: BTreeMap<String, String>,
+    pub leftovers: BTreeMap<String, super::Leftovers>,
 }
 
 impl Submission {
