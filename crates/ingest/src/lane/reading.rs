@@ -7,6 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Semaphore;
 
 use super::Lane;
 use super::contents::{Batch, CHECKED_BYTES, ObjectId, Page, Part};
@@ -16,6 +17,9 @@ use crate::replica::decode;
 const FETCHES_AT_ONCE: usize = 8;
 /// A read that has its least stops after this many parts, so a backlog of tiny ones starts to flow at once.
 const ENOUGH_PARTS: usize = 64;
+
+/// A read holds its bytes twice over, of which no job's memory covers the second. So this many run at once, in all.
+static READS: Semaphore = Semaphore::const_new(8);
 
 const ON_SPOOLS: &str = "they were kept on spools, which `kahn spool DIR` copies to the store";
 
@@ -85,6 +89,7 @@ impl Lane {
     }
 
     async fn gather(&self, source: usize, wanted: Range<u64>, enough: u64) -> Result<Bytes> {
+        let _turn = READS.acquire().await?;
         let (mut next, mut bytes) = (wanted.start, Vec::new());
         while next < wanted.end && (next < enough || bytes.is_empty()) {
             let found = self.find(source, next..wanted.end).await?;
