@@ -17,7 +17,7 @@ use crate::Progress;
 /// What a position must cover, or else be unknown.
 #[derive(Clone, Copy, PartialEq)]
 enum Cover {
-    /// All but the last few blocks.
+    /// What is released, on the word of any owner that is at work.
     Nearly,
     Released,
     /// Also what the listeners heard while nothing could be released.
@@ -25,7 +25,7 @@ enum Cover {
 }
 
 impl Array {
-    /// By source. It may be behind by the last few blocks while a holder that has just restarted is being replaced.
+    /// By source. It is cheap while the owners are at work.
     pub(crate) async fn progress(&self, folder: &str) -> Result<BTreeMap<String, Progress>> {
         self.measure(folder, Cover::Nearly).await
     }
@@ -56,8 +56,13 @@ impl Array {
             let (released, route) = (told(*station).released, map.routes.get(station));
             let have_answered =
                 route.is_some_and(|it| it.listeners.iter().all(|it| holders.contains_key(it)));
-            let is_plain =
-                cover == Cover::Nearly && have_answered && released > 0 && offset(released) >= proved;
+            // Disks that have restarted show their last round as not yet released.
+            let is_owned = told(*station).current_in.is_some();
+            let is_plain = cover == Cover::Nearly
+                && have_answered
+                && is_owned
+                && released > 0
+                && offset(released) >= proved;
             let is_over = job.needed.is_none() && binding.length.is_some();
             !is_plain && !is_over && offset(released).max(proved) < length
         };
