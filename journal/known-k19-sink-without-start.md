@@ -22,5 +22,6 @@
 
 - **Found by:** A model that read the check.
 - **Cause:** Any named file that was not empty counted, be it a table or a password.
-- **Still open:** `tests/bugs/operator/sink_without_start_is_refused_for_a_file_that_it_reads.py` is expected to fail. An empty `start` gets past it.
-- **What works:** Counting a file only if the worker has it open for writing once the sink has started, or it has changed by the sink's end. A draft of that passed the script; `Notice::ClearsNothing` must carry those files.
+- **Fix:** It counts only if the worker has it open for writing once the sink has started, or it has changed by the sink's end.
+- **Test:** `tests/bugs/operator/sink_without_start_is_refused_for_a_file_that_it_reads.py`.
+- **Cost:** A sink that opens its file only later is failed after it has written, and not before.

@@ -205,6 +205,7 @@ impl Shard {
                     return self.fail(process, &error);
                 }
             }
+            self.processes.notices.drain(..).for_each(|notice| self.outbox.notify(notice));
             // The first ending that a process was given is the one that counts.
             self.end_processes(closing.into_iter().rev().collect());
         }

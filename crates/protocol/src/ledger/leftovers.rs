@@ -24,9 +24,10 @@ pub struct Leftovers {
 }
 
 impl Leftovers {
-    /// In words, if it has any.
-    pub fn sign(&self) -> Option<String> {
-        self.files.first().map(|file| format!("{file} was not empty")).or_else(|| self.twin.clone())
+    /// The sign that applies to a sink which is seen to write to these files.
+    pub fn sign(&self, written: &[String]) -> Option<String> {
+        let file = written.iter().find(|file| self.files.contains(*file));
+        file.map(|file| format!("{file} was not empty")).or_else(|| self.twin.clone())
     }
 }
 

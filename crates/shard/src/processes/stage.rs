@@ -12,6 +12,7 @@ use kahn_protocol::directive::Notice;
 use kahn_protocol::plan::ProcessPlan;
 use kahn_protocol::time::Time;
 
+use super::written::Named;
 use super::{Processes, Wait};
 use crate::index::ProcessIndex;
 
@@ -81,16 +82,17 @@ impl Processes {
         let kind =
             registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
         let process = &mut self.all[index];
+        process.is_own_sink = process.is_sink && registry.is_own(&plan.kind);
         process.instance = Some(guarded(|| {
             let (params, heap) =
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
+            process.named = process.is_own_sink.then(|| Named::of(&params).into());
             let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
             process.has_own_open = is_defined(|| instance.open())?;
             Ok(instance)
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);
         self.all[index].runs_users_code = !kind.is_trusted || kind.runs_other_code;
-        self.all[index].is_own_sink = self.all[index].is_sink && registry.is_own(&plan.kind);
         self.all[index].left_outside =
             (self.all[index].is_sink && registry.may_write_outside(&plan.kind)).into();
         self.all[index].excess = (!kind.is_trusted).then(|| Box::new(Excess::new(budget, plan.heap_bytes)));
@@ -120,12 +122,16 @@ impl Processes {
         let has_own_start = self.call(index, |instance, _| is_defined(|| instance.start(start)))?;
         self.review_replay(index)?;
         let &super::Process { id, is_own_sink, has_own_open, .. } = &self.all[index];
+        let named = self.all[index].named.take();
         if !is_own_sink || has_own_start {
             return Ok(is_own_sink);
         }
         let has_own_sync = self.call(index, |instance, _| is_defined(|| instance.sync()))?;
-        if start == Start::Fresh && has_own_open && has_own_sync {
-            self.notices.push(Notice::ClearsNothing(id));
+        if let Some(named) = named.filter(|_| has_own_open && has_own_sync) {
+            if start == Start::Fresh {
+                self.notices.push(Notice::ClearsNothing(id, named.written()));
+            }
+            self.all[index].named = Some(named);
         }
         Ok(has_own_open || has_own_sync)
     }
@@ -246,7 +252,13 @@ impl Processes {
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
         self.review_damage(index, 1)?;
         self.all[index].excess = None;
-        self.all[index].instance.take().map_or(Ok(()), |mut instance| guarded(move || instance.sync()))
+        let process = &mut self.all[index];
+        let Some(mut instance) = process.instance.take() else { return Ok(()) };
+        guarded(move || instance.sync())?;
+        // It may have opened its file only later.
+        let written = process.named.take().map(|named| named.written()).filter(|files| !files.is_empty());
+        self.notices.extend(written.map(|files| Notice::ClearsNothing(process.id, files)));
+        Ok(())
     }
 
     /// Drops a process that has nothing to sync, because it ended in an earlier run or this run has stopped.

@@ -319,9 +319,9 @@ impl Run {
             }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
-            Notice::ClearsNothing(sink) => {
+            Notice::ClearsNothing(sink, written) => {
                 let (sink, leftovers) = scope.job.submission.leftovers.get_key_value(&name(sink))?;
-                let sign = leftovers.sign()?;
+                let sign = leftovers.sign(&written)?;
                 let cause = format!(
                     "sink `{sink}` would keep earlier output, since it has no `start` to clear that away, and {sign}; give \
                      its kind one, which may be empty if that output is to stay"
