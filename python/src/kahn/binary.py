@@ -38,9 +38,11 @@ os.register_at_fork(after_in_child=_close_inputs)
 class Command:
     """One running command. It ends with its `with` block, or with this program, however that ends."""
 
-    def __init__(self, arguments: list[str], note_level: int) -> None:
+    def __init__(self, arguments: list[str], note_level: int, variables: dict[str, str]) -> None:
         pipe = subprocess.PIPE
-        settings = {"KAHN_PYTHON": sys.executable, **os.environ} | {"KAHN_OWNER": str(os.getpid())}
+        settings = {"KAHN_PYTHON": sys.executable, **os.environ, **variables} | {
+            "KAHN_OWNER": str(os.getpid())
+        }
         # In a session of its own it misses the SIGINT that interrupts some other cell of a notebook.
         self._process = subprocess.Popen(
             arguments, bufsize=0, stdin=pipe, stdout=pipe, stderr=pipe, env=settings, start_new_session=True
@@ -120,7 +122,9 @@ class Binary:
             if value is not None and value is not False
         ]
         arguments = [self.path, command, *options, "--", *(os.fspath(operand) for operand in operands)]
-        return Command(arguments, logging.INFO if quiet else logging.WARNING)
+        # Left out, this flag would be taken from the environment.
+        variables = {"KAHN_ALLOW_PROGRAMS": "0"} if flags.get("allow_programs") is False else {}
+        return Command(arguments, logging.INFO if quiet else logging.WARNING, variables)
 
     def call(self, command: str, *operands: PathLike, **flags: Any) -> bytes:
         """Runs a command with no input, and returns its output."""

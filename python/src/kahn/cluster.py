@@ -60,7 +60,7 @@ class Cluster:
         workers: int | None = None,
         threads: int | None = None,
         memory: Size | None = None,
-        allow_programs: bool = False,
+        allow_programs: bool | None = None,
     ) -> Job:
         """Runs a job to its end on workers that it starts here. Raises `JobStopped` unless it finishes.
 
@@ -85,7 +85,8 @@ class Cluster:
             raise BadInput("at least one worker is needed")
         with ExitStack() as workers:
             flags: dict[str, Any] = {"store": self.store, "threads": threads, "memory": memory}
-            flags["allow_programs"] = "://" not in self.store if allow_programs is None else allow_programs
+            is_private = "://" not in self.store
+            flags["allow_programs"] = True if allow_programs is None and is_private else allow_programs
             started = [
                 workers.enter_context(self.binary.start("worker", quiet=True, **flags)) for _ in range(count)
             ]
