@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from .binary import Command
 from .errors import BadInput, KahnError
+from .masks import REMEDY, is_masked
 
 
 class Feeder:
@@ -47,6 +48,8 @@ class Feeder:
         if isinstance(samples, np.ndarray):
             if samples.dtype.hasobject:
                 raise BadInput("an array of Python objects has no bytes to feed")
+            if is_masked(samples):
+                raise BadInput(f"masked values cannot be fed; {REMEDY}")
             samples = np.ascontiguousarray(samples).reshape(-1).view(np.uint8).data
         rest = memoryview(samples).cast("B")
         try:

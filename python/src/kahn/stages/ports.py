@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import ArrayLike, DTypeLike, NDArray
 
 from ..errors import StageError
+from ..masks import REMEDY, is_masked
 
 Bytes = NDArray[np.uint8]
 
@@ -62,10 +63,8 @@ class Port:
         """Numbers and lists are converted if nothing is lost. An array never is."""
         if isinstance(token, bytes | bytearray | memoryview):
             return self.view(np.frombuffer(token, np.uint8))
-        if isinstance(token, np.ma.MaskedArray) and _is_masked(token):
-            raise StageError(
-                f"`{self.name}` was given masked values; say what stands for them, with `.filled(...)`"
-            )
+        if is_masked(token):
+            raise StageError(f"`{self.name}` was given masked values; {REMEDY}")
         array = np.asarray(token, None if isinstance(token, np.ndarray | np.generic) else self.dtype)
         if array is not token and (value := _changed(token, array)) is not None:
             raise StageError(
@@ -134,13 +133,9 @@ class Out(Port):
         self.send(token)
 
 
-def _is_masked(array: Any) -> bool:
-    return bool(np.frombuffer(np.ma.getmask(array).tobytes(), np.uint8).any())
-
-
 def _changed(given: Any, made: Any) -> str | None:
     """The first value that a conversion has changed, if any. Python's floats, of which `np.float64` is one, may be rounded to narrower ones."""
-    if given is None or isinstance(given, np.ma.MaskedArray) and _is_masked(given):
+    if given is None or is_masked(given):
         return "None" if given is None else "a masked value"
     is_array_like = hasattr(given, "__array__") or hasattr(given, "__array_interface__")
     if is_array_like and not isinstance(given, np.generic):
