@@ -36,7 +36,7 @@ pub struct Command {
     /// The exit codes that mean success.
     #[serde(default = "usual_codes")]
     pub success: Vec<i32>,
-    /// Its environment, beside the worker's `PATH`, `LC_ALL=C` and `TZ=UTC`.
+    /// Its environment, beside the worker's `PATH`, `LC_ALL=C` and `TZ=UTC`. A `PATH` here is searched first for the program.
     #[serde(default)]
     pub environment: BTreeMap<String, String>,
     /// Where the program is. It is filled in when the job is submitted.
@@ -75,7 +75,9 @@ impl Command {
 
     fn find_program(&self) -> Result<PathBuf> {
         let name = self.command.first().context("`command` is empty; list a program and its arguments")?;
-        self.program.clone().map_or_else(|| which::which(name), Ok).map_err(|_| {
+        let on_own_path =
+            || which::which_in(name, self.environment.get("PATH"), std::env::current_dir().ok()?).ok();
+        self.program.clone().or_else(on_own_path).map_or_else(|| which::which(name), Ok).map_err(|_| {
             let fix = match name.contains(' ') {
                 true => "give each word as a string of its own, like [\"sort\", \"-n\"]",
                 false => "give the path of a file that can be executed",

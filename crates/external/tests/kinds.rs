@@ -58,6 +58,40 @@ fn text_that_cannot_be_read_is_refused() {
 }
 
 #[test]
+fn wide_text_needs_no_byte_order_mark_to_be_refused() {
+    for text in [
+        "a\nb\n",
+        "one line",
+        "время,поток\r\n1,2\r\n",
+        "上海天文台的观测记录\n天线已经开始工作\n",
+        "これは観測の記録です。\n",
+    ] {
+        for (repeats, bytes_of) in
+            [1, 999].into_iter().flat_map(|it| [(it, u16::to_le_bytes as fn(_) -> _), (it, u16::to_be_bytes)])
+        {
+            let (_directory, path) =
+                file_of(Vec::from_iter(text.repeat(repeats).encode_utf16().flat_map(bytes_of)));
+            assert_refused(Trial::new(ReadLines::new(path)).run(), "UTF-16");
+        }
+    }
+    let (_directory, path) =
+        file_of(Vec::from_iter("a\nb\n".chars().flat_map(|it| u32::from(it).to_le_bytes())));
+    assert_refused(Trial::new(ReadLines::new(path)).run(), "UTF-32");
+}
+
+#[test]
+fn narrow_text_with_zeros_is_read_as_it_is() {
+    let after_hole = [&[0; 5001][..], b"rotated\n"].concat();
+    for bytes in
+        [&after_hole[..], b"caf\xE9 1\n\0\0\0\0\0caf\xE9 2\n", b"from C\0\nfrom C\0\n", b"\n", b"1\n2\n"]
+    {
+        let (_directory, path) = file_of(bytes);
+        let tokens = &Trial::new(ReadLines::new(path)).run().unwrap().outputs[0];
+        assert_eq!(Vec::from_iter(tokens.iter().flat_map(|token| token.iter().copied())), bytes);
+    }
+}
+
+#[test]
 fn records_follow_a_header_and_must_be_whole() {
     let (_directory, path) = file_of("#aabbcc");
     let mut kind = ReadRecords::new(&path, 2);
@@ -90,6 +124,17 @@ fn a_command_is_run_on_each_token() {
     let long = "x\n".repeat(500_000);
     let outcome = Trial::new(Command::new(&["sort"])).feed(Command::IN, ["b\nB\na\n", "", &long]).check();
     assert!(texts(outcome) == ["B\na\nb\n", "", &long]);
+}
+
+#[test]
+fn a_commands_own_path_chooses_its_program() {
+    let directory = tempfile::tempdir().unwrap();
+    std::os::unix::fs::symlink(which::which("sort").unwrap(), directory.path().join("cat")).unwrap();
+    for (program, output) in [("cat", "a\nb\n"), ("tee", "b\na\n")] {
+        let mut kind = Command::new(&[program]);
+        kind.environment.insert("PATH".into(), directory.path().display().to_string());
+        assert_eq!(texts(Trial::new(kind).feed(Command::IN, ["b\na\n"]).check()), [output]);
+    }
 }
 
 #[test]

@@ -172,13 +172,30 @@ impl ReadLines {
         let mut start = [0; 4096];
         let length = File::open(&self.path)?.read_at(&mut start, 0)?;
         let (start, path) = (&start[..length], self.path.display());
-        ensure!(!matches!(start, [0xFF, 0xFE, ..] | [0xFE, 0xFF, ..]), "{path} is UTF-16; save it as UTF-8");
+        ensure!(!is_wide_text(start), "{path} is UTF-16 or UTF-32; save it as UTF-8");
         ensure!(
             start.contains(&b'\n') || !start.split_last().is_some_and(|(_, rest)| rest.contains(&b'\r')),
             "the lines of {path} end in a carriage return alone; save it with line feeds"
         );
         Ok(())
     }
+}
+
+/// Whether a file that starts so is UTF-16 or UTF-32. Zeros alone don't tell, since a log may have some after a crash.
+fn is_wide_text(start: &[u8]) -> bool {
+    /// Below this are the Latin, Greek, Cyrillic, Hebrew and Arabic letters. Each has a byte that narrow text lacks.
+    const ALPHABETS_END: u16 = 0x900;
+    let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
+    let line_feeds = start.iter().filter(|&&byte| byte == b'\n').count();
+    [u16::from_le_bytes, u16::from_be_bytes].into_iter().any(|unit| {
+        let units = Vec::from_iter(start.as_chunks().0.iter().copied().map(unit));
+        let letters = units.iter().filter(|unit| (1..ALPHABETS_END).contains(unit)).count();
+        // Other scripts show by their line ends, though some of their letters have that byte too.
+        let wide_line_feeds = units.iter().filter(|&&unit| unit == u16::from(b'\n')).count();
+        units.first() == Some(&0xFEFF)
+            || letters > 0 && 2 * letters >= units.len()
+            || !is_utf8 && !units.contains(&0) && 4 * wide_line_feeds > line_feeds
+    })
 }
 
 impl Kind for ReadLines {
