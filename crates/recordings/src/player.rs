@@ -71,10 +71,14 @@ impl Player {
             return self.read(&mut progress.position, first as i64, samples);
         }
         let mut real = vec![Sample::default(); 2 * (samples.len() + REAL_MARGIN)];
+        let start = 2 * first as i64 - REAL_MARGIN as i64;
+        if progress.position.sample != self.in_file(start + progress.margins.len() as i64) {
+            // A mend has chosen another instant, so they are from another place.
+            progress.margins.clear();
+        }
         let known = progress.margins.len();
         real.iter_mut().zip(&progress.margins).for_each(|(sample, &re)| sample.re = re);
-        let from = 2 * first as i64 - REAL_MARGIN as i64 + known as i64;
-        let holes = self.read(&mut progress.position, from, &mut real[known..])?;
+        let holes = self.read(&mut progress.position, start + known as i64, &mut real[known..])?;
         progress.margins = real[2 * samples.len()..].iter().map(|sample| sample.re).collect();
         real_to_complex(&real, self.description().bits, first, samples);
         // The filter rings on beyond the file's ends.
@@ -87,6 +91,11 @@ impl Player {
         Ok(holes.into_iter().map(|hole| place(hole.start)..place(hole.end)).collect())
     }
 
+    /// The file's first sample that is at least `from` after the chosen instant.
+    fn in_file(&self, from: i64) -> u64 {
+        (from - self.lead).max(0) as u64
+    }
+
     /// Reads the file's samples from the one that is `from` after the chosen instant.
     fn read(&self, position: &mut Position, from: i64, samples: &mut [Sample]) -> Result<Vec<Range<usize>>> {
         let (early, rest) = samples.split_at_mut((self.lead - from).clamp(0, samples.len() as i64) as usize);
@@ -94,7 +103,11 @@ impl Player {
         if rest.is_empty() {
             return Ok(Vec::new());
         }
-        position.sample = (from - self.lead).max(0) as u64;
+        if self.in_file(from) < position.sample {
+            // A cursor only goes forward.
+            position.cursor = Default::default();
+        }
+        position.sample = self.in_file(from);
         let holes = self.reader.read_with_holes(position, rest)?;
         Ok(holes.into_iter().map(|hole| early.len() + hole.start..early.len() + hole.end).collect())
     }

@@ -116,6 +116,25 @@ fn a_start_lines_a_file_up_and_zeros_make_up_its_length() {
 }
 
 #[test]
+fn a_state_goes_on_under_another_start_as_if_it_had_begun_there() {
+    let folder = Folder::new();
+    let real =
+        dada("TSAMP 0.2\nUTC_START 2000-01-01-00:00:00", bytemuck::cast_slice(&noise(4 * BLOCK_SAMPLES)));
+    for path in [folder.recording("a.vdif", &noise(4 * BLOCK_SAMPLES)), folder.file("real", &real)] {
+        let starts = ["1999-12-31T23:59:59.7Z", "2000-01-01T00:00:00Z", "2000-01-01T00:00:00.05Z"];
+        let all = starts.map(|start| json!({ "path": path, "start": start }));
+        for (old, new) in all.iter().flat_map(|old| all.iter().map(move |new| (old, new))) {
+            let [mut before, mut after] = [old, new].map(|params| start(params).unwrap());
+            fire(&mut *before, Duration::MAX).unwrap();
+            after.restore(&before.save().unwrap()).unwrap();
+            let played = Vec::from_iter(std::iter::from_fn(|| fire(&mut *after, Duration::MAX).ok()));
+            assert!(played.concat() == play(new.clone())[BLOCK_SAMPLES..], "from {old} to {new}");
+            assert!(after.damage().is_none());
+        }
+    }
+}
+
+#[test]
 fn real_samples_become_complex_ones_with_a_phase_that_follows_from_the_start() {
     let folder = Folder::new();
     // A tone 1.75 MHz above the band's lower edge. The file begins three real samples after the start.
