@@ -1,12 +1,15 @@
 //! `cat` and `export`: reading what sinks have saved.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
 use kahn_client::ledger::Job;
-use kahn_client::{Cursor, Durability, Freed, Selection, bad_input};
-use kahn_network::ByteSize;
+use kahn_client::{Client, Cursor, Durability, Freed, Selection, bad_input};
+use kahn_external::WriteFile;
+use kahn_network::{ByteSize, ProcessId};
+use kahn_process::Kind;
 use kahn_process::engine::Ending;
 
 use super::JobArgument;
@@ -41,6 +44,26 @@ impl ByteRange {
     }
 }
 
+/// The selected sinks whose output is all in a file of their own, each with words that say so.
+async fn written_elsewhere(
+    client: &Client,
+    job: &Job,
+    selection: &Selection,
+) -> Result<BTreeMap<ProcessId, String>> {
+    let empty = selection.sinks.iter().filter(|&id| job.sinks[id].position.bytes == 0);
+    let empty = BTreeMap::from_iter(empty.map(|&id| (&job.sinks[&id].name, id)));
+    if empty.is_empty() || !job.submission.kinds.contains_key(WriteFile::NAME) {
+        return Ok(BTreeMap::new());
+    }
+    let network = client.network(job).await?;
+    let writers = network.processes.iter().filter(|process| process.kind == WriteFile::NAME);
+    let described = writers.filter_map(|process| {
+        let (name, path) = (&process.name, process.params.get("path")?.as_str()?);
+        Some((*empty.get(name)?, format!("sink `{name}` writes {path}, and has nothing in the store")))
+    });
+    Ok(described.collect())
+}
+
 #[derive(Args)]
 pub struct Cat {
     #[command(flatten)]
@@ -64,6 +87,9 @@ impl Cat {
                 "`{}` is several sinks; name one, or use `kahn export`",
                 self.sink
             )));
+        }
+        if let Some((_, place)) = written_elsewhere(&client, job, &selection).await?.pop_first() {
+            return Err(bad_input(format!("{place}; read that file")));
         }
         client.store().mark_sight().await;
         let mut output = Output::open()?;
@@ -112,6 +138,10 @@ impl Export {
         }
         let mut sinks =
             if self.sinks.is_empty() { Selection::all(job) } else { Selection::named(job, &self.sinks)? };
+        for (sink, place) in written_elsewhere(&client, job, &sinks).await? {
+            note(format!("{place}, so it is left out"));
+            sinks.sinks.remove(&sink);
+        }
         if self.free {
             // A tail frees itself, and so could leave a gap in its file.
             let tails = Vec::from_iter(sinks.sinks.iter().filter(|&sink| job.sinks[sink].is_tail()));
