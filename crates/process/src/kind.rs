@@ -131,6 +131,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         Some(false)
     }
 
+    /// For a sink that goes on in [its file](Declaration::writes_file) from an offset in its state: that offset. A mend
+    /// gives it as the seam, and takes another path to mean that the file has been moved there.
+    fn offset_in_file(&self, _state: &Self::State) -> Option<u64> {
+        None
+    }
+
     /// For a sink that writes outside the store: makes all that it has written durable. It is called
     /// before the state is saved and before the process ends.
     fn sync(&mut self, _state: &Self::State) -> Result<()> {

@@ -313,9 +313,14 @@ impl Kind for WriteFile {
                 label.end().ok()?.max(real_path.metadata().map_or(0, |file| file.len())) > progress.written,
             ),
             Some(_) => Some(false),
+            None if real_path.metadata().is_ok_and(|file| file.len() == progress.written) => Some(false),
             // Nothing is written before the label is there, if this machine would see one.
             None => (progress.written == 0 && real_path.with_file_name("").is_dir()).then_some(false),
         }
+    }
+
+    fn offset_in_file(&self, progress: &Progress) -> Option<u64> {
+        Some(progress.written)
     }
 
     /// No checkpoint passes a token until this has returned.

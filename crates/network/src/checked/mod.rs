@@ -122,6 +122,10 @@ impl Process for Checked {
         self.process.has_gone_beyond(job)
     }
 
+    fn offset_in_file(&self) -> Option<u64> {
+        self.process.offset_in_file()
+    }
+
     fn sync(&mut self) -> Result<()> {
         // A kind with a `sync` writes outside the store, where a trial would do harm.
         let writes_outside = self.heap.measure(|| is_defined(|| self.process.sync()))?;

@@ -99,6 +99,9 @@ pub trait Process: Send {
     /// Calls [`Kind::has_gone_beyond`].
     fn has_gone_beyond(&self, job: &str) -> Option<bool>;
 
+    /// Calls [`Kind::offset_in_file`].
+    fn offset_in_file(&self) -> Option<u64>;
+
     /// Calls [`Kind::sync`].
     fn sync(&mut self) -> Result<()>;
 
@@ -288,6 +291,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn has_gone_beyond(&self, job: &str) -> Option<bool> {
         self.kind.has_gone_beyond(&self.state, job)
+    }
+
+    fn offset_in_file(&self) -> Option<u64> {
+        self.kind.offset_in_file(&self.state)
     }
 
     fn sync(&mut self) -> Result<()> {

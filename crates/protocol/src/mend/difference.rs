@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, ensure};
 use kahn_network::changes::SettingChange;
 use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
-use kahn_process::engine::{Ending, guarded};
+use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
 
 use super::streams::{Origin, origins};
@@ -32,8 +32,9 @@ pub struct Difference<'a> {
     pub(super) origins: Vec<Origin>,
     /// The new processes that start from their first state, though they have an old one.
     pub(super) afresh: BTreeSet<ProcessId>,
-    /// The new processes that may write other tokens than they would have: in themselves, and for any reason.
+    /// The new processes that differ in themselves.
     pub(super) changed: BTreeSet<ProcessId>,
+    /// Those that may write other tokens than they would have, for any reason.
     pub(super) affected: BTreeSet<ProcessId>,
 }
 
@@ -102,7 +103,9 @@ impl<'a> Difference<'a> {
         }
         this.changed =
             (0..new.graph.processes.len() as ProcessId).filter(|&id| this.is_changed(id)).collect();
-        this.affected = new.graph.downstream_of(this.changed.iter().copied());
+        let differs =
+            |&id: &ProcessId| !this.has_moved_its_file(job, id) || this.is_changed_besides_parameters(id);
+        this.affected = new.graph.downstream_of(this.changed.iter().copied().filter(differs));
         Ok(this)
     }
 
@@ -177,44 +180,6 @@ impl<'a> Difference<'a> {
         }
     }
 
-    /// A sink that starts from nothing would write from the start of its file.
-    fn check_written_file(&self, job: &Job, new: &GraphProcess) -> Result<()> {
-        let file = |process: &GraphProcess| {
-            let kind = self.registry.get(&process.kind).filter(|_| process.role == Role::Sink)?;
-            let declared = guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?;
-            declared.writes_file.map(|path| kahn_network::real_path(&path))
-        };
-        let Some(path) = file(new) else { return Ok(()) };
-        match self.old.graph.processes.iter().find(|old| file(old).as_ref() == Some(&path)) {
-            Some(old) => anyhow::bail!(
-                "{} has the output of `{}`; keep that process with its name and its state, or use another file",
-                path.display(),
-                old.name
-            ),
-            None if self.has_gone_beyond(job, new, None) == Some(true) => anyhow::bail!(
-                "{} has the output of a sink that this job has had; move it away with its label, or use another file",
-                path.display()
-            ),
-            None => Ok(()),
-        }
-    }
-
-    /// Asks a sink in this state, or its first. One that cannot read it is refused elsewhere, with better advice.
-    pub(super) fn has_gone_beyond(
-        &self,
-        job: &Job,
-        sink: &GraphProcess,
-        state: Option<&[u8]>,
-    ) -> Option<bool> {
-        let Some(kind) = self.registry.get(&sink.kind) else { return Some(false) };
-        let ask = || {
-            let mut instance = (kind.instantiate)(&sink.params)?;
-            state.map(|state| instance.restore(state)).transpose()?;
-            Ok(instance.has_gone_beyond(&job.submission.folder))
-        };
-        guarded(ask).unwrap_or(Some(false))
-    }
-
     pub(super) fn old_process(&self, id: ProcessId) -> Option<&'a GraphProcess> {
         self.before[id as usize].map(|id| self.old.graph.process(id))
     }
@@ -250,13 +215,17 @@ impl<'a> Difference<'a> {
     }
 
     fn is_changed(&self, id: ProcessId) -> bool {
+        self.old_process(id).is_some_and(|old| old.params != self.new.graph.process(id).params)
+            || self.is_changed_besides_parameters(id)
+    }
+
+    fn is_changed_besides_parameters(&self, id: ProcessId) -> bool {
         let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return true };
         let origin = |&channel: &ChannelId| self.origins[channel as usize];
         let has_other_initial = |(&old, &new): (&ChannelId, &ChannelId)| {
             self.old.graph.channel(old).initial != self.new.graph.channel(new).initial
         };
         self.afresh.contains(&id)
-            || old.params != new.params
             || self.old.submission.code.get(&old.kind) != self.new.submission.code.get(&new.kind)
             || new.inputs.iter().map(|input| origin(input).same()).ne(old.inputs.iter().copied().map(Some))
             || new.outputs.iter().map(|output| origin(output).written).ne(old

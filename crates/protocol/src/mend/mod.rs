@@ -6,6 +6,7 @@
 //! `difference` compares the networks, `streams` their channels, `pieces` makes the new checkpoint, and `storing` its objects.
 
 mod difference;
+mod outside;
 mod pieces;
 mod storing;
 mod streams;

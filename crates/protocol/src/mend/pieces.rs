@@ -123,7 +123,8 @@ impl Difference<'_> {
     fn is_ahead_outside(&self, job: &Job, id: ProcessId, snapshot: Option<&Snapshot>) -> bool {
         let (new, old) = (self.new.graph.process(id), self.old_process(id).expect("it stays"));
         let stands_still = job.started_run == 0 || job.pause.as_ref().is_some_and(|pause| pause.is_ready);
-        if stands_still || self.afresh.contains(&id) || old.params != new.params {
+        let is_other = old.params != new.params && !self.has_moved_its_file(job, id);
+        if stands_still || self.afresh.contains(&id) || is_other {
             return false;
         }
         self.has_gone_beyond(job, new, snapshot.map(|snapshot| &snapshot.state[..])) != Some(false)

@@ -1,0 +1,89 @@
+//! What a mend means for sinks that write outside the store.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use kahn_network::{GraphProcess, ProcessId, real_path};
+use kahn_process::Role;
+use kahn_process::engine::{Process, guarded};
+
+use super::Difference;
+use super::pieces::Snapshots;
+use crate::ledger::Job;
+
+impl Difference<'_> {
+    /// For the [seam](crate::ledger::Seam::sinks): where each affected sink goes on in a file of its own.
+    pub fn offsets_in_files(&self, snapshots: &Snapshots) -> BTreeMap<String, u64> {
+        let kept =
+            self.new.graph.sinks().filter(|id| self.affected.contains(id) && !self.afresh.contains(id));
+        let offset = |id: ProcessId| {
+            let (sink, snapshot) = (self.new.graph.process(id), snapshots.get(&self.before[id as usize]?)?);
+            let offset = self.ask(sink, Some(&snapshot.state), |it| it.offset_in_file())??;
+            Some((sink.name.clone(), offset))
+        };
+        kept.filter_map(offset).collect()
+    }
+
+    /// Whether a sink has yet to end, and of its parameters only its file's path differs. It then writes what it would have.
+    pub(super) fn has_moved_its_file(&self, job: &Job, id: ProcessId) -> bool {
+        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
+        let rest = |sink: &GraphProcess| {
+            let (path, mut params) = (self.written_file(sink)?, sink.params.clone());
+            params.retain(|_, value| value.as_str().is_none_or(|text| path != *text));
+            Some(params)
+        };
+        rest(old).is_some_and(|old| Some(old) == rest(new))
+            && self.before[id as usize].is_some_and(|old| job.sink(old).ending.is_none())
+            && self.ask(new, None, |it| it.offset_in_file()).flatten().is_some()
+    }
+
+    /// A sink that starts from nothing would write from the start of its file.
+    pub(super) fn check_written_file(&self, job: &Job, new: &GraphProcess) -> Result<()> {
+        let file = |process| self.written_file(process).map(|path| real_path(&path));
+        let Some(path) = file(new) else { return Ok(()) };
+        match self.old.graph.processes.iter().find(|old| file(old).as_ref() == Some(&path)) {
+            Some(old) => bail!(
+                "{} has the output of `{}`; keep that process with its name and its state, or use another file",
+                path.display(),
+                old.name
+            ),
+            None if self.has_gone_beyond(job, new, None) == Some(true) => bail!(
+                "{} has the output of a sink that this job has had; move it away with its label, or use another file",
+                path.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// A sink that cannot read the state is refused elsewhere, with better advice.
+    pub(super) fn has_gone_beyond(
+        &self,
+        job: &Job,
+        sink: &GraphProcess,
+        state: Option<&[u8]>,
+    ) -> Option<bool> {
+        self.ask(sink, state, |it| it.has_gone_beyond(&job.submission.folder)).unwrap_or(Some(false))
+    }
+
+    fn written_file(&self, process: &GraphProcess) -> Option<PathBuf> {
+        let kind = self.registry.get(&process.kind).filter(|_| process.role == Role::Sink)?;
+        guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?.writes_file
+    }
+
+    /// Asks a sink in this state, or its first. `None` if it cannot be made.
+    fn ask<T>(
+        &self,
+        sink: &GraphProcess,
+        state: Option<&[u8]>,
+        question: impl FnOnce(&dyn Process) -> T,
+    ) -> Option<T> {
+        let kind = self.registry.get(&sink.kind)?;
+        let ask = || {
+            let mut instance = (kind.instantiate)(&sink.params)?;
+            state.map(|state| instance.restore(state)).transpose()?;
+            Ok(question(&*instance))
+        };
+        guarded(ask).ok()
+    }
+}
