@@ -20,6 +20,13 @@ use crate::{Client, bad_input};
 
 const READS_AT_ONCE: usize = 64;
 
+/// Where the new network goes on.
+#[derive(Default)]
+struct Outset {
+    checkpoint: Option<Checkpoint>,
+    offsets_in_files: BTreeMap<String, u64>,
+}
+
 impl Client {
     /// Has the job of this network's name go on with it, and with this build's kinds. Processes keep their state, but for
     /// those named in `afresh`. If that fails, the job goes on or stays stopped as before.
@@ -118,8 +125,12 @@ impl Client {
                 ))
             };
             match carried {
-                Some(Ok(checkpoint)) => {
-                    let mend = |job: &Job| JobChange::Mend(difference.record(job, checkpoint.clone()).into());
+                Some(Ok(Outset { checkpoint, offsets_in_files })) => {
+                    let mend = |job: &Job| {
+                        let mut mend = difference.record(job, checkpoint.clone());
+                        mend.seam.sinks.extend(offsets_in_files.clone());
+                        JobChange::Mend(mend.into())
+                    };
                     let is_same = |now: &Job| footing(now) == footing(&job) && !now.state.is_final();
                     let decide = |now: &Job| Ok(is_same(now).then(|| Change::Job(name.clone(), mend(now))));
                     if self.try_to_change_job(name, decide).await? {
@@ -175,7 +186,7 @@ impl Client {
         name: &str,
         job: &Job,
         difference: &Difference<'_>,
-    ) -> Result<Option<Result<Option<Checkpoint>>>> {
+    ) -> Result<Option<Result<Outset>>> {
         let mut watcher = self.clone();
         let number = |job: &Job| job.checkpoint.as_ref().map(|last| (last.run, last.number));
         let replaced = async {
@@ -191,9 +202,9 @@ impl Client {
     }
 
     /// Stores the checkpoint from which the new network goes on.
-    async fn carry(&self, job: &Job, difference: &Difference<'_>) -> Result<Option<Checkpoint>> {
+    async fn carry(&self, job: &Job, difference: &Difference<'_>) -> Result<Outset> {
         let Some(old) = &job.checkpoint else {
-            return difference.carry(job, &[], &BTreeMap::new()).map(|_| None);
+            return difference.carry(job, &[], &BTreeMap::new()).map(|_| Outset::default());
         };
         let mut entries = vec![];
         for manifest in &old.manifests {
@@ -202,7 +213,8 @@ impl Client {
             entries.extend(own);
         }
         let mut packer = Packer::new(&job.submission.folder, old, fastrand::u64(..));
-        for carried in difference.carry(job, &entries, &self.snapshots(&entries).await?)? {
+        let snapshots = self.snapshots(&entries).await?;
+        for carried in difference.carry(job, &entries, &snapshots)? {
             let object = match carried {
                 Carried::Kept(entry) => {
                     packer.entries.push(entry);
@@ -216,7 +228,8 @@ impl Client {
             }
         }
         let (object, checkpoint) = packer.finish(old);
-        self.put(object).await.map(|()| Some(checkpoint))
+        self.put(object).await?;
+        Ok(Outset { checkpoint: Some(checkpoint), offsets_in_files: difference.offsets_in_files(&snapshots) })
     }
 
     async fn snapshots(&self, entries: &[PieceEntry]) -> Result<BTreeMap<ProcessId, Snapshot>> {
