@@ -9,6 +9,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -154,26 +155,66 @@ def _held_by_products(manifest: Manifest) -> set[str]:
 
 
 def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
-    """Writes the products, the smallest first, and gives each one's path when it is whole."""
+    """Writes the products, the smallest first, and gives each one's path when it is whole.
+
+    One that cannot be made, as when an object is damaged, holds up no other. The error comes last.
+    """
     # Matplotlib takes longer to import than a small export takes to run.
     from . import plots
 
     with replacing(folder / LABEL) as partial:
         partial.write_text(json.dumps(_night(observation.status)))
-    yield _write_candidates(observation, folder / "candidates.csv")
+    failures = _Failures()
+    with failures.noting(path := folder / "candidates.csv"):
+        yield _write_candidates(observation, path)
     if observation.integrations:
-        plots.save(plots.draw(observation), folder / "sky.png")
-        yield folder / "sky.png"
-    yield _write_other_sinks(observation, folder / "raw")
+        with failures.noting(path := folder / "sky.png"):
+            plots.save(plots.draw(observation), path)
+            yield path
+    with failures.noting(path := folder / "raw"):
+        yield _write_other_sinks(observation, path)
     if observation.beam_values(0):
-        write_filterbanks(observation, folder / "beams")
-        yield folder / "beams"
+        with failures.noting(path := folder / "beams"):
+            yield _write_beams(observation, path)
     sinks, channels = observation.status.sinks, range(observation.manifest.channels)
     saved = sum(sinks[f"visibilities_{channel}"].saved_bytes for channel in channels)
     step = max(1, UVH5_BYTES * observation.integrations // max(saved, 1))
     for start in range(0, observation.integrations, step):
-        write_uvh5(observation, path := folder / f"visibilities_{start:06}.uvh5", start, start + step)
-        yield path
+        with failures.noting(path := folder / f"visibilities_{start:06}.uvh5"):
+            write_uvh5(observation, path, start, start + step)
+            yield path
+    failures.check()
+
+
+class _Failures:
+    """The errors of steps that do not depend on each other."""
+
+    def __init__(self) -> None:
+        self._causes: list[str] = []
+
+    @contextmanager
+    def noting(self, product: Path | None = None) -> Iterator[None]:
+        try:
+            yield
+        except KahnError as error:
+            self._causes.append(f"{product} is not whole: {error}" if product else str(error))
+
+    def check(self) -> None:
+        if self._causes:
+            raise KahnError("\n".join(self._causes))
+
+
+def _write_beams(observation: Observation, folder: Path) -> Path:
+    failures = _Failures()
+    try:
+        write_filterbanks(observation, folder)
+    except KahnError:
+        # The first failure has abandoned the other files.
+        for beam in range(len(observation.manifest.beams)):
+            with failures.noting():
+                write_filterbanks(observation, folder, beams=[beam])
+    failures.check()
+    return folder
 
 
 def _write_other_sinks(observation: Observation, folder: Path) -> Path:
@@ -183,6 +224,7 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
         sinks.keys() - _held_by_products(observation.manifest), key=lambda it: sinks[it].freed_bytes
     )
     folder.mkdir(exist_ok=True)
+    failures = _Failures()
     for offset, group in itertools.groupby(names, key=lambda name: sinks[name].freed_bytes):
         left = [name for name in group if not offset or sinks[name].saved_bytes > offset]
         for batch in (left[first : first + SINKS_AT_ONCE] for first in range(0, len(left), SINKS_AT_ONCE)):
@@ -190,11 +232,13 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
             length = max(sinks[name].saved_bytes for name in batch) - offset
             if not offset:
                 # It spares the files that the job itself reads or writes there.
-                job.export(folder, batch, length=length)
+                with failures.noting():
+                    job.export(folder, batch, length=length)
                 continue
             with tempfile.TemporaryDirectory(prefix="kahn-", dir=folder) as scratch:
-                job.export(scratch, batch, offset=offset, length=length, sync=False)
-                for file in Path(scratch).iterdir():
+                with failures.noting():
+                    job.export(scratch, batch, offset=offset, length=length, sync=False)
+                for file in Path(scratch).glob("*.bin"):
                     with replacing(folder / f"{file.stem}.from_{offset}{file.suffix}") as partial:
                         file.replace(partial)
     if freed := [name for name in names if sinks[name].freed_bytes]:
@@ -203,6 +247,7 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
             f"them is in {folder / 'NAME.from_OFFSET.bin'}",
             file=sys.stderr,
         )
+    failures.check()
     return folder
 
 
