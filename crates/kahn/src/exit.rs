@@ -1,12 +1,14 @@
 //! How a command ends: its exit code, and the cause on standard error.
 
 use std::collections::BTreeSet;
+use std::error::Error;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use kahn_client::ledger::{Event, EventKind, JobState};
 use kahn_client::{BadInput, Client, Cursor};
 
+use crate::address::Fault;
 use crate::terminal::{ReaderGone, note, state_name};
 
 const MOST_CYCLES_SHOWN: usize = 8;
@@ -24,6 +26,17 @@ pub enum Exit {
 impl From<Exit> for ExitCode {
     fn from(exit: Exit) -> Self {
         Self::from(exit as u8)
+    }
+}
+
+/// A name that cannot be looked up is no wrong setting, so a supervisor may try again.
+pub fn of_arguments(error: clap::Error) -> Exit {
+    match error.source().and_then(|cause| cause.downcast_ref()) {
+        Some(Fault::LookUp(_)) => {
+            _ = error.print();
+            Exit::Failure
+        }
+        _ => error.exit(),
     }
 }
 

@@ -59,7 +59,10 @@ pub fn registry() -> Registry {
 /// Runs the command line with these kinds. Call it from the main thread, as all that `main` does: `run`
 /// starts the same executable again for each worker.
 pub fn main(registry: Registry) -> ExitCode {
-    let command = commands::Command::parse();
+    let command = match commands::Command::try_parse() {
+        Ok(command) => command,
+        Err(error) => return exit::of_arguments(error).into(),
+    };
     log::start();
     ending::end_at_a_panic();
     raise_file_limit();

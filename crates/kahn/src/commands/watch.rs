@@ -99,9 +99,12 @@ impl TokenFile {
     }
 }
 
-pub fn parse_address(text: &str) -> Result<SocketAddr, String> {
+pub fn parse_address(text: &str) -> Result<SocketAddr, address::Fault> {
     if let Ok(port) = text.parse::<u16>() {
         return Ok(([127, 0, 0, 1], port).into());
     }
-    address::socket(text).map_err(|message| format!("{message} or PORT"))
+    address::socket(text).map_err(|fault| match fault {
+        address::Fault::Malformed(message) => address::Fault::Malformed(format!("{message} or PORT")),
+        other => other,
+    })
 }
