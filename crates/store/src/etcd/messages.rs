@@ -1,5 +1,7 @@
 //! The few messages of etcd's v3 API that the log needs. The tags are etcd's.
 
+use std::cmp::Ordering;
+
 use bytes::Bytes;
 use prost::Message;
 
@@ -12,6 +14,15 @@ pub struct Transaction {
     pub success: Vec<Operation>,
     #[prost(message, repeated, tag = 3)]
     pub failure: Vec<Operation>,
+}
+
+impl Transaction {
+    /// The reads of the branches for success and for failure, unless either does anything else.
+    pub fn reads(&self) -> Option<[Vec<&KeyRange>; 2]> {
+        let [success, failure] = [&self.success, &self.failure]
+            .map(|branch| branch.iter().map(|operation| operation.range.as_ref()).collect::<Option<_>>());
+        Some([success?, failure?])
+    }
 }
 
 #[derive(Clone, Message)]
@@ -51,6 +62,25 @@ impl Compare {
             version: Some(0),
         }
     }
+
+    pub fn read(&self) -> KeyRange {
+        KeyRange { start: self.key.clone(), ..KeyRange::default() }
+    }
+
+    /// What etcd would say, given the reply to [`Compare::read`].
+    pub fn holds(&self, reply: &RangeResponse) -> bool {
+        let order = match (&self.value, reply.found.first()) {
+            (Some(_), None) => return false,
+            (Some(value), Some(entry)) => entry.value[..].cmp(value.as_bytes()),
+            (None, entry) => entry.map_or(0, |entry| entry.version as i64).cmp(&self.version.unwrap_or(0)),
+        };
+        let relation = match order {
+            Ordering::Equal => Relation::Equal,
+            Ordering::Greater => Relation::Greater,
+            Ordering::Less => Relation::Less,
+        };
+        relation as i32 == self.relation
+    }
 }
 
 /// Exactly one field is set.
@@ -71,14 +101,14 @@ impl Operation {
 
     pub fn range(start: &str, end: &str) -> Self {
         Self {
-            range: Some(KeyRange { start: start.into(), end: end.into(), put_from: 0 }),
+            range: Some(KeyRange { start: start.into(), end: end.into(), ..KeyRange::default() }),
             ..Self::default()
         }
     }
 
     /// Reads only the keys that were put after a revision.
     pub fn range_since(start: &str, end: &str, revision: i64) -> Self {
-        let range = KeyRange { start: start.into(), end: end.into(), put_from: revision + 1 };
+        let range = KeyRange { start: start.into(), end: end.into(), revision: 0, put_from: revision + 1 };
         Self { range: Some(range), ..Self::default() }
     }
 
@@ -92,11 +122,14 @@ impl Operation {
 }
 
 #[derive(Clone, Message)]
-struct KeyRange {
+pub struct KeyRange {
     #[prost(string, tag = 1)]
     start: String,
     #[prost(string, tag = 2)]
     end: String,
+    /// As the keys were then, or with 0 as they are.
+    #[prost(int64, tag = 4)]
+    pub revision: i64,
     #[prost(int64, tag = 10)]
     put_from: i64,
 }
@@ -120,6 +153,15 @@ pub struct Outcome {
 }
 
 impl Outcome {
+    /// That of a transaction which has yet to read anything, at the revision of this reply.
+    pub fn as_of(reply: RangeResponse) -> Self {
+        Self { header: reply.header, succeeded: true, responses: Vec::new() }
+    }
+
+    pub fn add(&mut self, reply: RangeResponse) {
+        self.responses.push(Response { range: Some(reply) });
+    }
+
     /// What the reads found, in order.
     pub fn found(&self) -> impl Iterator<Item = &KeyValue> {
         self.responses.iter().flat_map(|response| &response.range).flat_map(|range| &range.found)
@@ -159,7 +201,9 @@ struct Response {
 }
 
 #[derive(Clone, Message)]
-struct RangeResponse {
+pub struct RangeResponse {
+    #[prost(message, optional, tag = 1)]
+    header: Option<Header>,
     #[prost(message, repeated, tag = 2)]
     found: Vec<KeyValue>,
 }

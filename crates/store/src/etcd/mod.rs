@@ -1,6 +1,7 @@
 //! A small etcd client: unary gRPC calls with failover, and a watch.
 
 mod messages;
+mod reads;
 mod room;
 
 use std::collections::HashSet;
@@ -93,9 +94,9 @@ impl Client {
     /// another etcd. Returns `None` if all lack it.
     pub async fn transact_finding(&self, key: &str, transaction: Transaction) -> Result<Option<Outcome>> {
         let (body, strangers) = (encode(&transaction), Mutex::new(HashSet::new()));
-        let (body, strangers) = (&body, &strangers);
+        let (transaction, body, strangers) = (&transaction, &body, &strangers);
         let attempt = |member| async move {
-            let outcome: Outcome = self.call_member(member, "KV/Txn", body).await?;
+            let outcome = self.transact_on(member, transaction, body).await?;
             if outcome.value(key).is_some() {
                 return Ok(Some(outcome));
             }
@@ -115,8 +116,9 @@ impl Client {
     /// Fails if those of the addresses that answer are not of one etcd, by its id or by having this cluster's log.
     pub async fn check_members(&self, cluster: &str) -> Result<()> {
         let key = format!("kahn/{cluster}/last");
-        let body = encode(&Transaction { success: vec![Operation::get(&key)], ..Transaction::default() });
-        let ask = |member| timeout(TIMEOUTS.give_up, self.call_member::<Outcome>(member, "KV/Txn", &body));
+        let look = Transaction { success: vec![Operation::get(&key)], ..Transaction::default() };
+        let body = encode(&look);
+        let ask = |member| timeout(TIMEOUTS.give_up, self.transact_on(member, &look, &body));
         let answers = join_all(self.members.all().iter().map(ask)).await;
         let mut answered = self.members.all().iter().zip(answers).filter_map(|(member, answer)| {
             answer.ok()?.ok().map(|outcome| (&member.url, (outcome.cluster(), outcome.value(&key).is_some())))
