@@ -61,3 +61,7 @@ pub struct Lost;
 fn unique() -> u64 {
     getrandom::u64().expect("the system has a source of randomness")
 }
+
+/// The stack of a thread that runs this crate's futures. They are large and deep, and an unoptimized build needs more than
+/// the usual 2 MiB for them. Pages that are never used cost no memory.
+pub const STACK_BYTES: usize = 8 << 20;

@@ -77,6 +77,7 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
         .worker_threads(config.threads.div_ceil(2) as usize)
         .max_blocking_threads(16)
         .thread_keep_alive(memory::BLOCKING_THREAD_LIFE)
+        .thread_stack_size(kahn_ingest::STACK_BYTES)
         .thread_name("io");
     // Their sockets stay open until the process ends, so that their closing tells that it has.
     let bulk = ManuallyDrop::new(runtime.on_thread_park(memory::tidy).enable_all().build()?);

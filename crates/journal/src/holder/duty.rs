@@ -50,7 +50,8 @@ impl<W: World> Holder<W> {
                 let is_dropped = state.plan.listeners.contains_key(&station) != listeners.is_some();
                 (named_now != named_in && named_now.is_some_and(is_unknown) || is_dropped).then_some(())
             };
-            let play = async {
+            // Unoptimized code has many copies of a future on its stack, and these are large.
+            let play = Box::pin(async {
                 let last = history.last();
                 match last.zip(last.and_then(|last| last.holders.iter().position(|&it| it == self.me))) {
                     _ if listeners.is_none() => std::future::pending().await,
@@ -77,8 +78,8 @@ impl<W: World> Holder<W> {
                         None
                     }
                 }
-            };
-            let work = async {
+            });
+            let work = Box::pin(async {
                 let suspect = play.await;
                 self.resign(station);
                 if let Err(error) = self.change(station, history.last(), suspect).await {
@@ -87,7 +88,7 @@ impl<W: World> Holder<W> {
                 } else {
                     backoff.reset();
                 }
-            };
+            });
             tokio::select! {
             biased;
             () = async { while self.wait(station, IDLE, is_outdated).await.is_none() {} } => self.resign(station),

@@ -183,7 +183,9 @@ fn instrument_of(network: &Network) -> Option<&ProcessSpec> {
 
 /// Runs a command on this thread. The runtime's own threads fetch and check saved output meanwhile.
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    let runtime =
+        runtime.worker_threads(2).thread_stack_size(kahn_ingest::STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(command);
     runtime.shutdown_background();
     outcome

@@ -88,7 +88,8 @@ impl Service {
         runtime.spawn(jobs.clone().release_spent(array.clone()));
         runtime.spawn(gaps::keep_logging(array.clone(), jobs.clone(), address));
         runtime.spawn(follow(array, holder.clone(), maps));
-        std::thread::Builder::new().name("journal".into()).spawn(move || runtime.block_on(holder.run()))?;
+        let thread = std::thread::Builder::new().name("journal".into()).stack_size(crate::STACK_BYTES);
+        thread.spawn(move || runtime.block_on(holder.run()))?;
         Ok(service)
     }
 
