@@ -9,9 +9,8 @@ PRODUCTS = "import sys; from kahn.radio.command_line import main; sys.exit(main(
 
 with Site() as site:
     store, wrong = site.dir / "store", []
-    site.kahn(
-        store, "observe", *"--name night --antennas 8 --beams 2 --seconds 5 --workers 1".split(), timeout=120
-    )
+    flags = "--name night --antennas 8 --beams 2 --seconds 5 --workers 1"
+    site.kahn(store, "observe", *flags.split(), timeout=120)
 
     def dawn(name):
         folder = site.dir / name
