@@ -18,7 +18,11 @@ use crate::mounts::Mounts;
 use crate::origin::Lineage;
 use crate::privacy::{Outsiders, close};
 use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
-use crate::{Error, Log, Result, Store, http, s3};
+use crate::{Error, Log, Patience, Result, Store, http, s3};
+
+const FORKED: &str = "etcd's snapshot and these objects are of different histories, which an earlier restore has parted. \
+                      Put back the snapshot and the whole directory or prefix of one backup, or a snapshot that was \
+                      taken since that restore. To use this one without its objects, delete `objects/marks/copies`";
 
 /// How to set a store up.
 #[derive(Clone, Debug, Default)]
@@ -166,6 +170,10 @@ impl Site {
             )
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
+        // A descriptor that etcd cannot record would shut everybody out. Meanwhile, room is made if it can be.
+        if let Some(marks) = &marks {
+            Patience::BRIEF.retry(|| marks.home.check_room()).await?;
+        }
         let (mut lead, mut goes_back) = (None, false);
         match (marks, &adoption) {
             (None, Some(Adoption::Restored(_))) if let Root::Directory(path) = root => {
@@ -182,6 +190,9 @@ impl Site {
             (Some(marks), Some(Adoption::Restored(_))) => {
                 let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
                 goes_back = !found_lead.is_empty() && marks.show_a_backup().await?;
+                if found_lead.is_forked && !goes_back {
+                    return Err(self.refusal(FORKED));
+                }
                 // No process may start on the log before it has caught up. This fails if none could anyway.
                 if !found_lead.is_empty() {
                     _ = marks.denounce().await;
@@ -210,7 +221,8 @@ impl Site {
             return self.restore_own_log(path.clone(), lineage, record).await.map(|()| found.clone());
         }
         lineage.note_restore(is_beside).await?;
-        if let Some((lead, marks)) = lead.filter(|lead| !lead.is_empty()).zip(marks.as_ref()) {
+        let lead = lead.filter(|lead| !lead.is_empty());
+        if let Some((lead, marks)) = lead.as_ref().zip(marks.as_ref()) {
             if goes_back {
                 Copies::new(marks.home.clone(), &objects).discard().await?;
                 tracing::warn!(
@@ -222,6 +234,10 @@ impl Site {
                     "the log has caught up with the store's copy of it, so commands since etcd's snapshot still hold"
                 );
             }
+        }
+        if let Some(marks) = &marks {
+            let given = lead.as_ref().filter(|_| !goes_back);
+            Copies::new(marks.home.clone(), &objects).note_restore(given).await?;
         }
         append(&unguarded(&found, &marks)?, record).await?;
         if let Some(marks) = marks {

@@ -8,7 +8,7 @@
 //! `appends`, which every append to any log puts. It changes nothing in etcd, so no copy of the store becomes too old.
 
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep, timeout};
 
@@ -265,10 +265,14 @@ impl Marks {
     }
 
     /// Takes etcd and the store to belong together, whichever is older.
+    ///
+    /// The count leaps to the time in milliseconds, past those of every history before, even one whose marks are all gone.
+    /// So a backup of any of them is known for older.
     pub async fn accept(&self) -> Result<()> {
         let counts = self.counts().await?;
         let seen = self.known().sight.0;
-        self.count_up(counts.in_store.max(counts.in_etcd).max(seen) + 1, 0, counts).await
+        let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
+        self.count_up(counts.in_store.max(counts.in_etcd).max(seen).max(now) + 1, 0, counts).await
     }
 
     /// Tells later processes that etcd has gone back, though perhaps by less than one count.

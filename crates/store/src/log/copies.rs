@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use super::frame::Slot;
 use super::padded;
 use super::pieces::PIECE_BYTES;
+use super::restores::{Kinship, Point, RESTORES, Restore, kinship};
 use crate::ballast::Ballast;
 use crate::error::optional;
 use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
@@ -133,8 +134,12 @@ impl Copies {
     /// The logs that the store has more of than etcd, the cluster's own last. It changes nothing.
     pub async fn lead(&self) -> Result<Lead> {
         let (copied, own) = (self.newest().await?, self.home.key("last"));
-        let present = self.read_logs(0).await?;
-        let present = Keys::from_iter(present.found().map(|it| (it.key.clone(), it.value.clone())));
+        let present = keys_in(&self.read_logs(0).await?);
+        match kinship(&self.restores_in(&copied)?, &self.restores_in(&present)?, self.end_of(&present)?) {
+            Kinship::Descendant => {}
+            Kinship::Outdated => return Ok(Lead::default()),
+            Kinship::Forked => return Ok(Lead { is_forked: true, ..Lead::default() }),
+        }
         // An older copy may have logs that have been removed since.
         if copied.get(&own) < present.get(&own) {
             return Ok(Lead::default());
@@ -143,7 +148,32 @@ impl Copies {
         let lasts = lasts.filter(|last| copied.get(*last) > present.get(*last));
         let log =
             |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
-        Ok(Lead { logs: lasts.map(log).collect(), copied })
+        Ok(Lead { logs: lasts.map(log).collect(), copied, is_forked: false })
+    }
+
+    /// Records that a new history starts where the log now ends, once it has caught up with this lead, if any.
+    pub async fn note_restore(&self, given: Option<&Lead>) -> Result<()> {
+        let success = ["mark", RESTORES].map(|name| Operation::get(&self.home.key(name))).into();
+        let present = keys_in(&self.home.transact(Transaction { success, ..Transaction::default() }).await?);
+        let (mut restores, mut end) = (self.restores_in(&present)?, self.end_of(&present)?);
+        if let Some(lead) = given {
+            end.mark = end.mark.max(self.end_of(&lead.copied)?.mark);
+        }
+        restores.push(Restore::from(end));
+        let json = serde_json::to_vec(&restores).expect("restores are plain JSON");
+        let success = vec![Operation::put(&self.home.key(RESTORES), json)];
+        self.home.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
+    }
+
+    fn restores_in(&self, keys: &Keys) -> Result<Vec<Restore>> {
+        let key = self.home.key(RESTORES);
+        let parse = |json: &Bytes| serde_json::from_slice(json).map_err(|error| Error::corrupt(&key, error));
+        keys.get(&key).map_or(Ok(Vec::new()), parse)
+    }
+
+    fn end_of(&self, keys: &Keys) -> Result<Point> {
+        let count = |name| self.index_in(keys.get(&self.home.key(name)).cloned());
+        Ok(Point { index: count("last")?, mark: count("mark").unwrap_or(0) })
     }
 
     /// The last whole copy that can be read, with all that follows on from it.
@@ -159,7 +189,7 @@ impl Copies {
             if since == 0 {
                 keys.clear();
             }
-            keys.extend(found.found().map(|KeyValue { key, value, .. }| (key.clone(), value.clone())));
+            keys.extend(keys_in(&found));
             reached = revision;
         }
         Ok(keys)
@@ -174,6 +204,10 @@ impl Copies {
     }
 }
 
+fn keys_in(outcome: &Outcome) -> Keys {
+    outcome.found().map(|KeyValue { key, value, .. }| (key.clone(), value.clone())).collect()
+}
+
 /// A copy's name, without what makes it unique.
 fn stem(name: &str) -> &str {
     name.split_once('.').map_or(name, |(stem, _)| stem)
@@ -185,11 +219,13 @@ pub struct Lead {
     copied: Keys,
     /// The start of each such log's keys, and its index in etcd.
     logs: Vec<(String, Option<Bytes>)>,
+    /// The copies are of another history than etcd's, so there is no catching up with them.
+    pub is_forked: bool,
 }
 
 impl Lead {
     pub fn is_empty(&self) -> bool {
-        self.logs.is_empty()
+        self.logs.is_empty() && !self.is_forked
     }
 
     /// Puts it in etcd. Each log moves on in one step, so this may be cut short and done again.
@@ -226,7 +262,7 @@ impl Lead {
             bytes += entry.1.len();
             step.push(put(entry));
         }
-        let heads = ["snapshot", "trimmed", "last"].map(|name| format!("{log}{name}"));
+        let heads = ["snapshot", "trimmed", RESTORES, "last"].map(|name| format!("{log}{name}"));
         steps
             .extend([step, heads.iter().filter_map(|key| self.copied.get_key_value(key)).map(put).collect()]);
         steps

@@ -8,6 +8,7 @@ mod mark;
 mod named;
 mod pieces;
 mod reserve;
+mod restores;
 mod turns;
 mod witness;
 

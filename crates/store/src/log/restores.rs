@@ -1,0 +1,70 @@
+//! Which history a snapshot of etcd belongs to.
+//!
+//! A restore gives up whatever came after the point that it goes on from, and then uses the same indexes again. So etcd's
+//! key `restores` lists those points. Copies of the log have it too, and only a later state of the same history may be
+//! caught up with.
+
+use serde::{Deserialize, Serialize};
+
+pub const RESTORES: &str = "restores";
+
+/// A point in a history.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Point {
+    /// Of the cluster's log.
+    pub index: u64,
+    /// etcd's [count](crate::marks), which the other logs raise too.
+    pub mark: u64,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Restore {
+    /// Two restores may go on from one point.
+    id: u64,
+    from: Point,
+}
+
+impl Restore {
+    pub fn from(from: Point) -> Self {
+        Self { id: fastrand::u64(..), from }
+    }
+}
+
+/// What a copy of the log is to a snapshot.
+#[derive(Debug, PartialEq)]
+pub enum Kinship {
+    /// All that the snapshot has is in the copy's history.
+    Descendant,
+    /// The snapshot has been through a restore since.
+    Outdated,
+    /// Each has what the other's history has given up.
+    Forked,
+}
+
+pub fn kinship(copy: &[Restore], snapshot: &[Restore], end: Point) -> Kinship {
+    match copy.strip_prefix(snapshot) {
+        Some([]) => Kinship::Descendant,
+        Some([Restore { from, .. }, ..]) if end.index <= from.index && end.mark <= from.mark => {
+            Kinship::Descendant
+        }
+        None if snapshot.starts_with(copy) => Kinship::Outdated,
+        _ => Kinship::Forked,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_is_forked_if_a_restore_gave_up_any_of_it() {
+        let point = |index, mark| Point { index, mark };
+        let [first, other] = [1, 2].map(|id| [Restore { id, from: point(10, 5) }]);
+        assert_eq!(kinship(&first, &first, point(20, 9)), Kinship::Descendant);
+        assert_eq!(kinship(&first, &[], point(10, 5)), Kinship::Descendant);
+        assert_eq!(kinship(&first, &[], point(11, 5)), Kinship::Forked);
+        assert_eq!(kinship(&first, &[], point(10, 6)), Kinship::Forked);
+        assert_eq!(kinship(&first, &other, point(11, 6)), Kinship::Forked);
+        assert_eq!(kinship(&[], &first, point(11, 6)), Kinship::Outdated);
+    }
+}
