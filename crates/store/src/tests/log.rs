@@ -177,6 +177,7 @@ async fn racers_agree_while_the_log_is_trimmed(fixture: Fixture) {
 
 async fn large_entries_are_stored_and_collected(fixture: Fixture) {
     let (log, [first, second, state]) = (fixture.store.log(), [LARGE, LARGE, 10 * LARGE].map(noise));
+    let ballast = fixture.log_files().list("ballast").await.unwrap();
     assert!(log.append(1, first.clone()).await.unwrap() && log.append(1, first).await.unwrap());
     assert!(!log.append(1, second.clone()).await.unwrap());
     assert!(log.append(2, second.clone()).await.unwrap());
@@ -185,8 +186,8 @@ async fn large_entries_are_stored_and_collected(fixture: Fixture) {
 
     log.compact(2, noise(LARGE)).await.unwrap();
     let mut files = fixture.log_files().list("").await.unwrap();
-    files.retain(|name| !name.starts_with("reserve/"));
-    assert_eq!(files.len(), usize::from(fixture.etcd_relays.is_empty()));
+    files.retain(|name| !name.starts_with("reserve/") && !ballast.contains(name));
+    assert_eq!(files.len(), usize::from(fixture.etcd_relays.is_empty()), "{files:?}");
     assert!(fixture.store.list("").await.unwrap().is_empty());
     if !fixture.etcd_relays.is_empty() {
         let left = fixture.tamper(|keys| Operation::range(&format!("{keys}r"), &format!("{keys}~"))).await;
