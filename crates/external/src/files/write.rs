@@ -41,6 +41,12 @@ pub struct Progress {
     has_ended: bool,
 }
 
+impl Progress {
+    fn has_only_compared(&self) -> bool {
+        self.written == 0 || matches!(self.tail, Tail::Compared { .. })
+    }
+}
+
 /// The last bytes that were written. The first format had a flag in this place.
 #[derive(Default, Serialize, Deserialize)]
 enum Tail {
@@ -97,8 +103,7 @@ impl WriteFile {
             let cause = "a later run of this job has written it; if the store has been put back from a backup, delete";
             return Err(anyhow::anyhow!("{cause} {label}").context(Temporary));
         }
-        let is_new =
-            earlier.is_none() && (progress.written == 0 || matches!(progress.tail, Tail::Compared { .. }));
+        let is_new = earlier.is_none() && progress.has_only_compared();
         if is_new && self.run.is_inherited && !self.run.is_restored && !self.path.try_exists()? {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored`";
@@ -315,7 +320,7 @@ impl Kind for WriteFile {
             Some(_) => Some(false),
             None if real_path.metadata().is_ok_and(|file| file.len() == progress.written) => Some(false),
             // Nothing is written before the label is there, if this machine would see one.
-            None => (progress.written == 0 && real_path.with_file_name("").is_dir()).then_some(false),
+            None => (progress.has_only_compared() && real_path.with_file_name("").is_dir()).then_some(false),
         }
     }
 

@@ -278,7 +278,7 @@ impl Submission {
 
     /// The kind that stands in for one of its own in this build, if that has a later version.
     pub fn stand_in<'a>(&self, kind: &str, registry: &'a Registry) -> Option<&'a KindEntry> {
-        registry.get(&earlier::name(kind, *self.kinds.get(kind)?)).filter(|_| !registry.is_own(kind))
+        earlier::stand_in(kind, *self.kinds.get(kind)?, registry)
     }
 
     /// A network with those kinds.

@@ -46,7 +46,7 @@ impl Mistimed {
         let mut runs = Vec::new();
         if steps(frames, thread, |step| step.size < 0)?.values().any(|steps| !steps.is_empty()) {
             for (sender, steps) in steps(frames, thread, |_| true)? {
-                runs.extend(pair(&steps).into_iter().map(|bytes| Run(sender, bytes)));
+                runs.extend(pair(&steps, thread).into_iter().map(|bytes| Run(sender, bytes)));
             }
         }
         runs.sort_unstable();
@@ -86,7 +86,10 @@ fn steps(
 ) -> Result<BTreeMap<Sender, Vec<Step>>> {
     struct Track {
         last: Placed,
+        lowest: i64,
         highest: i64,
+        /// Where a frame is known to pass the highest slot.
+        passed_at: u64,
         /// Where its times last stepped back.
         stepped_back: Option<u64>,
         steps: Vec<Step>,
@@ -94,9 +97,15 @@ fn steps(
     let (mut tracks, mut from, mut around) = (BTreeMap::new(), 0, frames.headers());
     while let Some((slot, frame)) = frames.first(from, u64::MAX, |frame| timed(thread, frame))? {
         from = frame.end();
-        let first =
-            Track { last: (slot - 1, frame), highest: slot - 1, stepped_back: None, steps: Vec::new() };
-        let Track { last, highest, stepped_back, steps } = tracks.entry(sender(&frame)).or_insert(first);
+        let track = tracks.entry(sender(&frame)).or_insert(Track {
+            last: (slot - 1, frame),
+            lowest: slot,
+            highest: slot - 1,
+            passed_at: 0,
+            stepped_back: None,
+            steps: Vec::new(),
+        });
+        let Track { last, lowest, highest, passed_at, stepped_back, steps } = track;
         let (previous, before) = std::mem::replace(last, (slot, frame));
         // Junk and invalid frames may stand for frames.
         let replaced = thread.frames_in(frame.offset.saturating_sub(before.end()));
@@ -108,19 +117,25 @@ fn steps(
         } else {
             let back = previous + 1 + replaced - slot;
             let clock = Clock { thread, sender: sender(&frame), rising_from: stepped_back.unwrap_or(0) };
-            match clock.differs_from_twin(&mut around, (slot, frame), back)? {
-                Some(true) => -back,
-                // No frame is so late. And just behind another step back, a twin may be anywhere.
-                None if back > REORDER_FRAMES
-                    || stepped_back.is_some_and(|it| frame.offset <= it + thread.bytes_for(back)) =>
-                {
-                    -back
+            let has_stepped = match clock.differs_from_twin(&mut around, (slot, frame), back)? {
+                Some(differs) => differs,
+                // Just behind another step back, a twin may be anywhere.
+                None if stepped_back.is_some_and(|it| frame.offset <= it + thread.bytes_for(back)) => true,
+                None if back <= REORDER_FRAMES => false,
+                None if slot < *lowest - REORDER_FRAMES => true,
+                // Frames that fill a hole have only changed places with others, if time then goes on.
+                None => {
+                    if *passed_at < frame.offset {
+                        *passed_at = clock.passes(&mut around, &frame, *highest, back)?.unwrap_or(0);
+                    }
+                    *passed_at < frame.offset
                 }
-                _ => {
-                    fill(steps, slot);
-                    continue;
-                }
+            };
+            if !has_stepped {
+                fill(steps, slot);
+                continue;
             }
+            -back
         };
         *highest = slot;
         *stepped_back = if size < 0 { Some(frame.offset) } else { *stepped_back };
@@ -145,7 +160,7 @@ fn fill(steps: &mut Vec<Step>, slot: i64) {
 /// Gives each step back the step forward that undoes it best, before or after it: the closest in size, and then the
 /// nearest. Frames that are lost at either step make the step forward the larger one. One that has no such partner is a
 /// clock that never came back.
-fn pair(steps: &[Step]) -> Vec<[u64; 2]> {
+fn pair(steps: &[Step], thread: &Thread) -> Vec<[u64; 2]> {
     // A clock's error may also change once on the way.
     let triples =
         (0..).zip(steps.windows(3)).filter(|(_, it)| it.iter().map(|step| step.size).sum::<i64>() == 0);
@@ -156,6 +171,13 @@ fn pair(steps: &[Step]) -> Vec<[u64; 2]> {
     }
     for (back, step) in steps.iter().enumerate().filter(|(_, step)| step.size < 0) {
         let size = -step.size;
+        // One burst of damage often spoils a header and loses the frames beside it.
+        for index in [back.saturating_sub(1), back + 1] {
+            let is_beside = |it: &Step| it.offset.abs_diff(step.offset) <= thread.bytes_for(GLANCE);
+            if steps.get(index).is_some_and(|it| (size..=size + GLANCE).contains(&it.size) && is_beside(it)) {
+                options.push((0, vec![index.min(back), index.max(back)]));
+            }
+        }
         for (&other, indices) in forward.range(size..=size + (size / 2).max(1)).take(GLANCE as usize) {
             let (misfit, next) = (2 * (other - size), indices.partition_point(|&index| index < back));
             let nearest =
@@ -209,6 +231,15 @@ impl Clock<'_> {
             slot = later;
         }
         Ok(None)
+    }
+
+    /// Where the first of about `count` frames from this one is beyond a slot. No hole is filled by more than the file has.
+    fn passes(&self, frames: &mut Frames, frame: &Frame, slot: i64, count: i64) -> Result<Option<u64>> {
+        if count > self.thread.frames_in(frames.file_bytes()) {
+            return Ok(None);
+        }
+        let until = frame.offset + self.thread.bytes_for(count + GLANCE);
+        frames.first(frame.offset, until, |it| self.place(it).filter(|it| it.0 > slot).map(|_| it.offset))
     }
 
     /// The first frame among these bytes that has reached a slot, if their times rise.

@@ -327,12 +327,13 @@ impl Stream {
                 continue;
             }
             if searched.replace(offset) != Some(offset) {
-                let earliest = offset.saturating_sub(reach);
+                let earliest = offset.saturating_sub(2 * reach);
                 let from = if cursor.misplaced_end > earliest { earliest } else { offset };
                 near = self.well_timed(frames, from, offset + reach)?;
             }
             for &(slot, frame) in near.iter().filter(|it| empty.contains(&it.0)) {
-                let in_step = expected + self.thread.frames_in(frame.offset) - self.thread.frames_in(offset);
+                let turn = self.thread.bytes_for(1) as i64;
+                let in_step = expected + (frame.offset as i64 - offset as i64).div_euclid(turn);
                 let distance = (slot - in_step).abs();
                 let is_near = distance.max((slot - expected).abs()) <= REORDER_FRAMES;
                 if is_near && nearest.get(&slot).is_none_or(|&(best, _)| distance < best) {

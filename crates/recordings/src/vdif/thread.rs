@@ -183,7 +183,7 @@ impl Thread {
     }
 
     /// For a file that states no rate: one more than the highest frame number in its first seconds and some others, or what is
-    /// `given` if the numbers allow it. Only a number that has the one before it nearby, or is in two seconds, is believed.
+    /// `given` if the numbers allow it. Only a number that has the one before it nearby, or ends two seconds, is believed.
     fn count_frames_per_second(&self, frames: &mut Frames, given: Option<f64>) -> Result<Option<i64>> {
         let (mut previous, mut seconds, mut last_numbers) = (None, BTreeSet::new(), Vec::new());
         let (mut highest, mut met, mut nearby) = (0, 0, Nearby::default());
@@ -208,7 +208,7 @@ impl Thread {
         let ends_at = |last: u32| last_numbers.iter().filter(|&&number| number == last).count();
         // One number that is out of order may be damaged, so it does not outvote two ends of a second.
         let needed = if ends_at(highest) > 1 { 2 } else { 1 };
-        let highest = highest.max(nearby.reached_in(needed));
+        let highest = nearby.agreed_end().unwrap_or(highest.max(nearby.reached_in(needed)));
         let counted = i64::from(highest) + 1;
         let Some(given) = given else { return Ok((seconds.len() > 1).then_some(counted)) };
         let expected = self.whole_frames(given)?;
@@ -253,7 +253,9 @@ struct Nearby {
     latest: VecDeque<(u32, u32)>,
     times: BTreeSet<(u32, u32)>,
     highest: BTreeMap<u32, u32>,
-    /// A second for each number that has come with no neighbour.
+    /// The seconds whose first frame has been met.
+    begun: BTreeSet<u32>,
+    /// A second for each number that has come with no neighbour, just beyond the others of that second.
     lone: BTreeMap<u32, u32>,
 }
 
@@ -266,23 +268,34 @@ impl Nearby {
         if self.latest.len() > 2 * REORDER_FRAMES as usize + 2 {
             self.times.remove(&self.latest.pop_front().expect("it is not empty"));
         }
+        self.begun.extend((number == 0).then_some(second));
         let has = |number| self.times.contains(&(second, number));
         let later = [number + 1, number].into_iter().find(|&later| later > 0 && has(later) && has(later - 1));
-        let Some(later) = later else {
+        if let Some(later) = later {
+            self.reach(second, later);
+        } else if self.highest.get(&second).is_some_and(|&it| (it..=it + VOTES as u32).contains(&number)) {
             // Two seconds are not damaged alike.
             let other = *self.lone.entry(number).or_insert(second);
             for second in [second, other].into_iter().filter(|_| other != second) {
                 self.reach(second, number);
             }
-            return false;
-        };
-        self.reach(second, later);
-        true
+        }
+        later.is_some()
     }
 
     fn reach(&mut self, second: u32, number: u32) {
         let highest = self.highest.entry(second).or_default();
         *highest = number.max(*highest);
+    }
+
+    /// The highest number before a second's first frame, if more seconds end there than go on. One that ticks late has
+    /// too many numbers, and the next then lacks its first.
+    fn agreed_end(&self) -> Option<u32> {
+        let ends =
+            self.highest.iter().filter(|(second, _)| self.begun.contains(&(*second + 1))).map(|it| *it.1);
+        let end = ends.clone().max()?;
+        let beyond = self.highest.values().filter(|&&number| number > end).count();
+        (ends.filter(|&number| number == end).count() > beyond.max(1)).then_some(end)
     }
 
     /// The highest number that this many seconds reach.

@@ -323,6 +323,45 @@ fn a_gap_is_not_taken_for_an_end_of_a_wrong_clock_elsewhere() {
 }
 
 #[test]
+fn frames_that_change_places_cost_no_others() {
+    for (start, count, distance) in [
+        (300, 1, 128),
+        (300, 1, -128),
+        (300, 1, 900),
+        (900, 1, -400),
+        (300, 64, 65),
+        (300, 20, 120),
+        (300, 128, 128),
+        (500, 20, -120),
+        (1500, 20, -700),
+    ] {
+        for threads in [1, 3] {
+            let (mut night, moved) = (Night::new(threads), start..start + count);
+            let block = Vec::from_iter(night.turns.drain(moved.start as usize..moved.end as usize));
+            let place = (start + distance) as usize;
+            night.turns.splice(place..place, block);
+            let (played, is_near) = (night.play().0, i64::abs(distance) <= 128);
+            let is_right = |(slot, it): (i64, &Option<i64>)| {
+                *it == Some(slot) || it.is_none() && moved.contains(&slot) && !is_near
+            };
+            let wrong = (0..).zip(&played).filter(|&it| !is_right(it)).count();
+            assert_eq!((played.len(), wrong), (FRAMES as usize, 0), "{moved:?} moved by {distance}");
+        }
+    }
+}
+
+#[test]
+fn frames_that_are_all_out_of_order_keep_their_places() {
+    for (seed, threads, jitter) in [(0, 1, 10), (1, 3, 60), (2, 1, 128), (3, 3, 128)] {
+        let (mut night, mut random) = (Night::new(threads), Random(seed));
+        let mut turns = Vec::from_iter((0..).zip(night.turns.drain(300..2700)));
+        turns.sort_by_cached_key(|(index, _)| index + random.below(jitter));
+        night.turns.splice(300..300, turns.into_iter().map(|(_, turn)| turn));
+        night.assert_loses(1..1, &format!("a jitter of {jitter}"));
+    }
+}
+
+#[test]
 fn no_other_fault_hides_a_wrong_clock() {
     for seed in 0..300 {
         let (mut random, mut errors) = (Random(seed), vec![Some(0); FRAMES as usize]);
