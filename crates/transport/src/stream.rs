@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -20,6 +20,8 @@ const KEEPALIVE: TcpKeepalive =
     TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
 /// Often enough that routers and tunnels don't forget the path.
 const LONG_IDLE: Duration = Duration::from_secs(20);
+/// TCP doubles its pause after each loss, so a path could stay unused for as long again as it was dead.
+const LONGEST_RESEND_PAUSE_MS: libc::c_int = 1000;
 /// rustls would cut a large write into system calls of 64 KiB.
 const LONGEST_WRITE: usize = 512 << 10;
 
@@ -59,12 +61,13 @@ impl Stream {
     }
 
     /// Lets bytes go unacknowledged this long before it fails. The more patient it is, the less often it is
-    /// probed while idle, which suits a member that has hundreds of connections.
+    /// probed while idle, which suits a member that has hundreds of connections. A path that heals is soon used again.
     pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
         // The kernel counts the patience from the last packet heard. Probes must begin well within it, or the
         // loss of a single one is fatal.
         let (idle, interval) = (LONG_IDLE.min(patience / 2), patience / 10);
         let [idle, interval] = [idle, interval].map(|span| span.max(Duration::from_secs(1)));
+        resend_often(self.socket());
         set_timeouts(self.socket(), patience, &TcpKeepalive::new().with_time(idle).with_interval(interval))
     }
 
@@ -123,6 +126,17 @@ fn set_timeouts(socket: &impl AsFd, patience: Duration, keepalive: &TcpKeepalive
     #[cfg(target_os = "linux")]
     options.set_tcp_user_timeout(Some(patience))?;
     options.set_tcp_keepalive(keepalive)
+}
+
+/// Linux before 6.15 refuses the option, and the connection does without.
+fn resend_often(socket: &impl AsFd) {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let (socket, pause) = (socket.as_fd().as_raw_fd(), LONGEST_RESEND_PAUSE_MS);
+    let (value, length) = ((&raw const pause).cast(), size_of_val(&pause) as libc::socklen_t);
+    // SAFETY: the socket is open, and the call only reads `pause`.
+    if unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) } != 0 {
+        tracing::debug!("TCP's pause between resends cannot be limited: {}", io::Error::last_os_error());
+    }
 }
 
 trait Duplex: AsyncRead + AsyncWrite + Unpin {}
