@@ -95,6 +95,11 @@ impl Detector {
         self.parts.proofs.grows_largest = true;
     }
 
+    /// Has every cycle grow as if a sink waited on it.
+    pub fn need_every_cycle(&mut self) {
+        self.parts.proofs.are_all_needed = true;
+    }
+
     /// Notes that a process has begun a wait on a channel. A detector that is never told searches for nothing.
     #[inline]
     pub fn note_wait(&mut self, process: Local, blocked: &Blocked) {

@@ -130,11 +130,18 @@ pub(crate) struct Proofs {
     cases: BTreeMap<Local, Case>,
     pub alarms: Alarms,
     pub grows_largest: bool,
+    /// Every cycle matters, as if a sink waited on it.
+    pub are_all_needed: bool,
 }
 
 impl Proofs {
     pub fn new(processes: usize) -> Self {
-        Self { cases: BTreeMap::new(), alarms: Alarms::new(processes), grows_largest: false }
+        Self {
+            cases: BTreeMap::new(),
+            alarms: Alarms::new(processes),
+            grows_largest: false,
+            are_all_needed: false,
+        }
     }
 
     /// If this process is the least of a parked cycle.
@@ -173,7 +180,7 @@ impl Proofs {
             crossing: None,
             choice: Choice::new(self.grows_largest),
             youngest: (0, NEVER),
-            claim: Claim::Unclaimed,
+            claim: if self.are_all_needed { Claim::Needed } else { Claim::Unclaimed },
             is_retry: refused.is_some(),
         };
         self.follow(cx, least, Box::new(proof));
