@@ -21,6 +21,7 @@ mod views;
 use std::process::ExitCode;
 
 use kahn::prelude::*;
+use kahn_protocol::checkpoint::writer_of;
 use scene::{Running, Scene, eventually};
 
 /// Adds its OS process's id to each value, or else a count that it fails to save, and panics at one value.
@@ -197,26 +198,48 @@ fn a_leader_needs_none_of_a_jobs_kinds() {
     scene.expect(1, RUN).complains_of(&["an unlucky number"]);
 }
 
+/// The run and the number of the latest checkpoint that has an object in the store.
+fn latest_checkpoint(scene: &Scene) -> (u64, u64) {
+    let files = walkdir::WalkDir::new(scene.path("kahn-store/objects/jobs")).into_iter().flatten();
+    let objects =
+        files.filter(|file| file.path().parent().is_some_and(|folder| folder.ends_with("checkpoints")));
+    objects.filter_map(|file| writer_of(file.file_name().to_str()?)).max().unwrap_or_default()
+}
+
+/// Kills and resumes the job until it fails with these words. A kill may leave nothing to replay, so it may take another.
+///
+/// Each run lives until it has committed a checkpoint. Else the next would start where it did, and a count that is not
+/// saved would start again at the same token: that replay is right.
+fn kill_until_it_fails(scene: &Scene, words: &[&str], mut check: impl FnMut()) {
+    eventually("the job to fail", || {
+        let ((last_run, _), _run) = (latest_checkpoint(scene), scene.start(RUN));
+        let has_failed = eventually("a checkpoint, or a failure", || {
+            let status = scene.command("status job --json").output().ok()?.stdout;
+            let has_failed = serde_json::from_slice::<serde_json::Value>(&status).ok()?["state"] == "failed";
+            check();
+            // The second is ordered once the first is committed.
+            let (run, number) = latest_checkpoint(scene);
+            (has_failed || run > last_run && number >= 2).then_some(has_failed)
+        });
+        // The job gets past its checkpoint.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        has_failed.then_some(())
+    });
+    scene.expect(1, "wait job").complains_of(words);
+}
+
 /// The job fails with these words, and its saved output is left alone.
 fn a_replay_differs(counts: bool, words: &[&str]) {
     let scene = scene(1 << 62, counts);
     let mut saved = Vec::new();
-    // Nothing is replayed if the kill comes just after a checkpoint, so it may take another.
-    eventually("the job to fail", || {
-        // With no checkpoint yet, an unsaved count starts again with the tokens, and the replay is right.
-        let (_run, started, before) = (scene.start(RUN), std::time::Instant::now(), saved.len());
-        let has_failed = eventually("more output, or a failure", || {
-            let output =
-                scene.command("cat job results").output().ok().filter(|cat| cat.status.success())?.stdout;
-            assert!(output.starts_with(&saved));
-            saved = output;
-            let has_grown = saved.len() > before && started.elapsed().as_secs() >= 2;
-            let has_failed = scene.status("job")["state"] == "failed";
-            (has_grown || has_failed).then_some(has_failed)
-        });
-        has_failed.then_some(())
+    kill_until_it_fails(&scene, words, || {
+        let cat = scene.command("cat job results").output().unwrap();
+        if cat.status.success() {
+            assert!(cat.stdout.starts_with(&saved));
+            saved = cat.stdout;
+        }
     });
-    scene.expect(1, "wait job").complains_of(words);
+    assert!(!saved.is_empty() && scene.expect(0, "cat job results").out.starts_with(&saved));
 }
 
 const DOOMED: &str = "KAHN_TEST_DOOMED";

@@ -189,15 +189,7 @@ pub fn a_large_state_is_saved_and_restored_under_the_cap() {
 
 pub fn only_changes_of_a_large_state_are_written() {
     let (scene, worker) = submitted("rate = 100", "{ Cube = 8 }", 8);
-    let has_reached = |number: u64| {
-        let manifests = walkdir::WalkDir::new(scene.path("kahn-store/objects/jobs")).into_iter().flatten();
-        let numbers = manifests
-            .filter(|file| file.path().parent().is_some_and(|folder| folder.ends_with("checkpoints")));
-        numbers
-            .filter_map(|file| file.file_name().to_str()?.split('-').nth(1)?.parse::<u64>().ok())
-            .any(|found| found >= number)
-    };
-    eventually("six checkpoints", || has_reached(6).then_some(()));
+    eventually("six checkpoints", || (crate::latest_checkpoint(&scene).1 >= 6).then_some(()));
     let written = counter(&worker, "io", "wchar").unwrap();
     assert!((8 * MIB..16 * MIB).contains(&written), "it wrote {written} bytes");
 }

@@ -133,9 +133,9 @@ impl<const IS_TRUSTED: bool> Kind for Ahead<IS_TRUSTED> {
     }
 }
 
-/// Call it before any kind that should not be trusted is added. A trusted sink's input is not checked in the log.
+/// Call it before any kind that should not be trusted is added. A built-in sink's input is not checked in the log.
 pub fn register(registry: &mut Registry) {
-    registry.add::<Ahead<true>>().trust_all();
+    registry.add::<Ahead<true>>().trust_all().mark_built_in();
     registry.add::<Blocking>().add::<Slow>().add::<Ahead<false>>();
 }
 
@@ -219,16 +219,5 @@ pub fn a_replay_that_saves_nothing_is_checked(reader: &str, words: &[&str]) {
     let source = ("numbers", "kind = 'count', rate = 50, group = 'a'");
     let culprit = ("culprit", "kind = 'faulty', panic_at = 1000000, counts = false, group = 'a'");
     let scene = scene(&line("job", &[source, culprit, ("late", reader)]));
-    // A kill may come just when there is nothing to replay, so it may take another.
-    eventually("the job to fail", || {
-        let (_run, started) = (scene.start(crate::RUN), std::time::Instant::now());
-        let has_failed = eventually("a checkpoint, or a failure", || {
-            let status = scene.command("status job --json").output().ok()?.stdout;
-            let status: serde_json::Value = serde_json::from_slice(&status).ok()?;
-            let has_failed = status["state"] == "failed";
-            (has_failed || started.elapsed().as_secs() >= 5).then_some(has_failed)
-        });
-        has_failed.then_some(())
-    });
-    scene.expect(1, "wait job").complains_of(words);
+    crate::kill_until_it_fails(&scene, words, || ());
 }
