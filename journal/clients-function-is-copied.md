@@ -10,6 +10,5 @@
 
 A new tester (a model) kept an array and a closure over it in a state. The closure came back as the constant, and the array as a copy, so later changes were never applied. Objects of a stage's own classes had the same hole.
 Now a function is copied too if anything that it holds, and that can change, is. `tests/bugs/clients/restore_parts_a_closure_from_its_data.py` shows it.
-For objects that cure is worse: a sentinel would stop being itself whenever it shares a table with the state. So if a state holds an unchanged object and anything that this leads to, that part is saved by reference too: as an attribute's name, or else by its number within the object. A view refers to the object's array.
-After a mend, a numbered part of an object that has changed is gone, and the job fails by name. The cost is one more pass over such a state at each save.
+For objects that cure is worse: a sentinel would stop being itself whenever it shares a table with the state. So an object stays itself, and the state [gets its parts back](regression-shared-parts.md).
 The tests are `test_an_object_and_the_state_go_on_sharing_an_array` and `test_what_a_state_shares_with_an_object_is_changed_as_in_plain_python`.

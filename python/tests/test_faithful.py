@@ -114,6 +114,30 @@ def test_a_stage_has_the_print_options_that_it_was_packed_with_and_no_others():
     assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (short, usual)] == [5, 12]
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        lambda it: f"{it}",
+        lambda it: "%s" % it,  # noqa: UP031
+        lambda it: "{}".format(it),  # noqa: UP032
+        lambda it: np.array2string(it),
+        np.array_str,
+        str,
+    ],
+)
+def test_print_options_reach_each_way_of_making_text(text):
+    with np.printoptions(precision=2):
+        code = pack(stage_of(lambda: [len(text(np.array([1 / 3])))]))[0]
+    assert np.frombuffer(Instance(code).fire_apart([])[0][1]).tolist() == [6]
+
+
+def test_print_options_are_no_part_of_a_stage_that_makes_no_text():
+    stage = stage_of(lambda: np.arange(3.0) % 2)
+    with np.printoptions(precision=2):
+        code = pack(stage)[0]
+    assert code == pack(stage)[0]
+
+
 def test_a_modules_nan_is_itself_in_a_stage_and_after_a_restore():
     marks = {np.nan: 1, math.nan: 2}
     instance = Instance(pack(stage_of(lambda: [marks[np.nan], marks[math.nan]]))[0])

@@ -3,7 +3,7 @@
 import array
 import itertools
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -20,15 +20,22 @@ class Arrays:
     """Reduces the arrays of one pickle. Which of them share memory is known only at its end, so if any do, it is
     made again with `again`. They then share it after a restore too, with the same strides."""
 
-    def __init__(self, shared: dict[int, Array] | None = None, named: dict[int, Array] | None = None) -> None:
-        """The pickle only refers to the `named` arrays, so their views need no values."""
+    def __init__(self, shared: dict[int, Array] | None = None) -> None:
         # All are by the `id` of an array that owns memory.
-        self._named = named or {}
-        self._shared = (shared or {}) | self._named
+        self._shared = shared or {}
         self._spans: dict[int, tuple[Array, list[tuple[int, int]]]] = {}
         self._changing: set[int] = set()
         # What stands for that memory in the pickle: the owner, if it is there whole.
-        self._memories: dict[int, Array | _Blank] = {**self._named}
+        self._memories: dict[int, object] = {}
+        # Those whose own values fill it.
+        self._whole: set[int] = set()
+
+    def over(self, memories: Sequence[tuple[Array, object]], whole: set[int]) -> "Arrays":
+        """For another pickle, in which the views of these owners lie in what stands for their memory."""
+        other = Arrays(self._shared | {id(owner): owner for owner, _ in memories})
+        other._memories = {id(owner): memory for owner, memory in memories}
+        other._whole = whole & other._memories.keys()
+        return other
 
     def again(self) -> "Arrays | None":
         shared = {
@@ -36,7 +43,7 @@ class Arrays:
             for key, (owner, spans) in self._spans.items()
             if key in self._changing and _overlap(spans)
         }
-        return Arrays(shared, self._named) if shared else None
+        return Arrays(shared) if shared else None
 
     def owners(self) -> set[int]:
         """The `id`s of the arrays whose memory has been met."""
@@ -83,7 +90,8 @@ class Arrays:
         memory = self._memories.setdefault(id(owner), owner if is_whole else _Blank(*byte_bounds(owner)))
         if memory is value:
             return _alone(view)
-        values = _bytes_of(view) if buffer is None and isinstance(memory, _Blank) else None
+        is_filled = buffer is not None or memory is owner or id(owner) in self._whole and value is not owner
+        values = None if is_filled else _bytes_of(view)
         arguments = memory if buffer is None else buffer, *place, view.dtype, values, view.flags.writeable
         kind = np.void if isinstance(value, np.void) else type(value)
         return (

@@ -1,5 +1,6 @@
 """The objects that come with a stage's code and that equal only themselves, so that a state must not get copies."""
 
+import array
 import collections
 import contextlib
 import enum
@@ -9,7 +10,7 @@ import random
 import zlib
 from collections.abc import Iterable
 from types import FunctionType, SimpleNamespace
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -20,11 +21,15 @@ from .outside import attributes_of, values_of
 Place = tuple[str | int, ...]
 """The name of a global or an attribute, and then the keys and numbers that lead from there to an object."""
 
+Attribute = tuple[object, str]
+"""A constant, and the name of one of its attributes."""
+
 CONTAINERS = (
     dict,
     list,
     set,
     bytearray,
+    array.array,
     collections.deque,
     SimpleNamespace,
     random.Random,
@@ -35,15 +40,6 @@ MOST_ITEMS = 200_000
 MOST_CONSTANTS = 20_000
 MOST_BYTES = 64 << 10
 """An object that holds more is no constant."""
-
-
-class Held(NamedTuple):
-    """An array or a container in a constant, and the arguments of `Constants.find_held`."""
-
-    value: object
-    holder: object
-    checksum: int | None
-    step: str | int
 
 
 class Constants:
@@ -100,13 +96,23 @@ class Constants:
 
     def _contents(self, value: object) -> tuple[int | None, list[int]]:
         """A checksum, unless it is too large or cannot be pickled, and the `id`s of the constants that it holds."""
-        contents = _Contents(self._names, self._places)
         try:
-            contents.dump(_data_of(value))
+            contents = self._dumped(_data_of(value))
         except Exception:  # noqa: BLE001
             return None, []
         self._parts[id(value)] = contents.parts
         return contents.crc, contents.held
+
+    def _dumped(self, value: object) -> "Contents":
+        (contents := Contents(self._names, self._places)).dump(value)
+        return contents
+
+    def contents_of(self, attribute: Attribute) -> "Contents":
+        holder, name = attribute
+        return self._dumped(_data_of(holder)[name])
+
+    def checksum_of(self, value: object) -> int:
+        return self._dumped(value).crc
 
     def has(self, value: object) -> bool:
         return id(value) in self._places
@@ -118,25 +124,18 @@ class Constants:
     def _is_function(self, key: int) -> bool:
         return isinstance(self._objects[self._places[key]], FunctionType)
 
-    def held_by(self, keys: Iterable[int]) -> dict[int, "Held"]:
-        """What these unchanged constants lead to that can change, by its `id`."""
-        found: dict[int, Held] = {}
+    def attributes_with(self, keys: Iterable[int], parts: set[int]) -> list[Attribute]:
+        """Those of these unchanged constants, and of the ones that they lead to, that hold any of these parts."""
+        found: list[Attribute] = []
         seen = set(waiting := list(keys))
         for key in waiting:
-            holder, (checksum, others) = self._objects[self._places[key]], self._first[key]
+            holder, (_, others) = self._objects[self._places[key]], self._first[key]
             waiting += [it for it in dict.fromkeys(others) if it not in seen]
             seen.update(others)
-            names = {id(it): name for name, it in _data_of(holder).items()}
-            for number, (part, value) in enumerate(self._parts[key].items()):
-                found.setdefault(part, Held(value, holder, checksum, names.get(part, number)))
+            if not parts.isdisjoint(self._parts[key]):
+                attributes = [(holder, name) for name in _data_of(holder)]
+                found += [it for it in attributes if not parts.isdisjoint(self.contents_of(it).parts)]
         return found
-
-    def find_held(self, holder: object, checksum: int, step: str | int) -> object:
-        """After a mend it is the attribute of that name. A number counts only in a constant that is as it was."""
-        if isinstance(step, str):
-            return _data_of(holder).get(step)
-        is_same = self._first[id(holder)][0] == checksum
-        return [*self._parts[id(holder)].values()][step] if is_same else None
 
     def unchanged(self, copied: set[int]) -> dict[int, tuple[Place, int | None]]:
         """The arguments of `find`, by the object's `id`. A function that holds something `copied` would be parted from it."""
@@ -182,7 +181,7 @@ def _is_name(step: object) -> bool:
     return isinstance(step, str)
 
 
-class _Contents(pickle.Pickler):
+class Contents(pickle.Pickler):
     def __init__(self, names: dict[int, Any], places: dict[int, Place]) -> None:
         super().__init__(self)
         self._names, self._places, self._bytes = names, places, 0

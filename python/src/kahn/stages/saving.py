@@ -1,5 +1,6 @@
 """A state as bytes. It holds only data: the stage's own code is named, and looked up again at a restore."""
 
+import contextlib
 import enum
 import functools
 import gc
@@ -8,7 +9,7 @@ import operator
 import pickle
 from collections.abc import Callable
 from types import CellType, CodeType, FunctionType
-from typing import Any
+from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
@@ -16,8 +17,9 @@ import numpy as np
 from . import nans, tables
 from .arrays import Arrays, owning
 from .code import Code, Name
-from .constants import Constants, Held, Place, kind_of
+from .constants import Attribute, Constants, Place, kind_of
 from .sets import Ordered, needs_layout
+from .sharing import Shared
 from .stage import State
 from .unpacking import CLASS_MAKERS
 
@@ -31,22 +33,88 @@ class Gone(Exception):
 
 def dumps(value: object, code: Code, constants: Constants) -> bytes:
     copied: set[int] = set()
-    held: dict[int, Held] = {}
     while True:
-        arrays = Arrays(named={key: it.value for key, it in held.items() if isinstance(it.value, np.ndarray)})
-        (saver := _Saver(file := io.BytesIO(), code, constants, arrays, copied, held)).dump(value)
-        if more := saver.copied_parts() - copied:
-            copied, held = copied | more, {}
-        elif held or not (held := saver.held_parts()):
+        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := Arrays(), copied)).dump(value)
+        if not (more := saver.copied_parts() - copied):
             break
-    del saver
-    if shared := arrays.again():
-        _Saver(file := io.BytesIO(), code, constants, shared, copied, held).dump(value)
+        copied |= more
+    if again := arrays.again():
+        del saver
+        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := again, copied)).dump(value)
+    if not (attributes := saver.shared_attributes()):
+        return file.getvalue()
+    objects = saver.objects()
+    del saver, file
+    new_saver = functools.partial(_Saver, code=code, constants=constants, copied=copied)
+    with contextlib.suppress(Exception):
+        return _dumps_sharing(value, code, Shared(constants, attributes), objects, arrays, new_saver)
+    # Not everything can be laid over a constant's memory. The state then has only its copies.
+    new_saver(file := io.BytesIO(), arrays=arrays.over([], set())).dump(value)
+    return file.getvalue()
+
+
+def _dumps_sharing(
+    value: object,
+    code: Code,
+    shared: Shared,
+    objects: set[int],
+    arrays: Arrays,
+    new_saver: Callable[..., "_Saver"],
+) -> bytes:
+    """`objects` and `arrays` are what a plain pickle of it has met."""
+    met, parts = arrays.owners(), dict(enumerate(shared.parts))
+    owners = {number: it for number, it in parts.items() if id(it) in met}
+    sizes = {number: shared.memories[number].nbytes for number in owners if number in shared.memories}
+    # A view of objects is made from its owner.
+    copies = {
+        number: it
+        for number, it in parts.items()
+        if id(it) in objects or number in owners and it.dtype.hasobject
+    }
+    memories = [(it, _Numbered(_memory, number)) for number, it in owners.items()]
+    new_saver(places := io.BytesIO(), arrays=Arrays()).dump(shared.attributes)
+    heading = _Sharing(code.identity, places.getvalue(), shared.outline, shared.values(), sizes)
+    pickle.dump(heading, file := io.BytesIO())
+    new_saver(file, arrays=arrays.over(memories, objects)).dump(copies)
+    saver = new_saver(file, arrays=arrays.over(memories, objects))
+    saver.stand_ins |= {id(it): _Numbered(_shared_part, number) for number, it in copies.items()}
+    saver.dump(value)
     return file.getvalue()
 
 
 def loads(saved: bytes, code: Code, constants: Constants) -> Any:
-    return _Restorer(io.BytesIO(saved), code, constants).load()
+    first = _Restorer(file := io.BytesIO(saved), code, constants).load()
+    if not isinstance(first, _Sharing):
+        return first
+    shared = _as_saved(first, code, constants)
+    memories = {
+        number: shared.memories[number] if shared else np.zeros(size, np.uint8)
+        for number, size in first.sizes.items()
+    }
+    copies = _Restorer(file, code, constants, {_memory: memories}).load()
+    if shared:
+        shared.take(copies)
+    numbered = {_memory: memories, _shared_part: shared.parts if shared else copies}
+    return _Restorer(file, code, constants, numbered).load()
+
+
+def _as_saved(heading: "_Sharing", code: Code, constants: Constants) -> Shared | None:
+    try:
+        shared = Shared(constants, loads(heading.attributes, code, constants))
+    except Exception:  # noqa: BLE001
+        return None
+    return shared if shared.fits(heading.outline, heading.values, heading.identity != code.identity) else None
+
+
+class _Sharing(NamedTuple):
+    """Heads a state that shares parts with constants. Two pickles follow: copies of those by number, and the state."""
+
+    identity: bytes
+    attributes: bytes
+    outline: int
+    values: int | None
+    sizes: dict[int, int]
+    """Of the memories."""
 
 
 class _Part:
@@ -59,28 +127,23 @@ class _Part:
         return _Part, (self.name,)
 
 
-class _Within:
-    """Stands for an array or a container in a constant."""
+class _Numbered:
+    """Stands for a shared part, or for its memory."""
 
-    def __init__(self, held: Held) -> None:
-        self._held = held
+    def __init__(self, sort: Callable[[], None], number: int) -> None:
+        self._call = sort, (number,)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _held, self._held[1:]
+        return self._call
 
 
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(
-        self,
-        file: io.BytesIO,
-        code: Code,
-        constants: Constants,
-        arrays: Arrays,
-        copied: set[int],
-        held: dict[int, Held],
+        self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays, copied: set[int]
     ) -> None:
         super().__init__(file)
-        self._copied, self._held = copied, held
+        self._copied = copied
+        self.stand_ins: dict[int, object] = {**nans.STAND_INS}
         self._referred: list[int] = []
         self._names, self._constants, self._arrays = code.names, constants, arrays
         self._unchanged: dict[int, tuple[Place, int | None]] | None = None
@@ -91,22 +154,23 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
         parts = self._constants.parts(self._unchanged or {})
         return parts and parts & self._saved()
 
-    def held_parts(self) -> dict[int, Held]:
-        """What the constants that it has referred to hold, if it has saved any of that. An object would rather stay
-        itself than be copied along, so these are referred to as well."""
-        held = self._constants.held_by(self._referred)
-        return held if held and held.keys() & self._saved() else {}
+    def shared_attributes(self) -> list[Attribute]:
+        """Where the constants that it has referred to hold something that it has saved."""
+        return self._constants.attributes_with(self._referred, self._saved()) if self._referred else []
+
+    def objects(self) -> set[int]:
+        return {*self.memo.copy(), *self._sets}
 
     def _saved(self) -> set[int]:
-        return {*self.memo.copy(), *self._arrays.owners(), *self._sets}
+        return self.objects() | self._arrays.owners()
 
     def persistent_id(self, value: Any) -> object:
         """The only hook that sees a set, a list, a dict or a float."""
-        if self._held and id(value) in self._held:
-            return _Within(self._held[id(value)])
+        if stand_in := self.stand_ins.get(id(value)):
+            return stand_in
         if (type(value) is set or type(value) is frozenset) and needs_layout(value):
             return self._sets.setdefault(id(value), Ordered(value))
-        return nans.STAND_INS.get(id(value))
+        return None
 
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
@@ -153,7 +217,11 @@ def _constant() -> None:
     """A `_Restorer` calls its own in place of this."""
 
 
-def _held() -> None:
+def _shared_part() -> None:
+    """The same."""
+
+
+def _memory() -> None:
     """The same."""
 
 
@@ -184,9 +252,11 @@ def _set_attributes(function: FunctionType, attributes: dict[str, object]) -> No
 class _Restorer(pickle.Unpickler):
     """It also reads the first format, in which the stage's classes are there whole."""
 
-    def __init__(self, file: io.BytesIO, code: Code, constants: Constants) -> None:
+    def __init__(
+        self, file: io.BytesIO, code: Code, constants: Constants, numbered: dict[Any, Any] | None = None
+    ) -> None:
         super().__init__(file)
-        self._code, self._constants = code, constants
+        self._code, self._constants, self._numbered = code, constants, numbered or {}
 
     def persistent_load(self, built: object) -> object:
         return built
@@ -197,8 +267,8 @@ class _Restorer(pickle.Unpickler):
             return self._part
         if found is _constant:
             return self._constant
-        if found is _held:
-            return self._held
+        if found is _shared_part or found is _memory:
+            return self._numbered[found].__getitem__
         if module.startswith("numpy") and name == "_frombuffer":
             return functools.partial(owning, found)
         if module.startswith("cloudpickle") and name in CLASS_MAKERS:
@@ -215,11 +285,6 @@ class _Restorer(pickle.Unpickler):
     def _constant(self, kind: object, checksum: int, *place: str | int) -> object:
         if (found := self._constants.find(kind, place, checksum)) is None:
             raise Gone(f"{place[0]}{''.join(f'[{step!r}]' for step in place[1:])}")
-        return found
-
-    def _held(self, holder: object, checksum: int, step: str | int) -> object:
-        if (found := self._constants.find_held(holder, checksum, step)) is None:
-            raise Gone(f"a part of a `{type(holder).__name__}`")
         return found
 
     def _class(self, make: Callable[..., type], *arguments: Any) -> object:

@@ -4,9 +4,12 @@ never run."""
 import contextlib
 import contextvars
 import decimal
+import dis
 import importlib
+import re
 import sys
 from collections.abc import Callable
+from types import CodeType
 from typing import Any
 
 import numpy as np
@@ -20,16 +23,29 @@ ASTROPY_DEFAULTS = {
     "astropy.cosmology:default_cosmology": "Planck18",
     "astropy.coordinates:solar_system_ephemeris": "builtin",
 }
+TEXT_MAKERS = re.compile(
+    r"\A(_*(str|repr|ascii|v?format)_*|format_map|p?print|pformat|array2string|array_str|array_repr|"
+    r"get_printoptions|writerows?|(safe_)?substitute|encode)\Z|%(\(\w*\))?[-#+\d.*]*[sra]"
+)
 
 
-def changed(modules: set[str]) -> Settings:
+def may_make_text(part: object) -> bool:
+    """Whether a name, a text or a function's code in a stage is a sign that print options matter to it. Most scripts
+    set them only for their own display, which must not make another job."""
+    if isinstance(part, CodeType):
+        return any(step.opname.startswith("FORMAT_") for step in dis.get_instructions(part))
+    return isinstance(part, str) and TEXT_MAKERS.search(part) is not None
+
+
+def changed(modules: set[str], makes_text: bool) -> Settings:
     """Those that are not the defaults, for a stage that uses these packages."""
     context = _of_decimal(decimal.getcontext())
     settings: Settings = {
         "numpy": {error: "raise" for error, mode in np.geterr().items() if mode == "raise"},
         "decimal": context if context != _of_decimal(decimal.Context()) else {},
     }
-    if printing := {name: it for name, it in np.get_printoptions().items() if it != PRINTING_DEFAULTS[name]}:
+    printing = {name: it for name, it in np.get_printoptions().items() if it != PRINTING_DEFAULTS[name]}
+    if printing and makes_text:
         settings["printing"] = printing
     if "astropy" in modules and (states := _of_astropy()):
         settings["astropy"] = states
@@ -67,16 +83,18 @@ def reset() -> None:
 
 
 def caller(settings: Settings) -> Callable[..., Any]:
-    """Calls a function with these settings, which nothing else gets."""
+    """Calls a function with these settings, which nothing else gets. What it changes of them holds for the next call."""
     context = contextvars.Context()
     context.run(_adopt, settings)
-    states = [(_state(name), value) for name, value in settings.get("astropy", {}).items()]
+    states = {_state(name): value for name, value in settings.get("astropy", {}).items()}
 
     def call(function: Callable[..., Any], *arguments: object) -> Any:
         with contextlib.ExitStack() as stack:
-            for state, value in states:
+            for state, value in states.items():
                 stack.enter_context(state.set(value))
-            return context.run(function, *arguments)
+            result = context.run(function, *arguments)
+            states.update({state: _by_name(state.get()) for state in states})
+            return result
 
     return call if states else context.run
 

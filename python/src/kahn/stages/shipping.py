@@ -71,18 +71,19 @@ def process_of(stage: Stage) -> dict[str, Any]:
 
 
 def _started(code: str) -> Instance:
-    """A `start` that seeds a global generator before it draws leaves that the same each time, and any other doesn't."""
+    """A `start` that seeds a global generator before it draws leaves that the same each time, and any other doesn't.
+    The states tell nothing, since two draws may agree by chance."""
 
     def generators() -> bytes:
         return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
 
     before, instance = generators(), Instance(code)
     if (after := generators()) != before:
-        twin = Instance(code)
-        if generators() != after and twin.save() != instance.save():
+        Instance(code)
+        if generators() != after:
             raise instance.mistake(
                 "`start` draws from a global random generator, which workers have not seeded; "
-                "make one in `start`, as in `np.random.default_rng(42)`"
+                "seed it in `start`, or make one there, as in `np.random.default_rng(42)`"
             )
     return instance
 
@@ -125,17 +126,24 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
 
 def pack(stage: Stage) -> tuple[str, set[str]]:
     """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
-    survey = _Packer("", Arrays(), Needs())
-    identity = hashlib.sha256(survey.pack(stage)[0]).hexdigest()
-    pickled, modules = _Packer(identity, survey.arrays.again() or Arrays(), survey.found).pack(stage)
-    if changed := settings.changed(modules):
-        pickled += cloudpickle.dumps(changed, pickle.DEFAULT_PROTOCOL)
+    pickled, packer = _packed(stage, f"`{type(stage).__name__}`", texts_of(stage))
+    modules = packer.modules
+    if changed := settings.changed(modules, packer.makes_text):
+        more, packer = _packed(changed, "a setting of the script's", set())
+        pickled, modules = pickled + more, modules | packer.modules
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
             f"uses, and the most is {MOST_CODE_BYTES}; build or read large tables in `open`"
         )
     return base64.b64encode(compressed).decode(), modules
+
+
+def _packed(value: object, title: str, texts: set[str]) -> tuple[bytes, "_Packer"]:
+    survey = _Packer("", Arrays(), Needs(), texts)
+    identity = hashlib.sha256(survey.pack(value, title)).hexdigest()
+    packer = _Packer(identity, survey.arrays.again() or Arrays(), survey.found, texts)
+    return packer.pack(value, title), packer
 
 
 def _place_of(module: ModuleType) -> str | None:
@@ -172,31 +180,31 @@ def _installed(path: tuple[str, ...]) -> tuple[str, ...]:
 class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
     """Pickles the user's own code by value, and notes the packages that it refers to."""
 
-    def __init__(self, identity: str, arrays: Arrays, needs: Needs) -> None:
+    def __init__(self, identity: str, arrays: Arrays, needs: Needs, texts: set[str]) -> None:
         self._file = io.BytesIO()
         super().__init__(self._file)
         self._identity, self._classes = identity, 0
         self.arrays = arrays
-        self._modules: set[str] = set()
+        self.modules: set[str] = set()
         self._own: list[ModuleType] = []
         self._sent: dict[type, None] = {}
         self._needs, self.found = needs, Needs()
         self._compiled: dict[int, int] = {}
         self._sets: dict[int, _SortedSet | Ordered] = {}
-        self._texts: set[str] = set()
+        self._texts = texts
+        self.makes_text = False
 
-    def pack(self, stage: Stage) -> tuple[bytes, set[str]]:
+    def pack(self, value: object, title: str) -> bytes:
         try:
-            self._texts = texts_of(stage)
-            self.dump(stage)
+            self.dump(value)
         except (TypeError, pickle.PicklingError) as error:
             fix = "make files, connections and the like in `open`, not in `__init__` or as globals"
-            raise StageError(f"`{type(stage).__name__}` cannot be sent to workers ({error}); {fix}") from None
+            raise StageError(f"{title} cannot be sent to workers ({error}); {fix}") from None
         finally:
             for module in self._own:
                 cloudpickle.unregister_pickle_by_value(module)
         self._check_subclasses()
-        return self._file.getvalue(), self._modules
+        return self._file.getvalue()
 
     def _check_subclasses(self) -> None:
         """On a worker, `__subclasses__` lists the classes that were sent, in the order that they were."""
@@ -209,6 +217,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, value: object) -> object:
         """The only hook that sees a set, whose own order differs from one run of a script to the next."""
+        self.makes_text = self.makes_text or settings.may_make_text(value)
         if type(value) not in (set, frozenset):
             return nans.STAND_INS.get(id(value))
         assert isinstance(value, set | frozenset)
@@ -277,7 +286,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return
         if not _is_own(name, file := _place_of(module)):
             _refuse_hidden_namesake(name.partition(".")[0])
-            self._modules.add(name.partition(".")[0])
+            self.modules.add(name.partition(".")[0])
         elif not str(file).endswith((".py", "/")):
             raise StageError(f"the compiled module {file} cannot be sent to workers; install it as a package")
         elif name not in cloudpickle.list_registry_pickle_by_value():
@@ -295,7 +304,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
                         f"{code.co_filename}, line {line}: move this import to the top of the file, so that "
                         "its code is sent to the workers"
                     )
-                self._modules.add(name)
+                self.modules.add(name)
 
 
 def _is_numbas(value: object) -> bool:

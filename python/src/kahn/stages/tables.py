@@ -48,6 +48,8 @@ def own_attributes(view: Any) -> dict[str, object]:
     if _is_column(view) and (view.parent_table is None or _can_share(view.parent_table)):
         attributes.pop("info", None)
         attributes["_parent_table"] = None
+    if isinstance(view, np.memmap):
+        attributes["_mmap"] = None
     return attributes
 
 

@@ -67,7 +67,12 @@ class _Empty:
     pass
 
 
-class Unpacker(pickle.Unpickler):
+class _Plain(pickle.Unpickler):
+    def persistent_load(self, built: object) -> object:
+        return built
+
+
+class Unpacker(_Plain):
     def __init__(self, packed: bytes, models: dict[object, type]) -> None:
         super().__init__(file := io.BytesIO(packed))
         self._models = models
@@ -77,7 +82,7 @@ class Unpacker(pickle.Unpickler):
         self._modules: dict[tuple[object, object], ModuleType] = {}
         self._first_globals: dict[ModuleType, dict[str, Any]] = {}
         self.stage: Stage = self.load()
-        self.settings: Settings = pickle.load(file) if file.tell() < len(packed) else {}
+        self.settings: Settings = _Plain(file).load() if file.tell() < len(packed) else {}
 
     def lost_key(self) -> type | None:
         """The type of a key that its own dict or set does not find."""
@@ -88,9 +93,6 @@ class Unpacker(pickle.Unpickler):
         ]
         lost = (key for kind, it in tables for key in kind.__iter__(it) if not kind.__contains__(it, key))
         return next(map(type, lost), None)
-
-    def persistent_load(self, built: object) -> object:
-        return built
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)

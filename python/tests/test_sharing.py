@@ -1,0 +1,129 @@
+"""A state that has one of the stage's objects, and a part of that object too."""
+
+import array
+import collections
+import time
+
+import numpy as np
+import pytest
+
+import kahn
+from kahn.stages.instance import Instance
+from kahn.stages.shipping import pack
+
+
+def opened(make, version=0, is_packed=False):
+    """An instance whose `holder` has what `make` gives."""
+
+    class Holder:
+        def __init__(self):
+            self.held, self.version, self.loaded = make(), version, time.time()
+
+    class Hold(kahn.Stage):
+        out = kahn.Out(np.float64, shape=1)
+
+        def __init__(self):
+            self.holder = Holder() if is_packed else None
+
+        def open(self):
+            self.holder = self.holder or Holder()
+
+        def fire(self, state):
+            pass
+
+    (instance := Instance(pack(Hold())[0])).open()
+    return instance
+
+
+def saved_with(instance, cut):
+    holder = instance.state.holder = instance.stage.holder
+    instance.state.part = cut(holder.held)
+    instance.check_saved(saved := instance.save())
+    return saved
+
+
+def change(part):
+    if isinstance(part, np.ndarray):
+        part += 1
+    else:
+        part.append(1)
+
+
+def whole(held):
+    return held
+
+
+def tail(held):
+    return held[1:]
+
+
+def last(held):
+    return held[-1]
+
+
+CASES = {
+    "permuted axes": (lambda: np.ones((2, 3, 4)).transpose(1, 0, 2) * 1.0, last),
+    "a reversed view": (lambda: np.arange(12.0)[::-2], tail),
+    "a row of a large table": (lambda: np.zeros((500, 500))[3], tail),
+    "a field": (lambda: np.zeros(3, "f8,i2"), lambda it: it["f0"]),
+    "dates": (lambda: np.arange(4).astype("M8[s]"), tail),
+    "objects": (lambda: np.array([1, 2, 3], object), tail),
+    "masked values": (lambda: np.ma.array([1.0, 2, 3], mask=[0, 1, 0]), tail),
+    "a bytearray": (lambda: bytearray(b"ab"), whole),
+    "an array of Python's": (lambda: array.array("d", [1]), whole),
+    "a list in a deque": (lambda: collections.deque([[1], [1]]), last),
+}
+
+
+@pytest.mark.parametrize("version", [0, 1])
+@pytest.mark.parametrize("is_packed", [False, True])
+@pytest.mark.parametrize("case", CASES)
+def test_a_part_is_still_shared_after_a_restore_or_a_mend_of_something_else(case, is_packed, version):
+    make, cut = CASES[case]
+    old, new = opened(make, 0, is_packed), opened(make, version, is_packed)
+    new.restore(saved_with(old, cut))
+    assert new.state.holder is new.stage.holder
+    change(old.state.part)
+    change(new.state.part)
+    assert repr(new.state.part) == repr(old.state.part)
+    assert repr(new.state.holder.held) == repr(old.state.holder.held) != repr(make())
+
+
+def test_a_slice_of_a_mapped_file_is_still_shared(tmp_path):
+    np.arange(4.0).tofile(path := str(tmp_path / "table"))
+    old, new = (opened(lambda: np.memmap(path, float, "c")) for _ in range(2))
+    new.restore(saved_with(old, tail))
+    change(new.state.part)
+    assert new.state.holder.held.tolist() == [0, 2, 3, 4]
+
+
+@pytest.mark.parametrize("mended", [[1.0, 2.0, 3.0], [4, 5, 6], [1], [1, 2, 3, 4]])
+def test_a_state_keeps_its_values_when_a_mend_changes_the_attribute(mended):
+    old, new = opened(lambda: np.array([1, 2, 3])), opened(lambda: np.array(mended))
+    new.restore(saved_with(old, lambda it: (it, it[1:])))
+    change(new.state.part[1])
+    assert new.state.part[0].tolist() == [1, 3, 4]
+    assert new.state.holder.held.tolist() == mended
+
+
+def test_a_restore_brings_back_the_rows_that_the_object_does_not_see():
+    old, new = (opened(lambda: np.zeros((2, 2))[0]) for _ in range(2))
+    old.stage.holder.held.base[1] = 7
+    new.restore(saved_with(old, lambda it: it.base))
+    change(new.state.part)
+    assert new.state.part.tolist() == [[1, 1], [8, 8]]
+    assert new.state.holder.held.tolist() == [1, 1]
+
+
+def test_a_restore_does_not_write_over_the_rows_that_a_mend_has_changed():
+    old, new = opened(lambda: np.array([[0, 0], [1, 1]])[0]), opened(lambda: np.array([[0, 0], [2, 2]])[0])
+    new.restore(saved_with(old, lambda it: it.base))
+    assert new.state.part.tolist() == [[0, 0], [1, 1]]
+    assert new.stage.holder.held.base.tolist() == [[0, 0], [2, 2]]
+
+
+@pytest.mark.xfail(reason="nothing tells a new clock time from new data", strict=True)
+def test_a_part_of_an_attribute_that_open_never_makes_alike_is_still_shared():
+    old, new = (opened(lambda: [time.time(), [0]]) for _ in range(2))
+    new.restore(saved_with(old, last))
+    assert new.state.part is new.state.holder.held[-1]
