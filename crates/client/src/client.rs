@@ -4,6 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
+use futures_util::future::{BoxFuture, FutureExt, Shared, ready};
 use kahn_network::did_you_mean;
 use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTail, Record};
 use kahn_store::{Patience, Share, Store, Tail};
@@ -30,6 +31,8 @@ pub struct Client {
     pub(crate) beat_seen_at: Option<Instant>,
     /// Why no leader can write to the log, if that is known.
     pub(crate) log_trouble: Option<String>,
+    /// Ends when output may be handed over.
+    pub(crate) noted: Shared<BoxFuture<'static, ()>>,
 }
 
 impl Client {
@@ -66,9 +69,17 @@ impl Client {
             quiet_since: Instant::now(),
             beat_seen_at: None,
             log_trouble: None,
+            noted: ready(()).boxed().shared(),
         };
         client.refresh().await?;
         Ok(client)
+    }
+
+    /// Begins a [note](Store::mark_sight) of what has been read of the log. Output is fetched meanwhile, since a tail's
+    /// is soon deleted, and handed over after it.
+    pub fn mark_sight_before_output(&mut self) {
+        let store = self.store.clone();
+        self.noted = tokio::spawn(async move { store.mark_sight().await }).map(drop).boxed().shared();
     }
 
     /// The store.

@@ -3,13 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::{OptionFuture, ready, try_join};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use kahn_network::{ProcessId, did_you_mean, stage_of};
 use kahn_protocol::ledger::{Chapter, Job, SavedObject, Segment};
 use kahn_store::{Patience, Store};
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::damage::{Progress, is_damage};
 use crate::history::Picked;
@@ -17,6 +21,10 @@ use crate::{Client, Cursor, bad_input};
 
 const MOST_READS_AHEAD: usize = 32;
 const MOST_BYTES_AHEAD: u64 = 128 << 20;
+
+/// What a follower holds while it waits for a note, and what even the shortest piece counts as.
+const MOST_BYTES_UNSHOWN: usize = 64 << 20;
+const LEAST_COST: usize = 1 << 10;
 
 /// Neighbouring segments are fetched together, up to this size.
 const LONGEST_JOINED_READ: u64 = 16 << 20;
@@ -195,6 +203,21 @@ impl Client {
         progress: &mut Progress,
         mut each: impl FnMut(ProcessId, &[u8]) -> Result<()>,
     ) -> Result<()> {
+        let hand_over = |sink, bytes: Bytes| ready(each(sink, &bytes));
+        self.fetch_on(job, selection, cursor, progress, self.noted.clone(), hand_over).await
+    }
+
+    /// It begins to fetch at once, and hands nothing over before `noted` has ended.
+    async fn fetch_on<F: Future<Output = Result<()>>>(
+        &self,
+        job: &Job,
+        selection: &Selection,
+        cursor: &mut Cursor,
+        progress: &mut Progress,
+        noted: impl Future<Output = ()>,
+        mut each: impl FnMut(ProcessId, Bytes) -> F,
+    ) -> Result<()> {
+        let mut noted = Some(noted);
         let (wanted, from) = (Arc::new(selection.within(job)), *cursor);
         let first_output = wanted.sinks.iter().map(|id| job.sinks[id].first_output).min().unwrap_or(0);
         let mut unasked = progress.bytes_to_come(job, selection);
@@ -227,13 +250,14 @@ impl Client {
                     Err(cause) => _ = progress.lost_chapter.get_or_insert(cause),
                 }
             }
+            OptionFuture::from(noted.take()).await;
             let Some((length, fetching)) = ahead.pop_front() else { break };
             for (segment, bytes) in fetching.await?? {
                 let failure = bytes.as_ref().err().map(String::as_str);
                 if let (true, Ok(bytes)) = (progress.admit(job, selection, &segment, failure), bytes) {
                     let part = selection.part_of(&segment);
                     progress.check_held(&segment, &bytes[..part.start])?;
-                    each(segment.sink, &bytes[part])?;
+                    each(segment.sink, bytes.slice(part)).await?;
                 }
             }
             bytes_ahead -= length;
@@ -254,19 +278,39 @@ impl Client {
         self.patience = Patience::ENDLESS;
         selection.check_kept(self.job(name)?)?;
         let (mut cursor, mut progress) = (Cursor::default(), Progress::from_start(selection));
-        let saved =
-            |job: &Job| selection.sinks.iter().map(|sink| job.sinks[sink].position.bytes).sum::<u64>();
-        let mut shown = saved(self.job(name)?);
-        loop {
-            let job = self.job(name)?;
-            if std::mem::replace(&mut shown, saved(job)) != shown {
-                self.store.mark_sight().await;
+        let (store, first_note) = (self.store.clone(), self.noted.clone());
+        let mut noted = self.ledger().index;
+        let (newest, room) = (&AtomicU64::new(noted), &Semaphore::new(MOST_BYTES_UNSHOWN));
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        // A note may take longer than a tail's objects last, so the next are fetched meanwhile.
+        let fetch = async move {
+            loop {
+                let (job, index, sender) = (self.job(name)?, self.ledger().index, &sender);
+                newest.store(index, Relaxed);
+                let hold = |sink, bytes: Bytes| async move {
+                    let cost = bytes.len().clamp(LEAST_COST, MOST_BYTES_UNSHOWN);
+                    _ = sender.send((index, sink, bytes, room.acquire_many(cost as u32).await?));
+                    Ok(())
+                };
+                self.fetch_on(job, selection, &mut cursor, &mut progress, ready(()), hold).await?;
+                if selection.is_all_saved(job) {
+                    return Ok(());
+                }
+                self.poll(name).await?;
             }
-            self.read_on(job, selection, &mut cursor, &mut progress, &mut each).await?;
-            if selection.is_all_saved(job) {
-                return Ok(());
+        };
+        let show = async {
+            first_note.await;
+            while let Some((index, sink, bytes, _room)) = receiver.recv().await {
+                if index > noted {
+                    noted = newest.load(Relaxed);
+                    store.mark_sight().await;
+                }
+                each(sink, &bytes)?;
             }
-            self.poll(name).await?;
-        }
+            anyhow::Ok(())
+        };
+        // What was fetched before a failure is still shown.
+        try_join(fetch.map(Ok), show).await?.0
     }
 }

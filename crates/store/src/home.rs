@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use crate::descriptor::Descriptor;
-use crate::etcd::{Client, Compare, NO_LOG, Operation, Outcome, Relation, Transaction};
+use crate::etcd::{Client, Compare, Length, NO_LOG, Operation, Outcome, Relation, Transaction};
 use crate::files::off_thread;
 use crate::place::Place;
 use crate::{Error, Result};
@@ -21,6 +21,8 @@ pub struct Home {
     prefix: String,
     fingerprint: String,
     is_recorded: bool,
+    /// Where the store is recorded to be.
+    pub location: Option<String>,
     /// Whether the directory that is recorded can be seen from here.
     pub is_original_in_sight: bool,
 }
@@ -46,17 +48,18 @@ impl Home {
         claim: Claim,
     ) -> Result<Self> {
         let prefix = format!("kahn/{}/", descriptor.cluster);
-        let home = Self {
+        let mut home = Self {
             etcd,
             prefix,
             fingerprint: descriptor.credentials.fingerprint(),
             is_recorded: false,
+            location: None,
             is_original_in_sight: false,
         };
         let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
         let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
-        let mut found =
-            home.transact_unchecked(Transaction { success: look(), ..Transaction::default() }).await?;
+        let first = Transaction { success: look(), ..Transaction::default() };
+        let mut found = home.transact_unchecked(first, Length::Short).await?;
         let replaces = matches!(claim, Claim::Replace { .. });
         if replaces || (claim == Claim::IfUnclaimed && found.value(&key).is_none()) {
             let json = serde_json::to_vec(place).expect("a place is plain JSON");
@@ -64,16 +67,17 @@ impl Home {
                 vec![Operation::put(&key, home.fingerprint.clone()), Operation::put(&place_key, json)];
             let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
             let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
-            found = home.transact_unchecked(transaction).await?;
+            found = home.transact_unchecked(transaction, Length::Short).await?;
         }
         let (Some(recorded), Some(fingerprint)) = (found.value(&place_key), found.value(&key)) else {
             return Ok(home);
         };
+        let recorded = serde_json::from_slice::<Place>(&recorded);
+        home.location = recorded.as_ref().ok().map(|recorded| recorded.location.clone());
         if claim == Claim::Disregard {
             return Ok(Self { fingerprint: String::from_utf8_lossy(&fingerprint).into(), ..home });
         }
-        let recorded: Place =
-            serde_json::from_slice(&recorded).map_err(|error| Error::corrupt(&place_key, error))?;
+        let recorded = recorded.map_err(|error| Error::corrupt(&place_key, error))?;
         let (here, there) = (place.clone(), recorded.clone());
         let look = move || Ok((here.is(&there), there.is_in_sight()));
         let (is_here, is_original_in_sight) = off_thread(&place.location, look).await?;
@@ -94,7 +98,18 @@ impl Home {
     }
 
     /// Runs a transaction, unless the log is no longer this store's.
-    pub async fn transact(&self, mut transaction: Transaction) -> Result<Outcome> {
+    pub async fn transact(&self, transaction: Transaction) -> Result<Outcome> {
+        self.transact_for(transaction, Length::Short).await
+    }
+
+    /// Reads any number of keys, at one revision. Only one member is asked at a time, so a short call first finds one that
+    /// answers.
+    pub async fn read_much(&self, ranges: Vec<Operation>) -> Result<Outcome> {
+        self.transact(Transaction::default()).await?;
+        self.transact_for(Transaction { success: ranges, ..Transaction::default() }, Length::Any).await
+    }
+
+    async fn transact_for(&self, mut transaction: Transaction, length: Length) -> Result<Outcome> {
         let [last, key] = ["last", "key"].map(|name| self.key(name));
         if self.is_recorded {
             transaction.compare.push(Compare::text(&key, Relation::Equal, self.fingerprint.clone()));
@@ -102,7 +117,7 @@ impl Home {
         for branch in [&mut transaction.success, &mut transaction.failure] {
             branch.extend([Operation::get(&last), Operation::get(&key)]);
         }
-        let outcome = self.transact_unchecked(transaction).await?;
+        let outcome = self.transact_unchecked(transaction, length).await?;
         if outcome.value(&key).map_or(self.is_recorded, |key| key != self.fingerprint) {
             return Err(crate::guard::key_replaced(self.etcd.place()));
         }
@@ -110,8 +125,8 @@ impl Home {
     }
 
     /// It must read the key `last`.
-    async fn transact_unchecked(&self, transaction: Transaction) -> Result<Outcome> {
-        let outcome = self.etcd.transact_finding(&self.key("last"), transaction).await;
+    async fn transact_unchecked(&self, transaction: Transaction, length: Length) -> Result<Outcome> {
+        let outcome = self.etcd.transact_finding(&self.key("last"), transaction, length).await;
         if outcome.as_ref().is_err_and(Error::is_full) {
             self.etcd.make_room();
         }

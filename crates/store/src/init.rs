@@ -66,7 +66,7 @@ impl Site {
         let has_left_etcd = !etcd.is_empty() && !etcd.iter().any(|url| found.descriptor.etcd.contains(url));
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
             let is_restored = matches!(options.adoption, Some(Adoption::Restored(_)));
-            let is_beside = is_restored && has_left_etcd && !self.is_original(&root, &found).await?;
+            let is_beside = is_restored && has_left_etcd && !self.is_in_place(&root, &found).await?;
             found = self.rewrite(&root, found, options.adoption, is_beside).await?;
         }
         if let Root::Directory(path) = root.clone() {
@@ -141,9 +141,15 @@ impl Site {
         self.save(root, fresh, Save::IfAbsent).await
     }
 
-    /// Whether this is known to be the very store that its etcd has recorded.
-    async fn is_original(&self, root: &Root, found: &Found) -> Result<bool> {
+    /// Whether this is known to be where its etcd has recorded the store, or else to be that very store.
+    async fn is_in_place(&self, root: &Root, found: &Found) -> Result<bool> {
         let (mut objects, mut found) = (self.objects_of(root, found).await?, found.clone());
+        if let Some(Marks { home, .. }) = self.marks(&mut objects, &mut found, Claim::Disregard).await?
+            && home.location.as_ref() == Some(&found.place.location)
+            && self.is_on_known_server(&home).await?
+        {
+            return Ok(true);
+        }
         match self.marks(&mut objects, &mut found, Claim::None).await {
             Err(error) if error.is_transient() => Err(error),
             opened => Ok(opened.is_ok() && found.read_only.is_none()),

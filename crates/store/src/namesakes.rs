@@ -44,8 +44,7 @@ impl Site {
             Location::S3 { .. } => s3::endpoints(&self.settings)?,
             _ => off_thread(&self.location, move || Ok(Vec::from_iter(place.file_system()))).await?,
         };
-        // '0' is the byte after '/'.
-        let (start, end) = (home.key("gateways/"), home.key("gateways0"));
+        let (start, end) = gateways(home);
         let run = |success| home.transact(Transaction { success, ..Transaction::default() });
         if claim == Claim::Disregard {
             return Ok(None);
@@ -103,6 +102,15 @@ impl Site {
         Ok(None)
     }
 
+    /// False for a bucket that is reached at none of the listed addresses, since its name says nothing of its server.
+    pub async fn is_on_known_server(&self, home: &Home) -> Result<bool> {
+        let Location::S3 { .. } = self.location else { return Ok(true) };
+        let ((start, end), own) = (gateways(home), s3::endpoints(&self.settings)?);
+        let success = vec![Operation::range(&start, &end)];
+        let listed = home.transact(Transaction { success, ..Transaction::default() }).await?;
+        Ok(own.iter().any(|url| listed.value(&format!("{start}{url}")).is_some()))
+    }
+
     /// Whether a new address leads to the same store as the known ones, if that can be told.
     async fn prove(
         &self,
@@ -157,6 +165,12 @@ impl Site {
         site.settings.0.insert(s3::ENDPOINTS.into(), urls.join(","));
         site
     }
+}
+
+/// The range of the keys that list the addresses.
+fn gateways(home: &Home) -> (String, String) {
+    // '0' is the byte after '/'.
+    (home.key("gateways/"), home.key("gateways0"))
 }
 
 /// Whether an object that is put in one shows in the other. `None` if none can be put.

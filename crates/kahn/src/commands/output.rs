@@ -80,6 +80,7 @@ pub struct Cat {
 impl Cat {
     pub async fn run(self) -> Result<()> {
         let mut client = self.job.open().await?;
+        client.mark_sight_before_output();
         let job = client.job(&self.job.name)?;
         let selection = self.range.of(Selection::named(job, &[&self.sink])?, job);
         if selection.sinks.len() > 1 {
@@ -91,7 +92,6 @@ impl Cat {
         if let Some((_, place)) = written_elsewhere(&client, job, &selection).await?.pop_first() {
             return Err(bad_input(format!("{place}; read that file")));
         }
-        client.store().mark_sight().await;
         let mut output = Output::open()?;
         output.widen_pipe();
         let write = |_, bytes: &[u8]| output.write(bytes);

@@ -10,8 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, Once};
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::future::join_all;
+use http_body_util::BodyExt;
 use messages::{Compaction, Login, Session, WatchReply, WatchRequest};
 pub use messages::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use percent_encoding::percent_decode;
@@ -27,6 +28,10 @@ const TIMEOUTS: Timeouts = Timeouts {
     kind: Some(("etcd", 0)),
     ..Timeouts::fixed(Duration::from_millis(500), Duration::from_secs(5))
 };
+/// A second reply would only share the link with the first. A member that falls silent is given up much sooner.
+const LONG_TIMEOUTS: Timeouts = Timeouts::fixed(Duration::from_secs(3600), Duration::from_secs(3600));
+/// A member is silent until these are done.
+const SLOW_METHODS: [&str; 2] = ["KV/Compact", "Maintenance/Defragment"];
 const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS: tls::Service = tls::Service {
     authorities: "KAHN_ETCD_CA",
@@ -42,6 +47,14 @@ const INVALID_ARGUMENT: &[u8] = b"3";
 const PERMISSION_DENIED: &[u8] = b"7";
 const RESOURCE_EXHAUSTED: &[u8] = b"8";
 const OUT_OF_RANGE: &[u8] = b"11";
+
+/// How long a reply may be.
+#[derive(Clone, Copy)]
+pub enum Length {
+    Short,
+    /// It is waited for while it keeps coming.
+    Any,
+}
 
 pub struct Client {
     http: http::Clients,
@@ -92,7 +105,12 @@ impl Client {
 
     /// As [`Client::transact`], but passes over a member whose answer lacks this key, since its address may lead to
     /// another etcd. Returns `None` if all lack it.
-    pub async fn transact_finding(&self, key: &str, transaction: Transaction) -> Result<Option<Outcome>> {
+    pub async fn transact_finding(
+        &self,
+        key: &str,
+        transaction: Transaction,
+        length: Length,
+    ) -> Result<Option<Outcome>> {
         let (body, strangers) = (encode(&transaction), Mutex::new(HashSet::new()));
         let (transaction, body, strangers) = (&transaction, &body, &strangers);
         let attempt = |member| async move {
@@ -107,8 +125,12 @@ impl Client {
                 false => Err(Error::unavailable(format!("etcd at {}", member.url), NO_LOG)),
             }
         };
+        let timeouts = match length {
+            Length::Short => TIMEOUTS,
+            Length::Any => LONG_TIMEOUTS,
+        };
         self.members
-            .call(&self.place, TIMEOUTS, attempt)
+            .call(&self.place, timeouts, attempt)
             .await
             .inspect(|_| self.has_worked.store(true, Relaxed))
     }
@@ -217,17 +239,24 @@ impl Client {
         let unreachable =
             |error: reqwest::Error| Error::caused_by(Kind::Unavailable, &place, &error.without_url());
         let request = self.request(member, method, body, token);
-        let response =
-            request.send().await.and_then(reqwest::Response::error_for_status).map_err(unreachable)?;
+        let silence = if SLOW_METHODS.contains(&method) { LONG_TIMEOUTS } else { TIMEOUTS }.give_up;
+        let silent = |_| Error::unavailable(&place, format!("no answer in {silence:.0?}"));
+        let response = timeout(silence, request.send()).await.map_err(silent)?;
+        let response = response.and_then(reqwest::Response::error_for_status).map_err(unreachable)?;
         // A failed call has its status among the headers, or else (over TLS) in trailers after an empty body.
-        let (head, body) = ::http::Response::from(response).into_parts();
-        let body = http_body_util::BodyExt::collect(body).await.map_err(unreachable)?;
-        let trailers = body.trailers().unwrap_or(&head.headers);
+        let (head, mut body) = ::http::Response::from(response).into_parts();
+        let (mut received, mut trailers) = (BytesMut::new(), head.headers);
+        while let Some(frame) = timeout(silence, body.frame()).await.map_err(silent)? {
+            match frame.map_err(unreachable)?.into_data() {
+                Ok(data) => received.extend_from_slice(&data),
+                Err(frame) => trailers = frame.into_trailers().unwrap_or(trailers),
+            }
+        }
         let field = |name| trailers.get(name).map_or(&[][..], |value| value.as_bytes());
         let message = percent_decode(field("grpc-message")).decode_utf8_lossy();
         let kind = match field("grpc-status") {
             b"0" => {
-                let frame = body.to_bytes();
+                let frame = received.freeze();
                 let message = frame.slice(PREFIX_BYTES.min(frame.len())..);
                 return Reply::decode(message).map_err(|error| Error::unavailable(&place, error));
             }

@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
@@ -35,6 +36,8 @@ const MOST_ADDITIONS: usize = 64;
 const LEAST_ADDED_BYTES: usize = 1 << 20;
 /// A read of the logs is followed by a rest of this many times its length, which spares etcd.
 const REST: u32 = 4;
+/// A read that takes longer is held up by the link, and not by etcd.
+const LONGEST_WORK: Duration = Duration::from_secs(5);
 /// etcd takes 128 operations and 1.5 MiB in a transaction, unless it is told otherwise.
 const PUTS_AT_ONCE: usize = 64;
 const BYTES_AT_ONCE: usize = 4 * PIECE_BYTES;
@@ -91,7 +94,7 @@ impl Copies {
         let (copies, bytes) = made.allowance;
         let (read_at, since) = (Instant::now(), if copies.min(bytes) > 0 { made.revision } else { 0 });
         let found = self.read_logs(since).await?;
-        made.rests_until = Some(Instant::now() + read_at.elapsed() * REST);
+        made.rests_until = Some(Instant::now() + read_at.elapsed().min(LONGEST_WORK) * REST);
         let (index, revision) = (self.index_in(found.value(&self.home.key("last")))?, found.revision());
         let name = [index, revision as u64, since as u64].map(padded).join("-");
         let payload = Bytes::from(found.encode_to_vec());
@@ -116,7 +119,7 @@ impl Copies {
     async fn read_logs(&self, since: i64) -> Result<Outcome> {
         let (all, fleeting) = (self.home.key(""), self.home.key(&format!("{NAMED_LOGS}/{FLEETING_LOGS}")));
         // '0' is the byte after '/'.
-        let success = vec![
+        let ranges = vec![
             Operation::range_since(&all, &format!("{fleeting}/"), since),
             Operation::range_since(
                 &format!("{fleeting}0"),
@@ -124,7 +127,7 @@ impl Copies {
                 since,
             ),
         ];
-        self.home.transact(Transaction { success, ..Transaction::default() }).await
+        self.home.read_much(ranges).await
     }
 
     fn index_in(&self, value: Option<Bytes>) -> Result<u64> {

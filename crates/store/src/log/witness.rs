@@ -74,11 +74,13 @@ impl Witness {
         });
     }
 
-    /// Whether both sides have a count back that a higher one had replaced.
+    /// Whether both sides have a count back that a higher one had replaced, and the note has gone back with it. A backup
+    /// that was copied over an earlier one has that one's count too, but its own note.
     pub fn has_an_earlier_count(&self) -> Result<bool> {
         let counts = |folder: &Path| Result::<_>::Ok(optional(indexes(folder))?.unwrap_or_default());
         let (begun, found) = (counts(&self.begun)?, counts(&self.objects.join(MARKS))?);
-        Ok(found.iter().any(|count| begun.contains(count) && found.iter().any(|other| other > count)))
+        let replaced = self.noted.get()..found.iter().copied().max().unwrap_or(0);
+        Ok(found.iter().any(|count| begun.contains(count) && replaced.contains(count)))
     }
 
     /// Takes the objects to belong to the log, whichever is older.
