@@ -28,6 +28,14 @@ impl Waiting {
         self.started.checked_sub(Self::WENT_ROUND).unwrap_or(inputs)..inputs
     }
 
+    /// Earlier builds left no mark. But in the first round, those that are put back are in order and have no turn.
+    #[inline(always)]
+    fn has_gone_round_unmarked(&self, turn: &Option<Turn>, inputs: usize) -> bool {
+        self.started < inputs
+            && (self.again.front() > self.again.back()
+                || turn.as_ref().is_some_and(|turn| turn.port != self.started))
+    }
+
     /// Gives them their turns after the highest of the others.
     #[cold]
     fn admit(&mut self, inputs: usize) {
@@ -84,9 +92,10 @@ impl Kind for Gather {
     }
 
     #[inline(always)]
-    fn read(&self, (waiting, _): &Self::State, reads: &mut Reads) -> Read<Self::Input> {
+    fn read(&self, (waiting, turn): &Self::State, reads: &mut Reads) -> Read<Self::Input> {
         let inputs = reads.input_count();
-        let Some(port) = waiting.first(inputs).or_else(|| waiting.added(inputs).next()) else {
+        let known = if waiting.has_gone_round_unmarked(turn, inputs) { waiting.started } else { inputs };
+        let Some(port) = waiting.first(known).or_else(|| waiting.added(inputs).next()) else {
             return reads.end();
         };
         Ok((port, reads.read_or_none(Self::IN.nth(port))?, inputs))
@@ -100,6 +109,9 @@ impl Kind for Gather {
         writes: &mut Writes,
     ) -> Result<()> {
         let (waiting, turn) = state;
+        if waiting.has_gone_round_unmarked(turn, inputs) {
+            waiting.started += Waiting::WENT_ROUND;
+        }
         if !waiting.added(inputs).is_empty() {
             waiting.admit(inputs);
         }

@@ -22,6 +22,8 @@ class Feeder:
         self._written = [offset]
         # The second is how far this feeder's own bytes are durable, or have been found to be the stream's.
         self._durable = self._accepted = -1
+        # Those from there to here have been read, but cannot be compared yet.
+        self._read = -1
         self._has_exited = self._is_abandoned = self._is_closed = False
         self._owner = os.getpid()
         self._news = threading.Condition()
@@ -65,10 +67,15 @@ class Feeder:
     def flush(self, timeout: float | None = None) -> int:
         """Waits until all that was written is durable, and returns `durable`."""
         with self._news:
-            if not self._news.wait_for(lambda: self._accepted >= self.position or self._has_exited, timeout):
+            if not self._news.wait_for(lambda: self._read >= self.position or self._has_exited, timeout):
                 raise TimeoutError(
                     f"{self._accepted} of {self.position} bytes were durable after {timeout} s"
                 )
+        if self._accepted < self.position <= self._read and not self._has_exited:
+            raise BadInput(
+                f"the source has freed the bytes from {self._accepted} on, so it is not yet known whether these are "
+                f"the same; write on before you flush, or to add to the stream, feed with offset={self._durable}"
+            )
         if self._accepted < self.position:
             self._raise_cause()
         return self._durable
@@ -111,7 +118,7 @@ class Feeder:
         with io.BufferedReader(self._command.output) as lines:
             for line in lines:
                 with self._news:
-                    self._durable, self._accepted = map(int, line.split())
+                    self._durable, self._accepted, self._read = map(int, line.split())
                     self._news.notify_all()
         with self._news:
             self._has_exited = True

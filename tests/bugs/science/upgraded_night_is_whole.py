@@ -45,6 +45,8 @@ with folder() as here:
         change["processes"]: change["at"] for change in last["changes"] if "upgraded" in change["values"]
     }
     print("upgraded at", changes)
+    # It lags behind the others, and none of these sinks depends on it.
+    del changes["sifter"]
     seam = min(at if stage == "solver_*" else at // INTEGRATION for stage, at in changes.items())
     faults = []
     for name in ["gains", "gain_quality", *(f"visibilities_{channel}" for channel in range(0, CHANNELS, 8))]:

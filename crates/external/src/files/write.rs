@@ -88,7 +88,19 @@ impl WriteFile {
 
     fn open_output(&self, progress: &Progress) -> Result<Output> {
         let real_path = kahn_network::real_path(&self.path);
-        let earlier = Label::of(&real_path)?.filter(|label| label.run.job == self.run.job);
+        let earlier = match Label::of(&real_path)? {
+            Some(other) if other.run.job != self.run.job => {
+                // With no store it is a trial, in which each restore is a job of its own.
+                ensure!(
+                    progress.has_only_compared() || self.run.store.is_empty(),
+                    "another job has taken it over; put back what this job has written and delete {}, or start the \
+                     job again after `kahn rm`",
+                    other.path().display()
+                );
+                None
+            }
+            own => own,
+        };
         if let Some(label) = &earlier
             && let Some(other) = label.run.store.first()
         {
@@ -104,7 +116,13 @@ impl WriteFile {
             return Err(anyhow::anyhow!("{cause} {label}").context(Temporary));
         }
         let is_new = earlier.is_none() && progress.has_only_compared();
-        if is_new && self.run.is_inherited && !self.run.is_restored && !self.path.try_exists()? {
+        // The first format had no labels, so nothing would show that the original writes it.
+        let may_have_no_label = matches!(progress.tail, Tail::Unknown | Tail::UnknownOfFirstFormat);
+        let is_unclaimed = earlier.is_none() && may_have_no_label && !(is_new && self.replace);
+        if self.run.is_inherited
+            && !self.run.is_restored
+            && (is_unclaimed || is_new && !self.path.try_exists()?)
+        {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored`";
             return Err(anyhow::anyhow!(cause).context(Temporary));

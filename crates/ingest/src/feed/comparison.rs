@@ -130,6 +130,11 @@ impl<'a> Comparison<'a> {
         Ok(())
     }
 
+    /// From where on the input would be refused as unknown, if it ended here.
+    pub fn undecided_from(&self) -> Option<u64> {
+        self.check_end().is_err().then_some(self.matched)
+    }
+
     fn differs(&self, how: String) -> anyhow::Error {
         self.refusal(format!("the input differs from the source's stream {how}"))
     }

@@ -3,6 +3,7 @@
 mod comparison;
 mod demand;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -38,14 +39,15 @@ pub struct Feed {
 
 impl Feed {
     /// Returns once all of the input is durable. Reports the source's progress at the start and as it advances, with
-    /// the offset up to which this input is durable or has been found to be the stream's.
+    /// the part of this input that is undecided: all before it is durable or has been found to be the stream's, and it
+    /// can be compared only once the rest of its freed stretch has come.
     pub async fn run(
         self,
         journal: &Journal,
         folder: &str,
         source: &str,
         input: impl AsyncRead + Unpin,
-        acknowledge: impl FnMut(Progress, u64),
+        acknowledge: impl FnMut(Progress, Range<u64>),
     ) -> Result<()> {
         self.run_for(&Everything, journal, (folder, source), input, acknowledge).await
     }
@@ -57,7 +59,7 @@ impl Feed {
         journal: &Journal,
         (folder, source): (&str, &str),
         mut input: impl AsyncRead + Unpin,
-        mut acknowledge: impl FnMut(Progress, u64),
+        mut acknowledge: impl FnMut(Progress, Range<u64>),
     ) -> Result<()> {
         let names = [source.to_owned()];
         let seat = journal.troubles.persist(|| journal.seat(folder, &names)).await?[0];
@@ -74,15 +76,15 @@ impl Feed {
         };
         let acknowledged = confirmed().await?;
         let mut marked = 0;
-        let mut tell = async |acknowledged: Progress, accepted| {
+        let mut tell = async |acknowledged: Progress, undecided| {
             if self.acks && acknowledged.durable > marked {
                 journal.troubles.persist(|| async { Ok(journal.store.mark_logs().await?) }).await?;
                 marked = acknowledged.durable;
             }
-            acknowledge(acknowledged, accepted);
+            acknowledge(acknowledged, undecided);
             anyhow::Ok(())
         };
-        let (committed, mut news) = watch::channel((acknowledged, 0));
+        let (committed, mut news) = watch::channel((acknowledged, 0..0));
 
         let (uploading, mut uploads) = mpsc::channel(UPLOADS_AT_ONCE - 1);
         let upload = async {
@@ -120,8 +122,9 @@ impl Feed {
                     staged = writer.stage(vec![piece(offset, Content::Bytes(bytes.clone()))]).await?;
                 }
                 // Another feeder may commit some of these offsets meanwhile.
-                loop {
+                let undecided_from = loop {
                     let compared = comparison.compare(offset, &bytes).await?;
+                    let undecided_from = comparison.undecided_from().filter(|_| compared == end);
                     if is_last && end == given {
                         comparison.check_end()?;
                     }
@@ -131,22 +134,23 @@ impl Feed {
                         })
                         .await?
                     {
-                        break;
+                        break undecided_from;
                     }
-                }
+                };
                 let acknowledged = confirmed().await?;
                 let accepted = end.min(acknowledged.durable);
-                committed.send_replace((acknowledged, accepted));
+                committed.send_replace((acknowledged, undecided_from.unwrap_or(end).min(accepted)..accepted));
                 ensure!(accepted == given, Unwanted(accepted));
             }
             Ok(())
         };
         // Commits don't wait for this, and one that fails lets it finish.
         let tell_news = async {
-            tell(acknowledged, self.offset.min(acknowledged.durable)).await?;
+            let start = self.offset.min(acknowledged.durable);
+            tell(acknowledged, start..start).await?;
             while news.changed().await.is_ok() {
-                let (acknowledged, accepted) = *news.borrow_and_update();
-                tell(acknowledged, accepted).await?;
+                let (acknowledged, undecided) = news.borrow_and_update().clone();
+                tell(acknowledged, undecided).await?;
             }
             anyhow::Ok(())
         };

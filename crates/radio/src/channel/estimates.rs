@@ -380,6 +380,17 @@ mod tests {
         estimates.solutions()
     }
 
+    #[test]
+    fn the_fourth_version_keeps_nothing_that_its_stored_states_lack() {
+        let mut estimates = Estimates { lags: Some(fourth::Lags::default()), ..Estimates::default() };
+        for _ in 0..3 {
+            let fits = fits(|_, fit| Some(Fit { excess: Excess { growth: 0.01, ..fit.excess }, ..fit }));
+            estimates.pass(fits.iter().map(Option::is_some), 10.0);
+            estimates.take_in(fits, 10.0);
+        }
+        assert!(estimates.antennas.iter().all(|it| it.is_known() && it.excess.growth == 0.0));
+    }
+
     fn assert_unchanged(solutions: &[Solution]) {
         for (solution, gain) in solutions.iter().zip(GAINS) {
             assert!((solution.gain - gain).norm() < 0.01 && solution.quality.weight == 1, "{solutions:?}");

@@ -1,6 +1,7 @@
 use std::ops::Range;
 
 use kahn_dsp::beamform::POWERS;
+use kahn_process::earlier::Version;
 use kahn_process::prelude::*;
 
 use super::{Boxcar, Grid, Search};
@@ -32,17 +33,31 @@ pub const EVENTS: In<Boxcar> = In::new(0, "beam");
 pub const VERDICTS: Out = Out::new(0, "verdicts");
 pub const CANDIDATES: Out<Candidate> = Out::new(1, "candidates");
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Sifting {
+#[derive(Serialize, Deserialize)]
+pub struct Sifting<O = (Open, Span)> {
     blocks_read: u64,
     verdicts_given: u64,
-    open: Vec<Open>,
+    open: Vec<O>,
     /// For each block from the next verdict's on, whether a pulse has claimed it.
     claimed: Vec<bool>,
 }
 
+impl<O> Default for Sifting<O> {
+    fn default() -> Self {
+        Self { blocks_read: 0, verdicts_given: 0, open: Vec::new(), claimed: Vec::new() }
+    }
+}
+
+/// The [`middle`] of a candidate's first event, and of its last.
+type Span = [i64; 2];
+
+/// Twice the time at the middle of the band, where a fit errs least.
+fn middle(boxcar: Boxcar) -> i64 {
+    boxcar.start + boxcar.end() + i64::from(boxcar.sweep)
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Open {
+pub struct Open {
     strongest: Boxcar,
     beam: u16,
     first_block: u64,
@@ -73,41 +88,84 @@ impl Sifter {
     }
 
     /// Whether an event is a candidate's own: seen in another beam, or an echo, or more of the same interference.
-    fn takes(&self, open: &Open, event: Boxcar, beam: u16) -> bool {
+    fn takes(&self, (open, [first, last]): &(Open, Span), event: Boxcar, beam: u16) -> bool {
         let known = open.strongest;
         let reach = i64::from(known.width + event.width) + 4;
-        // Twice the time at the middle of the band, where a fit errs least.
-        let middle = |boxcar: Boxcar| boxcar.start + boxcar.end() + i64::from(boxcar.sweep);
+        let gap = (2.0 * self.search.echo_gap / self.band.power_seconds()) as i64;
+        let is_echo = self.search.echo_gap > 0.0
+            && (first.saturating_sub(gap)..=last.saturating_add(gap)).contains(&middle(event));
         let is_simultaneous = (middle(known) - middle(event)).abs() <= reach;
         match (known.is_pulse(), event.is_pulse()) {
             _ if open.is_logged && event.snr > known.snr => false,
             (true, true) => {
                 i64::from(known.sweep - event.sweep).abs() <= 2 * reach
-                    && (self.search.echo_gap > 0.0 || is_simultaneous && beam != open.beam)
+                    && (is_echo || is_simultaneous && beam != open.beam)
             }
             (false, false) => is_simultaneous,
             _ => false,
         }
     }
 
-    fn take_in(&self, state: &mut Sifting, beams: &[Token<Boxcar>]) {
+    fn take_in(&self, state: &mut Sifting, beams: &[Token<Boxcar>], span_of: fn(Boxcar) -> Span) {
         let of_beam =
             |(beam, events): (u16, &Token<Boxcar>)| events.iter().map(|&event| (beam, event)).collect();
         let mut events = (0..).zip(beams).map(of_beam).collect::<Vec<Vec<_>>>().concat();
         events.sort_by(|(_, one), (_, other)| other.snr.total_cmp(&one.snr));
         let block = state.blocks_read;
         for (beam, event) in events {
-            if let Some(open) = state.open.iter_mut().find(|open| self.takes(open, event, beam)) {
+            if let Some((open, [first, last])) =
+                state.open.iter_mut().find(|open| self.takes(open, event, beam))
+            {
+                (*first, *last) = (middle(event).min(*first), middle(event).max(*last));
                 open.last_block = block;
                 if event.snr > open.strongest.snr {
                     (open.strongest, open.beam) = (event, beam);
                 }
             } else if state.open.len() < MOST_OPEN {
                 let (first_block, last_block) = (block, block);
-                state.open.push(Open { strongest: event, beam, first_block, last_block, is_logged: false });
+                let open = Open { strongest: event, beam, first_block, last_block, is_logged: false };
+                state.open.push((open, span_of(event)));
             }
         }
         state.blocks_read += 1;
+    }
+
+    fn sift(
+        &self,
+        state: &mut Sifting,
+        beams: <Self as Kind>::Input,
+        writes: &mut Writes,
+        span_of: fn(Boxcar) -> Span,
+    ) {
+        beams.iter().for_each(|beams| self.take_in(state, beams, span_of));
+        let Sifting { blocks_read, verdicts_given, open, claimed } = state;
+        let slack = slack_blocks(&self.grid);
+        let quiet = slack.max((self.search.echo_gap / self.band.block_seconds()).ceil() as u64);
+        let is_over = |open: &Open| beams.is_none() || *blocks_read - open.last_block > quiet;
+
+        open.sort_by_key(|(open, _)| open.strongest.start);
+        for open in open.iter_mut().map(|(open, _)| open).filter(|open| !open.is_logged) {
+            let taken = shortest_verdict(&self.grid) + *blocks_read - 1 - open.first_block;
+            if is_over(open) || taken >= self.longest_verdict(&self.grid) {
+                open.is_logged = true;
+                writes.write(CANDIDATES, single(self.candidate(open, taken)));
+                let dump = if open.strongest.is_pulse() { self.dump(open.strongest) } else { 0..0 };
+                let [first, end] =
+                    [dump.start, dump.end].map(|block| block.saturating_sub(*verdicts_given) as usize);
+                claimed.resize(claimed.len().max(end), false);
+                claimed[first..end].fill(true);
+            }
+        }
+        open.retain(|(open, _)| !is_over(open));
+
+        let undecided =
+            open.iter().map(|(open, _)| open).filter(|open| open.strongest.is_pulse() && !open.is_logged);
+        let earliest = undecided.map(|open| open.first_block).fold(*blocks_read, u64::min);
+        let decided = if beams.is_some() { earliest.saturating_sub(slack) } else { *blocks_read };
+        let count = decided.saturating_sub(*verdicts_given) as usize;
+        claimed.resize(claimed.len().max(count), false);
+        claimed.drain(..count).for_each(|is_dumped| writes.write(VERDICTS, single(u8::from(is_dumped))));
+        *verdicts_given += count as u64;
     }
 
     fn candidate(&self, open: &Open, verdict_blocks: u64) -> Candidate {
@@ -144,7 +202,7 @@ fn block_of(time: i64) -> u64 {
 impl Kind for Sifter {
     const NAME: &str = "sifter";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type State = Sifting;
     /// `None` once the inputs have ended, which closes every candidate.
     type Input = Option<Vec<Token<Boxcar>>>;
@@ -178,34 +236,34 @@ impl Kind for Sifter {
     }
 
     fn fire(&mut self, state: &mut Sifting, beams: Self::Input, writes: &mut Writes) -> Result<()> {
-        beams.iter().for_each(|beams| self.take_in(state, beams));
-        let Sifting { blocks_read, verdicts_given, open, claimed } = state;
-        let slack = slack_blocks(&self.grid);
-        let quiet = slack.max((self.search.echo_gap / self.band.block_seconds()).ceil() as u64);
-        let is_over = |open: &Open| beams.is_none() || *blocks_read - open.last_block > quiet;
+        self.sift(state, beams, writes, |event| [middle(event); 2]);
+        Ok(())
+    }
+}
 
-        open.sort_by_key(|open| open.strongest.start);
-        for open in open.iter_mut().filter(|open| !open.is_logged) {
-            let taken = shortest_verdict(&self.grid) + *blocks_read - 1 - open.first_block;
-            if is_over(open) || taken >= self.longest_verdict(&self.grid) {
-                open.is_logged = true;
-                writes.write(CANDIDATES, single(self.candidate(open, taken)));
-                let dump = if open.strongest.is_pulse() { self.dump(open.strongest) } else { 0..0 };
-                let [first, end] =
-                    [dump.start, dump.end].map(|block| block.saturating_sub(*verdicts_given) as usize);
-                claimed.resize(claimed.len().max(end), false);
-                claimed[first..end].fill(true);
-            }
-        }
-        open.retain(|open| !is_over(open));
+/// Version 2 took any pulse of an open candidate's sweep for its echo.
+pub struct Sifter2;
 
-        let undecided = open.iter().filter(|open| open.strongest.is_pulse() && !open.is_logged);
-        let earliest = undecided.map(|open| open.first_block).fold(*blocks_read, u64::min);
-        let decided = if beams.is_some() { earliest.saturating_sub(slack) } else { *blocks_read };
-        let count = decided.saturating_sub(*verdicts_given) as usize;
-        claimed.resize(claimed.len().max(count), false);
-        claimed.drain(..count).for_each(|is_dumped| writes.write(VERDICTS, single(u8::from(is_dumped))));
-        *verdicts_given += count as u64;
+const ALWAYS: Span = [i64::MIN, i64::MAX];
+
+impl Version for Sifter2 {
+    type Kind = Sifter;
+    const NAME: &str = "sifter@2";
+    type Stored = Sifting<Open>;
+    type Rest = ();
+
+    fn convert(Sifting { blocks_read, verdicts_given, open, claimed }: Sifting<Open>) -> (Sifting, ()) {
+        let open = open.into_iter().map(|open| (open, ALWAYS)).collect();
+        (Sifting { blocks_read, verdicts_given, open, claimed }, ())
+    }
+
+    fn fire(
+        sifter: &mut Sifter,
+        (state, _): (&mut Sifting, &mut ()),
+        beams: <Sifter as Kind>::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        sifter.sift(state, beams, writes, |_| ALWAYS);
         Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! `feed`: journalling standard input, or what a program writes.
 
 use std::ffi::OsString;
+use std::ops::Range;
 use std::process::Stdio;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -30,7 +31,8 @@ pub struct Feed {
     /// Print how many of the stream's bytes are durable, at the start and whenever that grows
     #[arg(long)]
     acks: bool,
-    /// With each of those, print the offset up to which this input is durable or has been found to be the stream's
+    /// With each of those, print the offset up to which this input is durable or has been found to be the stream's, and
+    /// that up to which it cannot be compared yet
     #[arg(long, hide = true, requires = "acks")]
     accepted: bool,
     /// Don't end the stream at the end of the input
@@ -49,14 +51,14 @@ impl Feed {
         check_source(job, source)?;
         let folder = job.submission.folder.clone();
         let (mut output, mut acknowledged, mut has_gaps) = (Output::open()?, None, false);
-        let acknowledge = |Progress { durable, gap_bytes, .. }, accepted: u64| {
+        let acknowledge = |Progress { durable, gap_bytes, .. }, Range { start, end }: Range<u64>| {
             has_gaps = gap_bytes > 0;
             if acknowledged.is_none() && durable > self.offset {
                 note(format!(
                     "`{source}` has {durable} bytes, so input up to there is skipped; new input needs --offset {durable}"
                 ));
             }
-            let line = if self.accepted { format!("{durable} {accepted}") } else { durable.to_string() };
+            let line = if self.accepted { format!("{durable} {start} {end}") } else { durable.to_string() };
             if acknowledged.replace(line.clone()).as_ref() != Some(&line) && self.acks {
                 // Samples matter more than whoever was listening.
                 output.line(line).ok();
@@ -99,7 +101,7 @@ impl Feed {
         demand: &JobDemand<'_>,
         journal: &Journal,
         folder: &str,
-        acknowledge: impl FnMut(Progress, u64),
+        acknowledge: impl FnMut(Progress, Range<u64>),
     ) -> Result<()> {
         let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open, acks: self.acks };
         let stream = (folder, self.source.as_str());

@@ -74,12 +74,13 @@ impl Lags {
             *lag = [mean.re, mean.im, MEMORY * MEMORY * lag[2] + share * share * variance];
         }
         estimate.average(fit, seconds);
+        // A state that is converted has none, and must go on as one that has got there by itself.
+        estimate.excess.growth = 0.0;
     }
 
     pub(super) fn bias(&self, antenna: usize, estimate: &Estimate, shared: f32) -> f32 {
         let Lag([re, im, variance]) = self.0.get(antenna).copied().unwrap_or_default();
-        Excess { growth: 0.0, ..estimate.excess }.bias(shared)
-            + 4.0 * (re * re + im * im - 6.0 * variance).max(0.0)
+        estimate.excess.bias(shared) + 4.0 * (re * re + im * im - 6.0 * variance).max(0.0)
     }
 }
 
