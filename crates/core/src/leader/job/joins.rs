@@ -6,6 +6,8 @@
 //!
 //! Nothing can tell whether a join that ignores its input will ever use it, so that one join is given up on in the end. Only
 //! tokens that the generators have really made and lost count towards that, and never a wait for a clock, a link or a stage.
+//! A join is also given up on if it is stuck: its chain of waits, for input and for room, ends in a cycle, or at a full
+//! queue of one that is given up on, and no queue has grown to free it. Only joins are waited for, since the rest lose nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,17 +15,22 @@ use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::Standing;
 use kahn_protocol::ledger::Job;
+use kahn_protocol::limits::{PATH_TIMEOUT, STALL};
 use kahn_protocol::time::{SECOND, Time};
 
 use crate::leader::scope::Scope;
 
 /// A wait of this length is logged. Joins that pass their live input over for so long may want a generator to end first.
 const PATIENCE: Time = 5 * SECOND;
+/// By then a cut link has healed or ended the run, and a queue has grown if it can.
+const LONGEST_STUCK: Time = PATH_TIMEOUT + STALL;
 /// What a survey finds counts for no longer than this, however late it comes.
 const LONGEST_GAP: Time = SECOND / 2;
 
 pub(super) struct Joins {
-    /// The processes on the way from a live source to a join with a generator, upstream first.
+    /// The joins of live input with a generator.
+    joins: BTreeSet<ProcessId>,
+    /// The processes on the way from a live source to such a join, upstream first.
     order: Vec<ProcessId>,
     /// All that are upstream of such a join, since it may be waiting for any.
     watched: Vec<ProcessId>,
@@ -32,8 +39,10 @@ pub(super) struct Joins {
     arrived: BTreeMap<usize, Standing>,
     marks: BTreeMap<usize, Vec<u64>>,
     surveyed_at: Time,
-    /// For how long each has passed its input over, or has been held back by one that is given up on.
+    /// For how long each has passed its input over.
     passed_over: BTreeMap<ProcessId, Time>,
+    /// For how long each has been stuck without a break.
+    stuck: BTreeMap<ProcessId, Time>,
     /// When the wait is to be logged, unless it has been.
     tell_at: Option<Time>,
 }
@@ -47,12 +56,13 @@ struct Course {
     short: BTreeSet<ProcessId>,
     /// Those that have some of it before them or in their state, each with its channel.
     unused: BTreeMap<ProcessId, ChannelId>,
+    /// Those that are given up on, each with a channel whose input is left, or has yet to come.
+    forgone: BTreeMap<ProcessId, ChannelId>,
 }
 
-/// The processes that lead to a join of live input with a generator.
-fn before_joins(graph: &Graph) -> BTreeSet<ProcessId> {
+fn joins_with_generators(graph: &Graph) -> BTreeSet<ProcessId> {
     let [fed, generated] = [true, false].map(|is_live| graph.downstream_of(sources(graph, is_live)));
-    graph.upstream_of(fed.intersection(&generated).copied().filter(|&id| graph.process(id).inputs.len() > 1))
+    fed.intersection(&generated).copied().filter(|&id| graph.process(id).inputs.len() > 1).collect()
 }
 
 fn sources(graph: &Graph, is_live: bool) -> impl Iterator<Item = ProcessId> {
@@ -96,11 +106,22 @@ fn on_the_way(graph: &Graph, way: &BTreeSet<ProcessId>) -> Vec<ProcessId> {
     order.iter().chain(order.iter().filter(|id| again.contains(id))).copied().collect()
 }
 
+/// The channel on which a process waits for a token that is not on its way.
+fn unwritten_input(graph: &Graph, found: &Standings, id: ProcessId) -> Option<ChannelId> {
+    let port = found[&id].awaited_input?;
+    // A live source waits for its journal, which is no channel.
+    let input = *graph.process(id).inputs.get(port)?;
+    let (writer, from) = (&found[&graph.channel(input).writer], graph.channel(input).writer_port as usize);
+    (!writer.is_over && writer.written[from] < found[&id].asked[port]).then_some(input)
+}
+
 impl Joins {
     pub fn new(job: &Job, graph: &Graph, now: Time) -> Self {
-        let way = if job.submission.lockstep { BTreeSet::new() } else { before_joins(graph) };
-        let (last, arrived, marks, passed_over) = Default::default();
+        let joins = if job.submission.lockstep { BTreeSet::new() } else { joins_with_generators(graph) };
+        let way = graph.upstream_of(joins.iter().copied());
+        let (last, arrived, marks, passed_over, stuck) = Default::default();
         Self {
+            joins,
             order: on_the_way(graph, &way),
             watched: way.into_iter().collect(),
             last,
@@ -108,6 +129,7 @@ impl Joins {
             marks,
             surveyed_at: now,
             passed_over,
+            stuck,
             tell_at: Some(now + PATIENCE),
         }
     }
@@ -133,19 +155,26 @@ impl Joins {
         }
         let course = self.follow(graph, &found);
         let gap = LONGEST_GAP.min(now - std::mem::replace(&mut self.surveyed_at, now));
+        let stuck = course.short.iter().filter(|&&id| self.is_stuck(graph, &found, id));
+        self.stuck = stuck.map(|&id| (id, self.stuck.get(&id).unwrap_or(&0) + gap)).collect();
+        // Their input cannot come until they ask for it.
+        let behind_stuck = graph.downstream_of(self.stuck.keys().copied());
         for &id in &course.short {
-            if course.unused.contains_key(&id) && self.passes_over(graph, &found, &course, id)
-                || self.is_held_for_good(graph, &found, id)
+            if self.joins.contains(&id) && self.stuck.get(&id) >= Some(&LONGEST_STUCK) {
+                self.passed_over.insert(id, PATIENCE);
+            } else if (course.unused.contains_key(&id)
+                || behind_stuck.contains(&id) && self.joins.contains(&id))
+                && self.passes_over(graph, &found, &course, id)
             {
                 *self.passed_over.entry(id).or_default() += gap;
             }
         }
         self.last = found;
 
-        let is_through = course.short.is_empty();
+        let is_through = course.short.is_disjoint(&self.joins);
         let mut tell =
             |reader: ProcessId, cause| scope.record_stall(vec![graph.process(reader).name.clone()], cause);
-        for (&id, &channel) in course.unused.iter().filter(|_| is_through) {
+        for (&id, &channel) in course.forgone.iter().filter(|_| is_through) {
             let name = graph.channel_name(channel);
             tell(
                 id,
@@ -179,18 +208,12 @@ impl Joins {
         }
         let (mut reader, mut seen) = (id, BTreeSet::new());
         while seen.insert(reader) {
-            // A live source waits for its journal, which is no channel.
-            let inputs = &graph.process(reader).inputs;
-            let Some(port) = found[&reader].awaited_input.filter(|&port| port < inputs.len()) else {
+            let Some(channel) = unwritten_input(graph, found, reader).map(|input| graph.channel(input))
+            else {
                 return false;
             };
-            let channel = graph.channel(inputs[port]);
             let (old, new) = (&self.last[&channel.writer], &found[&channel.writer]);
-            let written = new.written[channel.writer_port as usize];
-            if new.is_over
-                || written >= found[&reader].asked[port]
-                || written != old.written[channel.writer_port as usize]
-            {
+            if new.written[channel.writer_port as usize] != old.written[channel.writer_port as usize] {
                 return false;
             } else if new.read != old.read || new.written != old.written {
                 // It may be working through live input of its own, unless that has to come from this process.
@@ -203,14 +226,26 @@ impl Joins {
         true
     }
 
-    /// Whether a process stands behind full queues that end at one that is given up on.
-    fn is_held_for_good(&self, graph: &Graph, found: &Standings, id: ProcessId) -> bool {
-        let reader = |writer: &ProcessId| {
-            let port = found.get(writer)?.full_output?;
-            Some(graph.channel(*graph.process(*writer).outputs.get(port)?).reader)
-        };
-        let mut readers = std::iter::successors(reader(&id), reader).take(found.len());
-        found[&id].written == self.last[&id].written && readers.any(|reader| self.is_given_up(reader))
+    /// Whether a chain of waits in which nothing has moved comes round, or ends at a full queue of one that is given up on.
+    fn is_stuck(&self, graph: &Graph, found: &Standings, mut id: ProcessId) -> bool {
+        let mut seen = BTreeSet::new();
+        while seen.insert(id) {
+            let (Some(own), Some(old)) = (found.get(&id), self.last.get(&id)) else { return false };
+            let process = graph.process(id);
+            if own.read != old.read || own.written != old.written {
+                return false;
+            } else if let Some(&output) = own.full_output.and_then(|port| process.outputs.get(port)) {
+                id = graph.channel(output).reader;
+                if self.is_given_up(id) {
+                    return true;
+                }
+            } else if let Some(channel) = unwritten_input(graph, found, id) {
+                id = graph.channel(channel).writer;
+            } else {
+                return false;
+            }
+        }
+        true
     }
 
     fn follow(&mut self, graph: &Graph, found: &Standings) -> Course {
@@ -221,7 +256,7 @@ impl Joins {
             // A zip comes round to every input.
             let mut is_taking = process.inputs.is_empty() && own.written != old.written
                 || process.kind == "zip" && own.read != old.read;
-            let (mut first_fed, mut unread) = (None, None);
+            let (mut first_fed, mut unread, mut to_come) = (None, None, None);
             for (port, &input) in process.inputs.iter().enumerate() {
                 let (writer, from) = (graph.channel(input).writer, graph.channel(input).writer_port as usize);
                 let Some(earlier) = before.get(&writer).filter(|_| !own.is_over) else { continue };
@@ -231,6 +266,7 @@ impl Joins {
                 };
                 let end = mark.unwrap_or(u64::MAX);
                 first_fed.get_or_insert(port);
+                to_come = to_come.or(mark.is_none().then_some(input));
                 has_arrived &= mark.is_some() && own.read[port] >= end;
                 has_come_back &= own.asked[port] > end.min(u64::MAX - 1);
                 is_taking |= own.read[port] != old.read[port] && old.read[port] < end;
@@ -248,8 +284,11 @@ impl Joins {
                 process.inputs.len() == 1 || ["gather", "select", "switch"].contains(&&*process.kind);
             let has_gone_on = has_arrived && (holds_none || process.kind == "zip" || has_come_back) && {
                 let then = self.arrived.entry(place).or_insert_with(|| own.clone());
+                // An input is read to its end as soon as its writer ends, with no firing.
+                let has_read_on =
+                    own.read.iter().zip(&then.read).any(|(&now, &then)| now != then && now < u64::MAX);
                 match &*process.kind {
-                    _ if holds_none => own.awaited_input.is_some() || own.read != then.read,
+                    _ if holds_none => own.awaited_input.is_some() || has_read_on,
                     // It comes for an input's next token only once it has written the last.
                     "merge" => true,
                     // It reads its inputs in order, and writes after the last.
@@ -269,7 +308,9 @@ impl Joins {
                 }
             }
             let held = first_fed.filter(|_| has_arrived && !holds_none).map(|port| process.inputs[port]);
-            if !has_gone_on && (is_given_up || !passed.contains(&place)) {
+            if !has_gone_on && is_given_up {
+                course.forgone.extend(unread.or(held).or(to_come).map(|channel| (id, channel)));
+            } else if !passed.contains(&place) {
                 course.unused.extend(unread.or(held).map(|channel| (id, channel)));
             }
         }
