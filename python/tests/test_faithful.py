@@ -346,3 +346,14 @@ def test_a_restored_table_is_looked_up_by_its_index():
     instance.state.table.add_index("key")
     instance.restore(instance.save())
     assert instance.state.table.loc[1]["gain"] == 2
+
+
+def test_a_record_array_is_numpys_own():
+    script = (
+        "import kahn, numpy as np\n"
+        "class Rows(kahn.Stage):\n"
+        "    out, rows = kahn.Out(np.float64, shape=1), np.ones(2, 'f8,i2').view(np.recarray)\n"
+        "    def fire(self, state): self.out.write(self.rows[1].f0)\n"
+        "print(kahn.Trial(Rows(), most_firings=1).run()['out'][0][0])"
+    )
+    assert subprocess.check_output([sys.executable, "-c", script], text=True) == "1.0\n"

@@ -57,6 +57,19 @@ pub(crate) fn in_form_of(old: &Network, kinds: &Kinds, new: &Network) -> Option<
     Some(network)
 }
 
+/// Gives each process that is unchanged the very parameters that it was stored with.
+pub(crate) fn spell_as(old: &Network, new: &mut Network, registry: &Registry) {
+    let stored: HashMap<_, _> = old.processes.iter().map(|it| ((&it.name, &it.kind), &it.params)).collect();
+    for process in &mut new.processes {
+        if let Some(&params) = stored.get(&(&process.name, &process.kind))
+            && *params != process.params
+            && registry.is_alike(&process.kind, params, &process.params)
+        {
+            process.params = params.clone();
+        }
+    }
+}
+
 /// Whether `old` is the observation `new`, without what has been added to every observation since.
 pub(crate) fn is_earlier_form(old: &Network, kinds: &Kinds, new: &Network) -> bool {
     in_form_of(old, kinds, new).is_some_and(|network| network.to_json() == old.to_json())

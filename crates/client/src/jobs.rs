@@ -8,7 +8,7 @@ use kahn_network::{ChannelSpec, Graph, GraphChannel, GraphProcess, Network, Proc
 use kahn_process::Registry;
 use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission};
 
-use crate::earlier::is_earlier_form;
+use crate::earlier::{is_earlier_form, spell_as};
 use crate::{Client, bad_input};
 
 impl Client {
@@ -93,6 +93,7 @@ impl Client {
         let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
         // It changes no output, and the job keeps its own.
         new.lockstep = old.lockstep;
+        spell_as(&old, &mut new, registry);
         let is_earlier = is_earlier_form(&old, &job.submission.kinds, &new);
         let own_graph = is_earlier.then(|| job.submission.resolve(&old, registry)).transpose()?;
         let graph = own_graph.as_ref().unwrap_or(graph);

@@ -19,7 +19,10 @@ pub use standard_error::Log;
 
 /// Adds them all.
 pub fn register(registry: &mut Registry) {
-    registry.add::<Python>().add_environment(python::ENVIRONMENT);
+    registry
+        .add::<Python>()
+        .add_environment(python::ENVIRONMENT)
+        .add_likeness(Python::NAME, python::is_alike);
     registry.add::<Command>().add::<ReadLines>().add::<ReadRecords>().add::<WriteFile>();
     for kind in [Command::NAME, ReadLines::NAME, ReadRecords::NAME, WriteFile::NAME] {
         registry.add_environment(Environment::plain(kind));

@@ -59,6 +59,9 @@ pub struct Yardstick {
 /// Makes a process's view from its parameters.
 type MakeView = fn(&Params) -> Result<Box<dyn View>>;
 
+/// Whether a stored process and a new one are the same, though their parameters are spelled differently.
+type Likeness = fn(&Params, &Params) -> bool;
+
 /// For a kind that uses a worker's programs or files, which only `kahn worker --allow-programs` has. A job runs only on workers that offer all that
 /// its processes need. Each is a short text, such as a package with its version.
 #[derive(Clone, Copy)]
@@ -87,6 +90,7 @@ impl Environment {
 pub struct Registry {
     kinds: BTreeMap<&'static str, KindEntry>,
     environments: BTreeMap<&'static str, Environment>,
+    likenesses: BTreeMap<&'static str, Likeness>,
     /// The names of the built-in kinds, once they are [marked](Registry::mark_built_in).
     built_in: Option<BTreeSet<&'static str>>,
     yardsticks: Vec<Yardstick>,
@@ -128,6 +132,7 @@ impl Registry {
         let other = self.kinds.insert(entry.name, entry);
         assert!(other.is_none_or(|other| other.is_trusted), "two kinds are called `{}`", entry.name);
         self.environments.remove(entry.name);
+        self.likenesses.remove(entry.name);
         self.built_in.iter_mut().for_each(|names| _ = names.remove(entry.name));
         self
     }
@@ -165,6 +170,17 @@ impl Registry {
     /// Whether a sink of this kind may put its output elsewhere than in the store.
     pub fn may_write_outside(&self, kind: &str) -> bool {
         self.has_environment(kind) || self.is_own(kind)
+    }
+
+    /// Says how to tell that a process of a kind is unchanged, though its parameters are not equal.
+    pub fn add_likeness(&mut self, kind: &'static str, likeness: Likeness) -> &mut Self {
+        self.likenesses.insert(kind, likeness);
+        self
+    }
+
+    /// Whether a process with the `new` parameters is the one that was stored with the `old`.
+    pub fn is_alike(&self, kind: &str, old: &Params, new: &Params) -> bool {
+        old == new || self.likenesses.get(kind).is_some_and(|is_alike| is_alike(old, new))
     }
 
     /// Says what a kind needs of a worker.

@@ -64,6 +64,7 @@ type Span = (usize, usize, usize);
 enum Call<'a> {
     Offer,
     Describe { file: &'a Path, name: Option<&'a str>, parameters: &'a Params },
+    IsAlike { old: &'a str, new: &'a str },
     Open { process: u64, code: &'a str, needs: &'a [String], state_bytes: u64, kept_bytes: u64 },
     Fire { process: u64, inputs: &'a [Span], free: usize },
     Save { process: u64 },
@@ -151,6 +152,11 @@ impl Interpreter {
 
     pub fn describe(&mut self, file: &Path, name: Option<&str>, parameters: &Params) -> Result<Program> {
         Ok(self.call(Call::Describe { file, name, parameters }, &[])?.0)
+    }
+
+    /// Whether two packed stages are the same.
+    pub fn is_alike(&mut self, old: &str, new: &str) -> Result<bool> {
+        Ok(self.call(Call::IsAlike { old, new }, &[])?.0)
     }
 
     /// Makes a process in its first state, and returns its number.

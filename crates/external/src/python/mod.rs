@@ -14,6 +14,7 @@ use std::sync::{LazyLock, Mutex};
 use kahn_process::engine::Scope;
 use kahn_process::prelude::*;
 use kahn_process::{Environment, Params};
+use serde::de::DeserializeOwned;
 
 use self::interpreter::Interpreter;
 use self::program::Program;
@@ -33,6 +34,41 @@ static OFFERS: LazyLock<Vec<String>> = LazyLock::new(|| {
     let offers = Interpreter::start(&BTreeMap::new(), Scope::default()).and_then(|mut it| it.offer());
     offers.inspect_err(|error| tracing::info!("Python stages cannot run here: {error:#}")).unwrap_or_default()
 });
+
+/// A pickle also tells what its script had imported, and the default `state_bytes` is measured on one. A declared
+/// `state_bytes` is part of the code.
+pub fn is_alike(old: &Params, new: &Params) -> bool {
+    fn parted(params: &Params) -> Option<(String, Params)> {
+        let mut rest = params.clone();
+        let program = rest.get_mut("program")?.as_object_mut()?;
+        program.remove("state_bytes");
+        Some((program.remove("code")?.as_str()?.into(), rest))
+    }
+    let Some(((old, old_rest), (new, new_rest))) = parted(old).zip(parted(new)) else { return false };
+    old_rest == new_rest
+        && (old == new
+            || ask(&("alike", &old, &new), |python| python.is_alike(&old, &new))
+                .inspect_err(|error| tracing::warn!("two Python stages cannot be compared: {error:#}"))
+                .unwrap_or(false))
+}
+
+/// A network is declared several times over, and may have thousands of like stages, so the interpreter and its
+/// answers are kept.
+fn ask<T: Serialize + DeserializeOwned>(
+    key: &impl Serialize,
+    question: impl FnOnce(&mut Interpreter) -> Result<T>,
+) -> Result<T> {
+    static ASKED: Mutex<(Option<Interpreter>, BTreeMap<String, serde_json::Value>)> =
+        Mutex::new((None, BTreeMap::new()));
+    let key = serde_json::to_string(key)?;
+    let (interpreter, answers) = &mut *lock(&ASKED);
+    if !answers.contains_key(&key) {
+        let start = || Interpreter::start(&BTreeMap::new(), Scope::default());
+        let started = interpreter.take().map_or_else(start, Ok)?;
+        answers.insert(key.clone(), serde_json::to_value(question(interpreter.insert(started))?)?);
+    }
+    Ok(T::deserialize(&answers[&key])?)
+}
 
 /// Runs a stage that is written in Python, as a class that extends `kahn.Stage`.
 #[derive(Default, Serialize, Deserialize, JsonSchema)]
@@ -54,11 +90,8 @@ pub struct Python {
 }
 
 impl Python {
-    /// Asks Python, unless the job has been submitted. A network is declared several times over, and may have
-    /// thousands of like stages, so the interpreter and its answers are kept.
+    /// Asks Python, unless the job has been submitted.
     fn program(&self) -> Result<Program> {
-        static ASKED: Mutex<(Option<Interpreter>, BTreeMap<String, Program>)> =
-            Mutex::new((None, BTreeMap::new()));
         if let Some(program) = &self.program {
             return Ok(program.clone());
         }
@@ -66,16 +99,8 @@ impl Python {
             self.file.as_ref().context("`file` is missing; give the path of the stage's Python file")?;
         let file = std::path::absolute(file)?;
         ensure!(file.is_file(), "`file`: there is no file {}", file.display());
-        let key = serde_json::to_string(&(&file, &self.class, &self.parameters))?;
-        let (interpreter, answers) = &mut *lock(&ASKED);
-        if !answers.contains_key(&key) {
-            let start = || Interpreter::start(&BTreeMap::new(), Scope::default());
-            let started = interpreter.take().map_or_else(start, Ok)?;
-            let interpreter = interpreter.insert(started);
-            answers
-                .insert(key.clone(), interpreter.describe(&file, self.class.as_deref(), &self.parameters)?);
-        }
-        Ok(answers[&key].clone())
+        let (class, parameters) = (self.class.as_deref(), &self.parameters);
+        ask(&(&file, class, parameters), |python| python.describe(&file, class, parameters))
     }
 
     fn opened(&self) -> (&Program, &Remote) {

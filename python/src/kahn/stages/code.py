@@ -51,7 +51,7 @@ class Code:
 
     def _add_namesakes(self, name: Name, parts: list[Any]) -> None:
         if name[0] == "code":
-            digests = list(map(_digest, parts))
+            digests = list(map(digest_of, parts))
             for digest, part in zip(digests, parts, strict=True):
                 self.add((*name, digest, tuple(sorted(digests))), part)
         elif name[0] == "function":
@@ -92,12 +92,12 @@ def _parts_of(made: Any) -> Iterator[tuple[Name, object]]:
         yield ("class", made.__qualname__, made.__module__), made
 
 
-def _digest(code: CodeType) -> bytes:
+def digest_of(code: CodeType) -> bytes:
     """Of what it does, and not of where it stands."""
 
     def text(constant: object) -> object:
         if isinstance(constant, CodeType):
-            return _digest(constant)
+            return digest_of(constant)
         return sorted(map(repr, constant)) if isinstance(constant, frozenset) else constant
 
     what = code.co_code, code.co_names, code.co_varnames, list(map(text, code.co_consts))

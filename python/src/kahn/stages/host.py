@@ -23,7 +23,7 @@ from typing import Any, BinaryIO
 import numpy as np
 
 from ..errors import StageError
-from . import environment, shipping
+from . import environment, likeness, shipping
 from .instance import Array, Instance
 from .outside import Outside, Scratch
 
@@ -182,6 +182,9 @@ class Host:
 
     def describe(self, file: str, name: str | None, parameters: dict[str, Any]) -> object:
         return shipping.process_of(shipping.stage_in(file, name, parameters))["program"]
+
+    def is_alike(self, old: str, new: str) -> bool:
+        return likeness.is_alike(old, new)
 
     def open(self, process: int, code: str, needs: list[str], state_bytes: int, kept_bytes: int) -> None:
         if lacking := environment.lacking(needs):

@@ -3,6 +3,7 @@
 import copy
 import functools
 import inspect
+import io
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -23,6 +24,12 @@ Allocate = Callable[[int, Array], Array]
 """Gives the memory for a token of the output with this number: a contiguous array like the one given."""
 
 Written = list[tuple[int, bytes]]
+
+
+class _Measurer(cloudpickle.Pickler):  # type: ignore[misc]
+    def reducer_override(self, value: object) -> Any:
+        """A method of the stage leads to its ports, and those to the instance."""
+        return (tuple, ()) if isinstance(value, Instance) else super().reducer_override(value)
 
 
 class Instance:
@@ -210,9 +217,10 @@ class Instance:
             raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
 
     def first_bytes(self) -> int:
-        """The measure of the state for the default `state_bytes`, with any code that it refers to. A job resumes
-        only if this stays the same."""
-        return max(len(self.save()) // 2, len(cloudpickle.dumps((vars(self.state), 0, self.reads))))
+        """The measure of the state for the default `state_bytes`, with any code that it refers to."""
+        saved_bytes = len(self.save())
+        _Measurer(file := io.BytesIO()).dump((vars(self.state), 0, self.reads))
+        return max(saved_bytes // 2, file.tell())
 
     def check_size(self, size: int, declared: int) -> None:
         if size > declared:

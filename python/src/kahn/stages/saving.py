@@ -18,12 +18,14 @@ from . import nans, tables
 from .arrays import Arrays, owning
 from .code import Code, Name
 from .constants import Attribute, Constants, Place, kind_of
+from .earlier import Earlier
 from .sets import Ordered, needs_layout
 from .sharing import Shared
 from .stage import State
 from .unpacking import CLASS_MAKERS
 
 FUNCTION_ATTRIBUTES = ["__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__"]
+FIRST_FORMATS_ITEMS = 3
 DICT_VIEWS = tuple(map(type, [{}.keys(), {}.values(), {}.items()]))
 
 
@@ -83,7 +85,12 @@ def _dumps_sharing(
 
 
 def loads(saved: bytes, code: Code, constants: Constants) -> Any:
-    first = _Restorer(file := io.BytesIO(saved), code, constants).load()
+    first = _Restorer(file := io.BytesIO(saved), code, constants, earlier := Earlier(code, False)).load()
+    if type(first) is tuple and len(first) == FIRST_FORMATS_ITEMS and earlier.unmatched():
+        del first
+        first = _Restorer(io.BytesIO(saved), code, constants, earlier := Earlier(code, True)).load()
+        if name := earlier.unmatched():
+            raise Gone(f"`{name}`")
     if not isinstance(first, _Sharing):
         return first
     shared = _as_saved(first, code, constants)
@@ -91,11 +98,11 @@ def loads(saved: bytes, code: Code, constants: Constants) -> Any:
         number: shared.memories[number] if shared else np.zeros(size, np.uint8)
         for number, size in first.sizes.items()
     }
-    copies = _Restorer(file, code, constants, {_memory: memories}).load()
+    copies = _Restorer(file, code, constants, earlier, {_memory: memories}).load()
     if shared:
         shared.take(copies)
     numbered = {_memory: memories, _shared_part: shared.parts if shared else copies}
-    return _Restorer(file, code, constants, numbered).load()
+    return _Restorer(file, code, constants, earlier, numbered).load()
 
 
 def _as_saved(heading: "_Sharing", code: Code, constants: Constants) -> Shared | None:
@@ -250,13 +257,19 @@ def _set_attributes(function: FunctionType, attributes: dict[str, object]) -> No
 
 
 class _Restorer(pickle.Unpickler):
-    """It also reads the first format, in which the stage's classes are there whole."""
+    """It also reads the first format, in which the stage's classes and functions are there whole."""
 
     def __init__(
-        self, file: io.BytesIO, code: Code, constants: Constants, numbered: dict[Any, Any] | None = None
+        self,
+        file: io.BytesIO,
+        code: Code,
+        constants: Constants,
+        earlier: Earlier,
+        numbered: dict[Any, Any] | None = None,
     ) -> None:
         super().__init__(file)
         self._code, self._constants, self._numbered = code, constants, numbered or {}
+        self._earlier = earlier
 
     def persistent_load(self, built: object) -> object:
         return built
@@ -275,7 +288,7 @@ class _Restorer(pickle.Unpickler):
             return functools.partial(self._class, found)
         if module.startswith("cloudpickle") and name == "_class_setstate":
             return lambda made, state: made if id(made) in self._code.names else found(made, state)
-        return found
+        return self._earlier.in_place_of(module, name, found)
 
     def _part(self, name: Name) -> object:
         if (part := self._code.find(name)) is None:

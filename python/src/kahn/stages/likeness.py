@@ -1,0 +1,107 @@
+"""Telling whether two packed stages are the same, without running either.
+
+cloudpickle lists with each function those submodules that it names and that happen to be imported, such as `numpy.fft`.
+So one stage has several texts, and the ids of its classes, which are made from those, differ with them.
+"""
+
+import base64
+import io
+import pickletools
+import struct
+import zlib
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .unpacking import CLASS_MAKERS
+
+FILLING = {"APPEND", "APPENDS", "SETITEM", "SETITEMS", "ADDITEMS"}
+
+
+class _Node(NamedTuple):
+    """What one step of a pickle makes, and from what."""
+
+    step: str
+    value: object
+    parts: list["_Node"]
+
+    def called(self) -> object:
+        """The name of the function of cloudpickle's that makes it, if one does."""
+        if self.step != "REDUCE" or self.parts[0].step != "STACK_GLOBAL":
+            return None
+        module, name = (it.value for it in self.parts[0].parts[:2])
+        return name if str(module).startswith("cloudpickle") else None
+
+
+def is_alike(old: str, new: str) -> bool:
+    return _outline(old) == _outline(new)
+
+
+def _outline(code: str) -> list[object]:
+    """A stage's pickle may be followed by that of its settings."""
+    file, outline = io.BytesIO(packed := zlib.decompress(base64.b64decode(code))), list[object]()
+    while file.tell() < len(packed):
+        outline += _walk(*_parsed(file))
+    return outline
+
+
+def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
+    """What it makes, and the beginning of its classes' ids."""
+    stack: list[_Node] = []
+    memo: list[_Node] = []
+    dropped: list[_Node] = []
+    marks, identity = [], None
+    for step, value, _ in pickletools.genops(file):
+        if step.name == "MARK":
+            marks.append(len(stack))
+        elif step.name == "MEMOIZE":
+            memo.append(stack[-1])
+        elif step.name.endswith("GET") and isinstance(value, int):
+            stack.append(memo[value])
+        elif step.name not in ("PROTO", "FRAME", "STOP"):
+            taken = step.stack_before
+            is_marked = pickletools.markobject in taken
+            first = (
+                marks.pop() - taken.index(pickletools.markobject) if is_marked else len(stack) - len(taken)
+            )
+            parts, stack[first:] = stack[first:], []
+            if step.name in FILLING:
+                parts[0].parts.extend(parts[1:])
+                stack.append(parts[0])
+            elif step.name == "BUILD":
+                parts[0].parts.append(_Node(step.name, None, parts[1:]))
+                stack.append(parts[0])
+            elif step.stack_after:
+                stack.append(node := _Node(step.name, value, parts))
+                if node.called() in CLASS_MAKERS:
+                    identity = str(parts[1].parts[-2].value).partition("-")[0]
+            else:
+                # Such a call was made for its effect, as when a class is filled.
+                dropped += parts
+    return _Node("STOP", None, [*stack, *dropped]), identity
+
+
+def _walk(root: _Node, identity: str | None) -> Iterator[object]:
+    waiting, numbers = [root], dict[int, int]()
+    while waiting:
+        node = waiting.pop()
+        if isinstance(node.value, str):
+            # Whether two equal texts are one object is chance.
+            head, _, rest = node.value.partition("-")
+            yield ("id", rest) if head == identity else node.value
+        elif id(node) in numbers:
+            yield numbers[id(node)]
+        else:
+            numbers[id(node)] = len(numbers)
+            parts = list(_without_submodules(node.parts))
+            # A float's bits tell apart what its `==` does not.
+            value = struct.pack("d", node.value) if isinstance(node.value, float) else node.value
+            yield node.step, value, len(parts)
+            waiting += parts
+
+
+def _without_submodules(parts: list[_Node]) -> Iterator[_Node]:
+    """Those of the user's own are there whole, and count."""
+    for before, part in zip([None, *parts], parts, strict=False):
+        if before and before.value == "_cloudpickle_submodules" and part.step == "EMPTY_LIST":
+            part.parts[:] = [it for it in part.parts if it.called() != "subimport"]
+        yield part
