@@ -8,4 +8,7 @@
 
 **Fix.** The state says that they were only compared. Such a file stays another's. `replace = true` keeps the equal beginning in a new file, since the job cannot write it again, and the cause advises moving the file only where that works.
 
-**Test.** `clients/second_run_overwrites_zeros_in_another_file`, `clients/write_file_cannot_go_on_past_another_files_heading`. The tester's form of the second also moved the file where that is no longer advised; that still fails the job.
+**Test.** `clients/second_run_overwrites_zeros_in_another_file`, `clients/write_file_cannot_go_on_past_another_files_heading`.
+
+**Still open.** Moving the file away, where that is no longer advised, fails the job until it is put back (`clients/write_file_fails_once_a_file_with_its_heading_is_moved_away`, expected to fail).
+The checkpoint is past the equal bytes, and only that file has them. A fix would have to keep them, or take no checkpoint while a file is compared, which can last for all of a job's output. Neither was tried.

@@ -5,4 +5,4 @@
 - **Cause:** Such a sink saves nothing in the store, which looked like an empty output.
 - **Fix:** `cat` refuses, and `export` leaves it out. Both name the file.
 - **Test:** `tests/bugs/clients/written_file_is_read_as_empty.py`.
-- **Notes:** A `write_file` that a mend has removed, and a user's own sink that writes elsewhere, still read as empty.
+- **Notes:** A `write_file` that a mend has removed, and a user's own sink that writes elsewhere, still read as empty (`clients/removed_write_file_is_read_as_empty`, expected to fail).

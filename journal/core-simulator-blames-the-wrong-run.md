@@ -5,3 +5,4 @@
 - **Cause:** The checker, and not the product. It allows the loss of just such a run, but the `failure` event is logged in the run that follows, so that rule never matched.
 - **Fix:** It looks for the run before the event's.
 - **Test:** The drill `a_spread_onto_an_idle_worker_that_has_just_died_is_recovered`.
+- **Later:** An independent checker (a model) saw that this excuse never expired, and held even while a new leader had to adopt the run. It now has the 20 s of any other fault, and the same exception.

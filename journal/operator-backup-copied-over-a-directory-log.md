@@ -6,4 +6,4 @@
 - **Fix:** `--restored` refuses, and changes nothing, if the log's mark is back behind its records, or if an earlier count is back on both sides. It says to empty the directory, and how to keep the newer log.
   Dropping the newer records was weighed and dropped: marks are not synced, so a power cut leaves the same signs, and they need not name the backup's last record.
 - **Test:** `tests/bugs/operator/backup_copied_over_a_directory_store_does_not_go_back.py`.
-- **Limit:** A writer that is started before `--restored` goes on from the newer log, and clears the signs.
+- **Limit:** A writer that is started before `--restored` goes on from the newer log, and clears the signs (`operator/writer_hides_a_backup_copied_over_a_directory_store`, expected to fail).

@@ -10,4 +10,5 @@
 
 **Test.** `operator/renewed_client_certificate_shuts_out_workers_under_systemd`.
 
-**Limit.** Under the units, a new key still takes a restart before the old certificate expires. Exiting at a mismatch was not chosen: a restart between the two files exits 2, and stays down.
+**Still open.** That test passes only since etcd goes on trusting the old certificate. Under the units, a new key still takes a restart before that expires
+(`operator/new_client_key_needs_a_restart_under_systemd`, expected to fail). Exiting at a mismatch was not chosen: a restart between the two files exits 2, and stays down.

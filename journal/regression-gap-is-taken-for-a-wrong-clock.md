@@ -12,4 +12,5 @@
 
 **Cost.** One more search of headers for a step back that fits a gap only roughly.
 
-**Limits.** [A later fix](science-later-gap-hides-a-fast-clock.md) replaced this search. A gap and then a lasting step back, of at least half its size, are read as a fast clock that lost frames.
+**Limits.** [A later fix](science-later-gap-hides-a-fast-clock.md) replaced this search. A gap and then a lasting step back, of at least half its size, are read as a fast clock that lost frames
+(`science/gap_and_lasting_step_back_pass_for_a_fast_clock`, expected to fail).

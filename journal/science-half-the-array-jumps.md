@@ -16,6 +16,7 @@ with two jumps had 665b144's bytes in every sink.
 
 **A changed test.** `a_small_jump…` ran one channel with no gain table, which no observation does. It now runs 64 channels through the band's check, with the same seeds, troubles and limit of 0.005, and
 also wants 93% kept. One channel alone did not reach that limit: 0.015 became about 0.01. Doubting at 2.7 errors, and by the revised estimate as well, gave 0.0056 and flagged quiet nights.
+So a jump in only a few channels is still open. The test's first form is kept as `a_small_jump_in_one_channel_is_flagged_until_it_is_followed`, which is expected to fail.
 
 **Cost.** Data that is off by over twice its stated error loses its weight even if that is only a few percent: docs/observation.md has the shares. With the old solver the same check took up to 37% of a
 drifting night, which is why that was replaced. Raising the stated errors in the gain table would keep more, but was not tried: the products find a solver's repeats by those errors.

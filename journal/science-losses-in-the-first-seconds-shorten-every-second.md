@@ -10,4 +10,4 @@
 
 **Test.** `science/losses_in_the_first_seconds_shorten_every_second`, `reordered_frames_do_not_change_a_counted_rate`.
 
-**Limit.** A file in which nearly every second lacks its last frame has the bytes of one with a lower rate.
+**Limit.** A file in which nearly every second lacks its last frame has the bytes of one with a lower rate (`science/losses_in_every_second_lower_the_rate`, expected to fail).

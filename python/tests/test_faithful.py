@@ -138,6 +138,14 @@ def test_print_options_are_no_part_of_a_stage_that_makes_no_text():
     assert code == pack(stage)[0]
 
 
+@pytest.mark.xfail(reason="a pickle copies a float", raises=AssertionError, strict=True)
+def test_a_scripts_own_nan_is_itself_in_a_stage():
+    missing = float("nan")
+    marks = {missing: 1}
+    instance = Instance(pack(stage_of(lambda: [marks.get(missing, 0)]))[0])
+    assert np.frombuffer(instance.fire_apart([])[0][1])[0] == 1
+
+
 def test_a_modules_nan_is_itself_in_a_stage_and_after_a_restore():
     marks = {np.nan: 1, math.nan: 2}
     instance = Instance(pack(stage_of(lambda: [marks[np.nan], marks[math.nan]]))[0])

@@ -79,6 +79,27 @@ fn wide_text_needs_no_byte_order_mark_to_be_refused() {
     assert_refused(Trial::new(ReadLines::new(path)).run(), "UTF-32");
 }
 
+fn assert_is_not_read_as_lines(bytes: Vec<u8>) {
+    let (_directory, path) = file_of(bytes);
+    assert!(Trial::new(ReadLines::new(path)).run().is_err(), "UTF-16 is cut into lines");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "UTF-16 is cut into lines")]
+fn wide_text_after_a_narrow_start_is_refused() {
+    let wide = "wide\n".encode_utf16().flat_map(u16::to_le_bytes);
+    assert_is_not_read_as_lines("narrow\n".repeat(1000).bytes().chain(wide).collect());
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "UTF-16 is cut into lines")]
+fn wide_text_with_a_long_east_asian_first_line_is_refused() {
+    let text = "天文台的观测记录".repeat(300) + "\n天线已经开始工作\n";
+    assert_is_not_read_as_lines(text.encode_utf16().flat_map(u16::to_le_bytes).collect());
+}
+
 #[test]
 fn narrow_text_with_zeros_is_read_as_it_is() {
     let after_hole = [&[0; 5001][..], b"rotated\n"].concat();

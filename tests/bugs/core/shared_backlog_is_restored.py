@@ -18,6 +18,6 @@ with Cluster() as c:
         read = int(counters.readline().split()[1])
     peak = c.peaks()[-1]
     verdict(
-        not result and read > 256 << 20 >= peak,
+        not result and read > 5 * 1100 * 60000 and peak <= 256 << 20,
         f"the job is {result or 'finished'}; its second worker read {read >> 20} MiB, and came to {peak >> 20} MiB",
     )

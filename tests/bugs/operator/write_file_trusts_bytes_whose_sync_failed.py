@@ -1,5 +1,6 @@
 """A `write_file` sink meets a failed sync (a thin volume's pool is full), which stops its job. The pool gets room, and the job is
-submitted again. Right: once it has finished, and after a clean remount, the file has every byte. In the control the pool never fills."""
+submitted again. Right: once it has finished, and after a clean remount, the file has every byte. In the control the pool never fills.
+One trial makes room at the first error, and one only once `wait` has returned."""
 
 from _operators import *
 from _thin_disk import ThinDisk
@@ -7,7 +8,7 @@ from _thin_disk import ThinDisk
 INPUT = os.urandom(40 << 20)
 
 
-def bytes_lost(is_filled):
+def bytes_lost(is_filled, is_awaited=False):
     with Site() as site, ThinDisk(site) as disk:
         store, file = site.dir / "store", disk.path / "night.bin"
         processes = {"sky": {"kind": "live", "size": 65536}, "out": {"kind": "write_file", "path": str(file)}}
@@ -23,6 +24,9 @@ def bytes_lost(is_filled):
             failure = lambda: b"cannot be written" in site.kahn(store, "events", "night").stdout
             has_finished = lambda: site.status(store, "night")["state"] == "finished"
             until(lambda: failure() or has_finished(), 60, "the sync fails")
+            if is_awaited:
+                first = site.kahn(store, "wait", "night", check=False)
+                print(f"the first wait exits {first.returncode}: {first.said}")
             disk.free_pool()
             site.kahn(store, "submit", network)
         done = site.kahn(store, "wait", "night", check=False)
@@ -38,7 +42,7 @@ def bytes_lost(is_filled):
 if bytes_lost(False):
     print("the control fails")
     sys.exit(2)
-lost = bytes_lost(True)
+lost = bytes_lost(True) or bytes_lost(True, is_awaited=True)
 verdict(
     lost and f"the job has finished and freed its input, and the file lacks {lost} bytes", "the file is whole"
 )

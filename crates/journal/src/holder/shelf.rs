@@ -335,6 +335,21 @@ impl Shelf {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::planted::PLANTED;
+
+    /// Few seeds of the simulation get to read a block that two epochs have sealed differently.
+    #[test]
+    fn a_block_is_read_as_the_given_epoch_sealed_it() {
+        let mut shelf = Shelf::default();
+        for (epoch, checksum) in [(1, None), (2, Some(22))] {
+            shelf.seals.insert((7, epoch), Seal { checksum, segment: 0 });
+        }
+        for bug in [Some(Bug::EpochFromLog), None] {
+            PLANTED.set(bug);
+            let read = [1, 2, 3].map(|epoch| shelf.seal(7, epoch).map(|seal| seal.checksum));
+            assert_eq!(read == [Some(None), Some(Some(22)), None], bug.is_none());
+        }
+    }
 
     #[test]
     fn only_a_brief_jump_that_is_over_is_forgotten() {

@@ -1,6 +1,6 @@
 //! No job is rolled back or left idle without a cause, and an outage is logged at its real length.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange, RunId};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
@@ -43,8 +43,8 @@ impl Checker<'_> {
 pub struct Availability {
     /// By job: until then, its run may fail.
     excused_until: BTreeMap<usize, Time>,
-    /// The runs that were given to a worker whose death no leader could know yet.
-    doomed: BTreeSet<RunId>,
+    /// The runs that were given to a worker whose death no leader could know yet, and until when each may be lost.
+    doomed: BTreeMap<RunId, Time>,
     /// By then, a new leader must have adopted a run.
     adoption_due: Option<Time>,
     /// Every worker has just been dead for this long, while a job was running.
@@ -64,9 +64,9 @@ impl Availability {
         (self.adoption_due, self.blackout) = (None, None);
     }
 
-    /// This run alone may be lost.
-    pub fn doom(&mut self, run: RunId) {
-        self.doomed.insert(run);
+    /// This run alone may be lost, and only as soon as after any other fault.
+    pub fn doom(&mut self, run: RunId, now: Time) {
+        self.doomed.entry(run).or_insert(now + AFTERMATH);
     }
 
     /// Something may slow the next leader down.
@@ -113,11 +113,11 @@ impl Availability {
         match event {
             EventKind::Failure { cause, fatal: false } => {
                 let is_for_memory = checker.lacks_memory_for(now, &cause);
-                let is_excused = self.excused_until.get(&job).is_some_and(|&until| now < until)
-                    && self.adoption_due.is_none();
+                let is_in_time = |until: Time| now < until && self.adoption_due.is_none();
+                let is_excused = self.excused_until.get(&job).copied().is_some_and(is_in_time);
                 // A loss is logged in the run that follows it.
                 let lost = checker.begun.iter().rfind(|&&earlier| earlier < run);
-                let is_doomed = lost.is_some_and(|lost| self.doomed.remove(lost));
+                let is_doomed = lost.and_then(|lost| self.doomed.remove(lost)).is_some_and(is_in_time);
                 assert!(is_for_memory || is_excused || is_doomed, "a run is lost for nothing: {cause}");
                 tally.add("runs lost only to an earlier death", (is_doomed && !is_excused).into());
                 tally.add("turns given up for memory", cause.contains("its queues need").into());

@@ -41,6 +41,14 @@ fn a_fast_sink_is_not_held_to_a_token_for_each_commit() {
     }
 }
 
+/// A known issue: the intake is room beyond the stated capacity, and has no event.
+#[test]
+#[should_panic(expected = "a stated capacity is passed in silence")]
+fn a_fast_sink_holds_its_writer_to_the_stated_capacity() {
+    let tally = write(20_000, MICROSECOND, 1, &[]);
+    assert_eq!(tally.count(WIDENINGS), 0, "a stated capacity is passed in silence");
+}
+
 #[test]
 fn a_slow_sink_holds_its_writer_to_the_stated_capacity() {
     for machines in [1, 2] {

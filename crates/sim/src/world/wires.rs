@@ -78,7 +78,7 @@ impl World<'_> {
                 && let Some(died_at) = far.and_then(|far| self.deaths.get(&far))
                 && self.now < died_at + LONGEST_SILENCE
             {
-                self.availability.doom(plan.run);
+                self.availability.doom(plan.run, self.now);
                 self.tally.add("runs given to a dead worker", 1);
             }
             self.transmit(connection, side, Packet::Control(message));

@@ -186,6 +186,14 @@ fn a_small_jump_is_flagged_until_it_is_followed() {
     assert!(kept > 0.93, "{kept} have weight");
 }
 
+/// A known issue: the band's check cannot help here.
+#[test]
+#[should_panic(expected = "are over four errors off")]
+fn a_small_jump_in_one_channel_is_flagged_until_it_is_followed() {
+    let Outcome { wrong, .. } = nights(0..300, 6..12, Trouble { jump: 0.2, ..Trouble::default() });
+    assert!(wrong < 0.005, "{wrong} of the baselines with weight are over four errors off");
+}
+
 #[test]
 fn over_the_band_what_has_weight_is_right_and_most_has_weight() {
     let quiet = Trouble::default();
