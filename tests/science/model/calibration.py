@@ -198,6 +198,7 @@ def doubt(
     quality: NDArray[np.void],
 ) -> None:
     """Hindsight over the band, on one polarisation. Each is `[antenna][channel]`."""
+    wholes = _divide((distances * weights).sum(axis=1), weights.sum(axis=1)).real[weights.any(axis=1)]
     weights = weights * (doubts == 0)
     if (has := weights.any(axis=1)).any():
         totals = weights.sum(axis=1)
@@ -214,9 +215,12 @@ def doubt(
             .clip(CERTAIN**2 * np.add.outer(noises, noises))
         )
         agree, is_kept = abs(np.subtract.outer(means, means)) ** 2 <= allowed, np.zeros(len(has), bool)
+        sums = np.add.outer(means.real, means.real)
+        agree &= (sums - sums.clip(*sorted([wholes.mean(), np.median(wholes)]))) ** 2 <= allowed
         may_stay = has & (abs(means) <= (5 * np.sqrt(noises)).clip(0.7))
         for antenna in np.argsort(abs(means - 1j * np.median(means[has].imag)), kind="stable"):
-            is_kept[antenna] = may_stay[antenna] and agree[antenna, is_kept].all()
+            is_right = agree[antenna, is_kept].all() if is_kept.any() else agree[antenna, antenna]
+            is_kept[antenna] = may_stay[antenna] and is_right
         is_new = ~is_kept[:, None] & (weights > 0)
         doubts[is_new] = (3 - (is_fresh & (weights > 0.2**-2)))[is_new]
 

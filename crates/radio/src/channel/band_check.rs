@@ -90,12 +90,10 @@ struct Mean {
 }
 
 impl Mean {
-    fn of(solutions: &[Solution], steps: &[u8], stated: f32, error: fn(Check) -> f32) -> Option<Self> {
+    fn of(checks: impl Iterator<Item = Check>, stated: f32, error: fn(Check) -> f32) -> Option<Self> {
         let (mut sum, mut weights) = (Complex32::ZERO, 0.0);
-        for (Solution { check, .. }, _) in
-            solutions.iter().zip(steps).filter(|(it, doubt)| it.check.is_made() && **doubt == 0)
-        {
-            let ([re, im], error) = (check.distance, error(*check));
+        for check in checks.filter(|check| check.is_made()) {
+            let ([re, im], error) = (check.distance, error(check));
             sum += Complex32::new(re.into(), im.into()) / (STEPS * error);
             weights += 1.0 / (error * error);
         }
@@ -103,11 +101,40 @@ impl Mean {
     }
 
     /// Whether the baseline between them may be within its stated error.
-    fn agrees_with(self, other: Self) -> bool {
+    fn agrees_with(self, other: Self, level: Level) -> bool {
+        self.allows(other, (self.distance - other.distance).norm_sqr()) && self.is_level_with(other, level)
+    }
+
+    /// The errors of two amplitudes add up, so a step that both share shows in no difference.
+    fn is_level_with(self, other: Self, level: Level) -> bool {
+        let sum = self.distance.re + other.distance.re;
+        let excess = sum - sum.max(level.least).min(level.most);
+        self.allows(other, excess * excess)
+    }
+
+    fn allows(self, other: Self, square: f32) -> bool {
         let both = |one: f32, other: f32| one * one + other * other;
         let stated = STATED_ERRORS * STATED_ERRORS * both(self.stated, other.stated);
         let noise = CERTAIN * CERTAIN * both(self.error, other.error);
-        (self.distance - other.distance).norm_sqr() <= stated.min(TOLERANCE * TOLERANCE).max(noise)
+        square <= stated.min(TOLERANCE * TOLERANCE).max(noise)
+    }
+}
+
+/// What the other antennas' amplitudes add to the sum of two checks. That is the mean check if all took part, and the
+/// median one if the channels have left the odd antennas out.
+#[derive(Clone, Copy)]
+struct Level {
+    least: f32,
+    most: f32,
+}
+
+impl Level {
+    /// From the means of all channels, since an antenna that is in doubt still moves the others' checks.
+    fn of(wholes: &[Option<Mean>]) -> Self {
+        let levels = || wholes.iter().flatten().map(|whole| whole.distance.re);
+        let (mean, median) =
+            (levels().sum::<f32>() / levels().count().max(1) as f32, median_distance(wholes).re);
+        Self { least: mean.min(median), most: mean.max(median) }
     }
 }
 
@@ -121,7 +148,7 @@ fn median_distance(means: &[Option<Mean>]) -> Complex32 {
 
 /// Which of one polarisation's antennas must go, so that all baselines among the rest are right. Those that are nearest
 /// to the expected amplitude and the usual phase have the first claim to stay.
-fn disagreeing(means: &[Option<Mean>]) -> Vec<bool> {
+fn disagreeing(means: &[Option<Mean>], level: Level) -> Vec<bool> {
     let usual = Complex32::new(0.0, median_distance(means).im);
     let mut order = Vec::from_iter(means.iter().enumerate().filter_map(|(at, mean)| Some((at, (*mean)?))));
     let oddness = |mean: &Mean| (mean.distance - usual).norm_sqr();
@@ -129,7 +156,13 @@ fn disagreeing(means: &[Option<Mean>]) -> Vec<bool> {
     let (mut kept, mut must_go) = (Vec::new(), vec![false; means.len()]);
     for (antenna, mean) in order {
         let is_lost = mean.distance.norm_sqr().sqrt() > LOST.max(ERRORS[0] * mean.error);
-        must_go[antenna] = is_lost || !kept.iter().all(|&other| mean.agrees_with(other));
+        // The first has nothing to be compared with but itself.
+        let is_right = if kept.is_empty() {
+            mean.is_level_with(mean, level)
+        } else {
+            kept.iter().all(|&other| mean.agrees_with(other, level))
+        };
+        must_go[antenna] = is_lost || !is_right;
         kept.extend((!must_go[antenna]).then_some(mean));
     }
     must_go
@@ -160,7 +193,7 @@ impl Doubts {
         inputs: &mut [Token<Solution>],
         polarisations: usize,
         error: fn(Check) -> f32,
-        rule: fn(&[Option<Mean>]) -> Vec<bool>,
+        rule: fn(&[Option<Mean>], Level) -> Vec<bool>,
     ) {
         let channels = inputs[0].len();
         if self.steps.is_empty() {
@@ -172,14 +205,21 @@ impl Doubts {
         };
         self.stated.push_back(inputs.iter().map(usual_error).collect());
         let all = inputs.iter().zip(self.steps.chunks(channels)).zip(&self.stated[0]);
-        let means = Vec::from_iter(all.map(|((own, steps), &stated)| Mean::of(own, steps, stated, error)));
+        let (means, wholes): (Vec<_>, Vec<_>) = all
+            .map(|((own, steps), &stated)| {
+                let checks = || own.iter().map(|solution| solution.check);
+                let trusted = checks().zip(steps).filter(|(_, doubt)| **doubt == 0).map(|(check, _)| check);
+                (Mean::of(trusted, stated, error), Mean::of(checks(), stated, error))
+            })
+            .unzip();
         if self.stated.len() > SOLUTION_DELAY as usize {
             self.stated.pop_front();
         }
-        let verdicts = Vec::from_iter(
-            (0..polarisations)
-                .map(|own| rule(&Vec::from_iter(means[own..].iter().step_by(polarisations).copied()))),
-        );
+        let verdicts = Vec::from_iter((0..polarisations).map(|own| {
+            let [means, wholes] = [&means, &wholes]
+                .map(|all| Vec::from_iter(all[own..].iter().step_by(polarisations).copied()));
+            rule(&means, Level::of(&wholes))
+        }));
         for (input, (solutions, doubts)) in
             inputs.iter_mut().zip(self.steps.make_mut().chunks_mut(channels)).enumerate()
         {

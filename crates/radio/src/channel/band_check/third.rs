@@ -22,7 +22,7 @@ impl Doubts {
 
     /// It compared each antenna with the median one, whatever their stated errors.
     pub fn judge_as_third(&mut self, inputs: &mut [Token<Solution>], polarisations: usize) {
-        self.judge_by(inputs, polarisations, error, |means| {
+        self.judge_by(inputs, polarisations, error, |means, _| {
             let usual = median_distance(means);
             let has_jumped = |mean: Mean| {
                 let is_over = |distance: Complex32, least: f32| {

@@ -20,6 +20,8 @@ struct Trouble {
     jump: f32,
     /// Whether half of the array jumps with it.
     together: bool,
+    /// By what share the amplitudes of the first so many antennas step, in integration 30.
+    step: (f32, usize),
     /// How many sources the model lacks, and the most that the root of their summed squares has of the calibrator's flux.
     unlisted: (usize, f64),
 }
@@ -85,6 +87,10 @@ fn nights_in_band(
                 let (radians, first) = (trouble.jump * random.f32(), random.usize(..positions.len()));
                 let count = if trouble.together { positions.len() / 2 } else { 1 };
                 (first..first + count).for_each(|antenna| turn(antenna % positions.len(), radians));
+            }
+            if integration == 30 {
+                let stepping = band.iter_mut().flat_map(|scene| scene.gains.iter_mut().take(trouble.step.1));
+                stepping.for_each(|gain| *gain *= 1.0 + trouble.step.0);
             }
             let applied = Vec::from_iter(band.iter().map(|scene| scene.coming[0].clone()));
             band.iter_mut().for_each(|scene| _ = scene.integrate(seconds));
@@ -208,5 +214,19 @@ fn over_the_band_what_has_weight_is_right_and_most_has_weight() {
         let outcome = nights_in_band(NARROWEST_BAND, 7_000_000..7_000_030, 6..12, trouble);
         println!("{trouble:?}: {outcome:?}");
         assert!(outcome.ratio < 1.2 && outcome.wrong < 0.003 && outcome.kept > least_kept);
+    }
+}
+
+#[test]
+fn a_step_of_amplitudes_costs_only_the_baselines_that_it_spoils() {
+    let steps = [(0.25, usize::MAX), (-0.25, usize::MAX), (0.1, usize::MAX), (0.2, 4), (-0.5, 1), (0.5, 1)];
+    let outcomes = steps.map(|step| {
+        let trouble = Trouble { step, ..Trouble::default() };
+        let outcome = nights_in_band(NARROWEST_BAND, 7_000_000..7_000_030, 6..12, trouble);
+        println!("{step:?}: {outcome:?}");
+        (outcome, if step.1 == 1 { 0.9 } else { 0.7 })
+    });
+    for (outcome, least_kept) in outcomes {
+        assert!(outcome.ratio < 1.2 && outcome.wrong < 0.003 && outcome.kept > least_kept, "{outcome:?}");
     }
 }
