@@ -38,7 +38,7 @@ pub struct Snapshot {
 }
 
 /// One port in a [`Snapshot`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PortSnapshot {
     /// The index of the next token to be read or written.
     pub position: u64,
@@ -47,6 +47,9 @@ pub struct PortSnapshot {
     /// This port's part of the checksum of what its channel's reader is ahead by, if it is known.
     #[serde(skip)]
     pub checksum: Option<u64>,
+    /// For an input that is closed, whose position is `u64::MAX`: the tokens that it had read, or 0 if that is unknown.
+    #[serde(skip)]
+    pub closed_at: u64,
 }
 
 /// A part of a checkpoint that belongs to one process.
@@ -79,6 +82,8 @@ enum Stored<C, B> {
     CheckedSnapshot(C, Vec<Option<u64>>),
     /// The same, for one that [has never run](Snapshot::is_first).
     FirstSnapshot(C, Vec<Option<u64>>),
+    /// The same, for one that has closed an input, with [where each was closed](PortSnapshot::closed_at).
+    ClosedSnapshot(C, Vec<Option<u64>>, Vec<u64>),
 }
 
 impl Piece {
@@ -89,11 +94,14 @@ impl Piece {
                 let checksums =
                     snapshot.inputs.iter().chain(&snapshot.outputs).map(|port| port.checksum).collect();
                 let stored = if snapshot.is_first {
-                    Stored::<_, &Batch>::FirstSnapshot
+                    Stored::<_, &Batch>::FirstSnapshot(snapshot, checksums)
+                } else if snapshot.inputs.iter().any(|port| port.closed_at > 0) {
+                    let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
+                    Stored::ClosedSnapshot(snapshot, checksums, closed_at)
                 } else {
-                    Stored::CheckedSnapshot
+                    Stored::CheckedSnapshot(snapshot, checksums)
                 };
-                vec![encode(&stored(snapshot, checksums)), snapshot.state.clone()]
+                vec![encode(&stored), snapshot.state.clone()]
             }
             &Piece::Tokens { channel, first, ref batch } => {
                 let head = encode(&Stored::<&Snapshot, _>::Tokens { channel, first, batch });
@@ -104,12 +112,16 @@ impl Piece {
 
     /// Reads a stored piece.
     pub fn decode(bytes: &Bytes) -> Result<Self> {
-        let (stored, mut rest) = decode::<Stored<Snapshot, Batch>>(bytes)?;
+        let (mut stored, mut rest) = decode::<Stored<Snapshot, Batch>>(bytes)?;
+        if let Stored::ClosedSnapshot(snapshot, _, closed_at) = &mut stored {
+            snapshot.inputs.iter_mut().zip(closed_at).for_each(|(port, at)| port.closed_at = *at);
+        }
         let is_first = matches!(stored, Stored::FirstSnapshot(..));
         let mut piece = match stored {
             Stored::Snapshot(snapshot) => Piece::Snapshot(snapshot),
             Stored::Tokens { channel, first, batch } => Piece::Tokens { channel, first, batch },
             Stored::CheckedSnapshot(mut snapshot, checksums)
+            | Stored::ClosedSnapshot(mut snapshot, checksums, _)
             | Stored::FirstSnapshot(mut snapshot, checksums) => {
                 snapshot.is_first = is_first;
                 let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);

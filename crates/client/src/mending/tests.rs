@@ -46,7 +46,7 @@ async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
         (submitted(&network(old)).await?, kahn_kinds::registry());
     let read =
         |channel| read.iter().find(|(name, _)| *name == graph.channel_name(channel)).map_or(100, |it| it.1);
-    let port = |position| PortSnapshot { position, grown_share: 0, checksum: None };
+    let port = |position| PortSnapshot { position, ..PortSnapshot::default() };
     let empty = Checkpoint { run: 0, number: 1, manifests: vec![], fed: vec![] };
     let mut packer = Packer::new(&client.job("job")?.submission.folder, &empty, 0);
     for (id, process) in (0..).zip(&graph.processes) {

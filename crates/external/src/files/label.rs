@@ -13,11 +13,15 @@ use std::path::{Path, PathBuf};
 use kahn_process::engine::JobRun;
 
 const FORMAT: &[u8; 8] = b"kahn 1\n\0";
-/// After the format come these two, as little-endian words, and then the job and its store's names, parted by zeros.
+/// After the format come these two, as little-endian words, and then the job its store's names and the jobs before it,
+/// parted by zeros.
 const END_AT: usize = 8;
 const RUN_AT: usize = 16;
 const JOB_AT: usize = 24;
 const LONGEST: usize = 16 << 10;
+/// It marks the name of a job that had the file before.
+const AFTER: &str = "after ";
+const MOST_BEFORE: usize = 64;
 
 #[derive(Debug)]
 pub struct Label {
@@ -26,6 +30,8 @@ pub struct Label {
     /// It cannot pass to another file while this one is open.
     inode: u64,
     pub run: JobRun,
+    /// The other jobs that have had the file, the latest first. One with no checkpoint cannot tell that by itself.
+    pub before: Vec<String>,
 }
 
 impl Label {
@@ -43,8 +49,10 @@ impl Label {
         };
         let mut names = job.split(|&byte| byte == 0).map(|name| String::from_utf8_lossy(name).into_owned());
         let job = names.next().unwrap_or_default();
-        let run = JobRun { job, number: word(&file, RUN_AT)?, store: names.collect(), ..JobRun::default() };
-        Ok(Some(Self { path, inode: file.metadata()?.ino(), file, run }))
+        let (before, store): (Vec<_>, _) = names.partition(|name| name.starts_with(AFTER));
+        let before = before.iter().map(|name| name[AFTER.len()..].to_owned()).collect();
+        let run = JobRun { job, number: word(&file, RUN_AT)?, store, ..JobRun::default() };
+        Ok(Some(Self { path, inode: file.metadata()?.ino(), file, run, before }))
     }
 
     /// Puts a label for this run in place, durably. It takes over the note of an `earlier` one of the same job.
@@ -53,13 +61,16 @@ impl Label {
         let (path, draft) = (path_beside(written, ""), path_beside(written, &format!("-{}", run.number)));
         let mut file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
         let words = [noted()?, run.number].map(u64::to_le_bytes);
-        let names = [std::slice::from_ref(&run.job), &run.store].concat().join("\0");
+        let jobs = Self::of(written)?.into_iter().flat_map(|last| [vec![last.run.job], last.before].concat());
+        let before = Vec::from_iter(jobs.filter(|job| *job != run.job).take(MOST_BEFORE));
+        let marked = Vec::from_iter(before.iter().map(|job| format!("{AFTER}{job}")));
+        let names = [std::slice::from_ref(&run.job), &run.store, &marked].concat().join("\0");
         file.write_all(&[FORMAT, words.as_flattened(), names.as_bytes()].concat())?;
         file.sync_all()?;
         fs::rename(&draft, &path)?;
         // This makes the name of a new file durable too.
         File::open(path.with_file_name(""))?.sync_all()?;
-        let label = Self { path, inode: file.metadata()?.ino(), file, run };
+        let label = Self { path, inode: file.metadata()?.ino(), file, run, before };
         label.note_end(noted()?).map(|()| label)
     }
 

@@ -92,7 +92,8 @@ impl WriteFile {
             Some(other) if other.run.job != self.run.job => {
                 // With no store it is a trial, in which each restore is a job of its own.
                 ensure!(
-                    progress.has_only_compared() || self.run.store.is_empty(),
+                    progress.has_only_compared() && !other.before.contains(&self.run.job)
+                        || self.run.store.is_empty(),
                     "another job has taken it over; put back what this job has written and delete {}, or start the \
                      job again after `kahn rm`",
                     other.path().display()

@@ -28,7 +28,7 @@ pub enum Carried {
     New(ProcessId, Option<TokenSpan>, Piece),
 }
 
-const UNUSED: PortSnapshot = PortSnapshot { position: 0, grown_share: 0, checksum: None };
+const UNUSED: PortSnapshot = PortSnapshot { position: 0, grown_share: 0, checksum: None, closed_at: 0 };
 
 /// By old process.
 pub(super) type Snapshots = BTreeMap<ProcessId, Snapshot>;
@@ -149,6 +149,10 @@ impl Difference<'_> {
         }
         if (writer.position + 1..u64::MAX).contains(&reader.position) {
             bail!(Unaligned("its reader is ahead".into()));
+        }
+        if reader.position == u64::MAX && writer.position < reader.closed_at {
+            let cause = "its reader has ended on tokens that have yet to be written again; let the job run until they are";
+            bail!(Unaligned(cause.into()));
         }
         // With no reader ahead there is no replay to check.
         Ok([writer, reader].map(|port| PortSnapshot { checksum: None, ..port }))

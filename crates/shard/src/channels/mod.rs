@@ -57,6 +57,8 @@ pub(crate) struct End {
     pub closed: bool,
     /// For a channel from a live source: how many tokens had been read when it was closed, which its queue forgets.
     taken: Option<u64>,
+    /// How many tokens its reader had read when it was closed, in this run or an earlier one.
+    pub closed_at: u64,
     owes_credit: bool,
     replay: Replay,
 }
@@ -95,6 +97,7 @@ impl End {
             moved_at: 0,
             closed: false,
             taken: plan.is_live.then_some(0),
+            closed_at: 0,
             owes_credit: false,
             replay: Replay::default(),
         }
@@ -307,6 +310,9 @@ impl Channels {
 
     /// Drops a queue's tokens, now and for ever.
     pub fn close(&mut self, index: QueueIndex, outbox: &mut Outbox) {
+        if self.queues[index].head() < u64::MAX {
+            self.ends[index].closed_at = self.queues[index].head();
+        }
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
         end.taken = end.taken.map(|_| self.queues[index].head());

@@ -55,6 +55,10 @@ impl Channels {
         self.ends[index].replay.read_before = sum;
     }
 
+    pub fn restore_closed_at(&mut self, index: QueueIndex, tokens: u64) {
+        self.ends[index].closed_at = tokens;
+    }
+
     pub fn restore_writer_checksum(&mut self, index: QueueIndex, position: u64, sum: Option<u64>) {
         if self.ends[index].sink().is_some() {
             return self.restore_input_sum(index, sum);

@@ -286,10 +286,12 @@ impl Snapshots {
             position: channels.queue(queue).head(),
             grown_share: capacity.grown_share(channels, queue),
             checksum: Some(channels.reader_checksum(self.home, queue)),
+            closed_at: channels[queue].closed_at,
         };
         let output = |queue: QueueIndex| PortSnapshot {
             position: channels.queue(queue).pushed(),
             checksum: channels.writer_checksum(queue),
+            closed_at: 0,
             grown_share: if channels[queue].reader.is_none() {
                 capacity.grown_share(channels, queue)
             } else {

@@ -238,9 +238,7 @@ impl Checker<'_> {
         for (id, process) in
             (0..).zip(&self.workload.graph.processes).filter(|(id, _)| is_carried && !saved.contains(id))
         {
-            let ports = |channels: &[_]| {
-                vec![PortSnapshot { position: 0, grown_share: 0, checksum: None }; channels.len()]
-            };
+            let ports = |channels: &[_]| vec![PortSnapshot::default(); channels.len()];
             let (inputs, outputs, (written, state)) =
                 (ports(&process.inputs), ports(&process.outputs), Default::default());
             pieces.push((
