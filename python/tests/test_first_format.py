@@ -1,5 +1,6 @@
 """States as the first release saved them, in a plain cloudpickle, and then mended."""
 
+import collections
 import runpy
 
 import cloudpickle
@@ -101,3 +102,34 @@ def test_what_eval_has_made_keeps_its_own_globals(mended):
         mended("[eval('lambda it: it * GAIN', globals() | dict(GAIN=7)), lambda it: it * GAIN][0]", 10, 0)
         == 7
     )
+
+
+def choosing(side):
+    class Choose(kahn.Stage):
+        left, right, out = kahn.In(np.uint8), kahn.In(np.uint8), kahn.Out(np.uint8)
+
+        def start(self, state):
+            state.turns = collections.deque([0, 1])
+
+        def reads(self, state):
+            if side is None:
+                state.turns.rotate()
+            return [[self.left, self.right][state.turns[0] if side is None else side]]
+
+        def fire(self, state, left, right):
+            pass
+
+    return Instance(pack(Choose())[0])
+
+
+def test_the_next_firing_reads_what_the_new_code_says():
+    old, new = choosing(0), choosing(1)
+    new.restore(cloudpickle.dumps((vars(old.state), 0, old.reads)))
+    assert new.reads == [1]
+
+
+@pytest.mark.parametrize("identity", [[], [b"another"]])
+def test_a_reads_that_changes_the_state_takes_no_second_turn(identity):
+    old, new = choosing(None), choosing(None)
+    new.restore(cloudpickle.dumps((vars(old.state), 0, old.reads, *identity)))
+    assert (new.reads, new.state.turns) == (old.reads, old.state.turns)

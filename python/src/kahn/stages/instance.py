@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import hashlib
 import inspect
 import io
 from collections.abc import Callable, Sequence
@@ -242,18 +243,20 @@ class Instance:
             return
         if not self._chooses:
             self.reads = self._every_input
-        elif identity not in ([], [self.code.identity]):
+        elif identity != [self.code.identity]:
+            # The first format does not say what code saved it.
             self._read_as_mended(saved)
 
     def _read_as_mended(self, saved: bytes) -> None:
+        before = hashlib.sha256(self.save()).digest()
         try:
             reads = self._next_reads()
         except End:
             reads = None
         # A `reads` that changes the state has had its say for this firing.
-        before, *_ = self._load(saved)
-        if saving.difference(self.state, before, self.code):
-            self.state = before
+        if hashlib.sha256(self.save()).digest() != before:
+            self.state = State()
+            self.state, *_ = self._load(saved)
         else:
             self.reads = reads
 
