@@ -253,4 +253,10 @@ impl Kind for Merge {
         }
         Ok(())
     }
+
+    fn ended_inputs(&self, held: &Held) -> Vec<usize> {
+        let holding = held.order.iter().map(|Reverse((_, port))| port);
+        let open = std::collections::BTreeSet::from_iter(holding.chain(&held.waiting.again));
+        (0..held.waiting.started).filter(|port| !open.contains(port)).collect()
+    }
 }

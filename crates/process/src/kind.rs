@@ -119,6 +119,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         None
     }
 
+    /// For a join that may hold tokens in its state: the inputs whose end it has found, and which it will not read again.
+    #[doc(hidden)]
+    fn ended_inputs(&self, _state: &Self::State) -> Vec<usize> {
+        vec![]
+    }
+
     /// For a sink that writes outside the store: how much of what earlier runs have put there it has yet to write
     /// again, in any unit. No `set`, `stop` or mend takes effect until this is 0, after which it is not asked again.
     fn left_to_replay(&self, _state: &Self::State) -> u64 {

@@ -132,7 +132,8 @@ impl Shard {
             self.older.seed(self.now, process, &self.processes[process], &snapshot);
             entering(self.processes[process].id);
             if snapshot.ending.is_none()
-                && let Err(error) = self.processes.restore(process, &snapshot.state)
+                && let Err(error) = (self.processes.restore(process, &snapshot.state))
+                    .and_then(|()| self.processes.note_ended_inputs(process, self.channels.queues_mut()))
             {
                 return self.fail(process, &error.context("its saved state cannot be restored"));
             }

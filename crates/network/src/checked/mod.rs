@@ -114,6 +114,10 @@ impl Process for Checked {
         self.process.damage()
     }
 
+    fn ended_inputs(&self) -> Vec<usize> {
+        self.process.ended_inputs()
+    }
+
     fn left_to_replay(&self) -> u64 {
         self.process.left_to_replay()
     }

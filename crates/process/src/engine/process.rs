@@ -93,6 +93,9 @@ pub trait Process: Send {
     /// Calls [`Kind::damage`].
     fn damage(&self) -> Option<crate::Damage>;
 
+    /// Calls [`Kind::ended_inputs`].
+    fn ended_inputs(&self) -> Vec<usize>;
+
     /// Calls [`Kind::left_to_replay`].
     fn left_to_replay(&self) -> u64;
 
@@ -283,6 +286,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn damage(&self) -> Option<crate::Damage> {
         self.kind.damage(&self.state)
+    }
+
+    fn ended_inputs(&self) -> Vec<usize> {
+        self.kind.ended_inputs(&self.state)
     }
 
     fn left_to_replay(&self) -> u64 {

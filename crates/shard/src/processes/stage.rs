@@ -117,6 +117,16 @@ impl Processes {
         self.call(index, |instance, _| instance.restore(state))
     }
 
+    /// Tells a restored process's inputs whose ends it had found.
+    pub fn note_ended_inputs(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<()> {
+        for port in self.call(index, |instance, _| Ok(instance.ended_inputs()))? {
+            if let Some(input) = self.all[index].ports.inputs.get(port) {
+                queues[input.queue].note_end_seen();
+            }
+        }
+        Ok(())
+    }
+
     /// Returns whether it is a user's sink that writes outside the store, which takes an `open`, a `start` or a `sync`.
     pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<bool> {
         let has_own_start = self.call(index, |instance, _| is_defined(|| instance.start(start)))?;

@@ -67,7 +67,8 @@ impl Queue {
         self.wanted = self.head + self.taken + 1;
     }
 
-    pub(crate) fn note_end_seen(&mut self) {
+    /// Says that the reader has found the end.
+    pub fn note_end_seen(&mut self) {
         self.is_end_seen = true;
     }
 
