@@ -6,7 +6,7 @@
 
 **Cause.** All read the journal at once, and a read holds its bytes twice, of which only one copy is reserved.
 
-**Fix.** Eight reads gather their bytes at once, in a whole process. The peak is then 59.5 MiB, as with 60 sources.
+**Fix.** Eight reads gather their bytes at once, in a whole process. The peak is then 59.5 MiB, as with 60 sources. That limit [now counts bytes](live-many-sources-starve-the-reads.md).
 
 **Test.** `core/many_live_sources_pass_the_cap`.
 

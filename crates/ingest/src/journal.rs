@@ -13,7 +13,7 @@ use tokio::sync::{OnceCell, watch};
 use crate::Refused;
 use crate::array::{Array, Binding};
 use crate::catalog::{Catalog, Entry, Seat};
-use crate::lane::{Content, Lane, Piece, Progress, Writer};
+use crate::lane::{Content, Lane, Piece, Progress, ReadingRoom, Writer};
 use crate::losses::LossTally;
 use crate::replica::Replica;
 use crate::troubles::{Trouble, Troubles};
@@ -33,6 +33,7 @@ pub struct Journal {
     pub(crate) store: Store,
     pub(crate) troubles: Troubles,
     pub(crate) losses: LossTally,
+    pub(crate) room: Arc<ReadingRoom>,
     array: Array,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
@@ -41,7 +42,13 @@ pub struct Journal {
 impl Journal {
     /// Does no I/O.
     pub fn new(store: Store) -> Self {
+        Self::with_room(store, 0)
+    }
+
+    /// The same, with so many bytes for what is on its way from the store, or at least 512 KiB. More reads then run at once.
+    pub fn with_room(store: Store, bytes: u64) -> Self {
         Self {
+            room: ReadingRoom::new(bytes).into(),
             array: Array::new(store.clone()),
             store,
             troubles: Troubles::default(),

@@ -35,7 +35,7 @@ pub enum Heard {
     Doubted,
     /// Frames have come for this block that disagree with the time that it believes.
     Refused(Block),
-    /// Only one antenna tells the time, and the machine's date disagrees.
+    /// Whether an antenna is right depends on whether the machine's date is.
     Astray,
 }
 
@@ -95,6 +95,10 @@ impl Listener {
         let mut dropped = self.assembler.tick(moment);
         if self.is_date_right && self.astray_since.is_some() {
             dropped.extend(self.assembler.side_with_date(moment));
+        }
+        if self.assembler.has_quicker(moment) {
+            self.assembler.stations().for_each(|station| tell(station, Heard::Astray));
+            dropped.extend(self.assembler.admit_quicker(moment, self.is_date_right));
         }
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
         let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))

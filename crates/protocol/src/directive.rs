@@ -112,8 +112,6 @@ pub enum Notice {
     Consumed(Vec<(ProcessId, crate::ledger::Consumed)>),
     /// These processes will never fire again.
     Over(Vec<ProcessId>),
-    /// This live source has ended, and was not just left without readers: it wants no more of its input.
-    InputUsed(ProcessId),
     /// This source has played so many bytes of zeros since the job began, for this reason.
     Damaged(ProcessId, u64, String),
     /// This checkpoint cannot be completed.
@@ -172,7 +170,7 @@ pub struct Survey {
 pub struct Taken {
     /// The channel.
     pub channel: ChannelId,
-    /// At least so many, counting its initial ones.
+    /// At least so many, counting its initial ones, or `u64::MAX` if it has ended and none is left.
     pub tokens: u64,
     /// Whether it will never take more.
     pub is_all: bool,

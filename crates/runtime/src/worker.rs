@@ -44,6 +44,8 @@ const LEAST_REST: Duration = Duration::from_millis(2);
 const LONGEST_REST: Duration = Duration::from_millis(10);
 /// Handshakes may take this part of a worker's memory, at the worst. It is the allocator's slack.
 const HANDSHAKES_PART: u64 = 16;
+/// Live input on its way from the store may take this part, which is an eighth of that slack.
+const READS_PART: u64 = 128;
 
 /// How a worker is set up.
 #[derive(Clone, Debug)]
@@ -150,7 +152,8 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
-    let (journal, addresses) = (Journal::new(store.clone()), (listener.local_addr(), contact.address));
+    let journal = Journal::with_room(store.clone(), config.memory / READS_PART);
+    let addresses = (listener.local_addr(), contact.address);
     let budget = Arc::new(budget(&config, &journal, contact.address).await?);
     memory::configure(config.memory, budget.clone());
     let holder = match config.disk.clone() {

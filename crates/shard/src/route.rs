@@ -246,12 +246,7 @@ impl Shard {
                 self.closing.push((index, ending));
             } else if self.processes[index].ending().is_none() {
                 self.processes.set_over(index, ending, self.now);
-                let process = &self.processes[index];
-                over.push(process.id);
-                if ending == Ending::Ended && process.inputs().any(|queue| !self.channels[queue].is_channel())
-                {
-                    self.outbox.notify(Notice::InputUsed(process.id));
-                }
+                over.push(self.processes[index].id);
                 for port in 0..self.processes[index].ports.inputs.len() {
                     useless.extend(self.close(self.processes[index].input(port)));
                 }

@@ -1,6 +1,7 @@
 //! Giving up the samples that a job waits for, on the operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Context, Result};
@@ -20,6 +21,25 @@ use super::survey::CALLS_AT_ONCE;
 use crate::Refused;
 
 type Runs = BTreeMap<Station, Vec<Range<Block>>>;
+
+/// The blocks that were released, or may have been, and are about to become gaps.
+struct AtRisk {
+    lost: Runs,
+    /// For the same stations: the epochs whose first blocks the one before may have released.
+    tails: BTreeMap<Station, Vec<Epoch>>,
+    /// Those who had held them.
+    holders: BTreeSet<SocketAddr>,
+}
+
+impl AtRisk {
+    fn blocks(&self) -> Runs {
+        let mut blocks = self.lost.clone();
+        for (&station, tails) in &self.tails {
+            blocks.entry(station).or_default().extend(tails.iter().map(|it| it.start..it.first_sealed));
+        }
+        blocks
+    }
+}
 
 impl Array {
     /// A station of the job that waits for the workers' date, which no giving up changes.
@@ -67,21 +87,25 @@ impl Array {
         };
         // It fails if the holders are not at work, and must then have changed nothing.
         let at_risk = self.with_tails(find_all().await?).await?;
-        let reports = Jobs::new(links.store.clone());
+        let (reports, doomed) = (Jobs::new(links.store.clone()), at_risk.blocks());
         let mut withholding = Vec::new();
         for (folder, job) in jobs.iter().filter(|(_, job)| job.needed.is_some()) {
-            let sources = stretches(job, &at_risk, &(0..u64::MAX)).into_keys().collect();
-            if !at_risk.is_empty() && reports.read_in_all(folder).await?.is_none() {
-                let dependence = dependence(folder, &sources).await?;
+            let sources = stretches(job, &doomed, &(0..u64::MAX)).into_keys().collect();
+            if !doomed.is_empty() && reports.read_in_all(folder).await?.is_none() {
+                let mut dependence = dependence(folder, &sources).await?;
+                if reports.may_outlive(folder, &at_risk.holders).await? {
+                    // What it has read ahead may yet become output.
+                    dependence.with_output = sources;
+                }
                 withholding.extend(
-                    self.withhold(&reports, folder, job, &at_risk, dependence).await?.then_some(folder),
+                    self.withhold(&reports, folder, job, &doomed, dependence).await?.then_some(folder),
                 );
             }
         }
         if !withholding.is_empty() {
             sleep(LEASE + MARGIN).await;
             // If a disk has come back meanwhile, a reader may have passed without a word.
-            if self.with_tails(find_all().await?).await? != at_risk {
+            if self.has_come_back(&at_risk, find_all().await?).await? {
                 for folder in withholding {
                     self.place_given_up(folder).await?;
                 }
@@ -111,14 +135,34 @@ impl Array {
             .sum())
     }
 
-    /// The stations that have `lost` blocks, with those and their tails that are in doubt, which may have been released too.
-    async fn with_tails(&self, mut lost: Runs) -> Result<Runs> {
+    /// Adds their tails to the stations that have `lost` blocks.
+    async fn with_tails(&self, mut lost: Runs) -> Result<AtRisk> {
         lost.retain(|_, runs| !runs.is_empty());
-        for (station, history) in self.histories(lost.keys().copied().collect()).await? {
-            let tails = history.iter().filter(|it| it.doubt == Some(Doubt::Tail) && !it.gives_up);
-            lost.entry(station).or_default().extend(tails.map(|it| it.start..it.first_sealed));
+        let mut tails = self.histories(lost.keys().copied().collect()).await?;
+        let mut holders = BTreeSet::new();
+        for (station, history) in &tails {
+            let epochs =
+                lost[station].iter().filter_map(|run| history.iter().rfind(|it| it.start <= run.start));
+            holders.extend(epochs.flat_map(|it| it.holders).map(|it| it.address));
         }
-        Ok(lost)
+        tails.values_mut().for_each(|all| all.retain(|it| it.doubt == Some(Doubt::Tail) && !it.gives_up));
+        Ok(AtRisk { lost, tails, holders })
+    }
+
+    /// Whether a disk has brought back any of what was at risk. Another `give-up` may have taken it meanwhile, too.
+    async fn has_come_back(&self, at_risk: &AtRisk, mut still_lost: Runs) -> Result<bool> {
+        // These are the newer, so what has just been given up is in either.
+        let histories = self.histories(at_risk.lost.keys().copied().collect()).await?;
+        Ok(histories.iter().any(|(station, history)| {
+            let mut absent = still_lost.remove(station).unwrap_or_default();
+            absent.extend(history.iter().map(|it| it.start..it.first_sealed));
+            absent.sort_by_key(|run| run.start);
+            let reach = |from, run: &Range<Block>| if run.start <= from { run.end.max(from) } else { from };
+            let is_absent = |it: &Epoch| it.doubt == Some(Doubt::Tail) || it.gives_up;
+            let is_known = |tail: &Epoch| !history.iter().any(|it| it.id == tail.id && is_absent(it));
+            at_risk.lost[station].iter().any(|run| absent.iter().fold(run.start, reach) < run.end)
+                || at_risk.tails[station].iter().any(is_known)
+        }))
     }
 
     /// Has a job's log withhold the gaps in those of these blocks that its output may be made of. Returns whether there
@@ -161,8 +205,10 @@ impl Array {
         earlier: &[Event],
     ) -> Result<()> {
         let Some(needed) = job.needed else { return Ok(()) };
-        let (mut untold, given_up) =
-            (stretches(job, lost, &(needed..job.logged.to)), jobs.given_up(folder).await?);
+        // Holders leave out all that lies before the last gap of an event, even if they died before they noted that.
+        let (told, given_up) = (jobs.gaps_told(folder).await?, jobs.given_up(folder).await?);
+        let passed = up_to(job, |source| told.get(source).map_or(job.logged.to, |&to| job.logged.to.max(to)));
+        let mut untold = extract(&mut stretches(job, lost, &(needed..u64::MAX)), &passed);
         extract(&mut untold, &given_up.gaps);
         for event in earlier {
             if let EventKind::Gap { ranges, .. } = &event.kind {
@@ -172,7 +218,8 @@ impl Array {
         // What the checkpoint has used is read again only after a fall back, and so is of note only if it is withheld.
         let mut used = extract(&mut untold, &used(jobs, folder).await?);
         let mut bytes = BTreeMap::<Station, u64>::new();
-        for (source, ranges) in &untold {
+        // They do count it.
+        for (source, ranges) in &extract(&mut untold.clone(), &up_to(job, |_| job.logged.to)) {
             let longest = bytes.entry(job.binding.stations[source]).or_default();
             *longest = ranges.iter().map(|[from, to]| to - from).sum::<u64>().max(*longest);
         }
@@ -225,6 +272,11 @@ fn stretches(job: &Bound, runs: &Runs, within: &Range<u64>) -> Stretches {
         (!ranges.is_empty()).then(|| (source.clone(), ranges))
     };
     job.binding.stations.iter().filter_map(of).collect()
+}
+
+/// The beginning of each of a job's sources.
+fn up_to(job: &Bound, end: impl Fn(&String) -> u64) -> Stretches {
+    job.binding.stations.keys().map(|source| (source.clone(), vec![[0, end(source)]])).collect()
 }
 
 /// What a job's checkpoint has used.

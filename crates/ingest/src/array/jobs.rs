@@ -1,6 +1,7 @@
 //! The little that a holder needs of the cluster's own log, which it reads only then.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -57,9 +58,11 @@ impl Jobs {
             let (_, job) = in_folder(&ledger, folder)?;
             let sources = job.submission.live_sources.iter();
             let readers = sources.filter(|(_, name)| binding.stations.get(name) == Some(&station));
-            let tokens = readers.map(|(id, _)| job.reached.get(id).copied().unwrap_or(0)).max()?;
+            let tokens = readers.clone().map(|(id, _)| job.reached.get(id).copied().unwrap_or(0)).max()?;
+            // A holder may have died between an event and its note of that.
+            let placed = readers.filter_map(|(_, name)| job.gaps_told.get(name).copied());
             // Once a job needs nothing, its log may pass over blocks that were never released.
-            let told = needed.map_or(0, |_| logged.to);
+            let told = needed.map_or(0, |_| placed.fold(logged.to, u64::max));
             let bytes = tokens.checked_mul(binding.token_bytes).unwrap_or(0).max(told);
             let bytes = array.cut(folder, station).map_or(bytes, |cut| cut.at.min(bytes));
             (bytes > 0).then(|| binding.blocks(bytes).end)
@@ -79,6 +82,22 @@ impl Jobs {
         let fed = BTreeMap::from_iter(job.checkpoint.iter().flat_map(|last| &last.fed).copied());
         let sources = job.submission.live_sources.iter();
         Ok(sources.filter_map(|(id, name)| Some((name.clone(), *fed.get(id)?))).collect())
+    }
+
+    /// Whether a run of the job, or its light checkpoint, may have outlived these holders with what it had read from them.
+    /// One that shares a worker with them has begun since.
+    pub async fn may_outlive(&self, folder: &str, holders: &BTreeSet<SocketAddr>) -> Result<bool> {
+        Ok(in_folder(&*self.ledger().await?, folder).is_some_and(|(_, job)| {
+            let is_running = job.run != 0 && job.run == job.started_run && !job.state.has_stopped();
+            (is_running || job.light.is_some()) && !job.workers.iter().any(|it| holders.contains(&it.address))
+        }))
+    }
+
+    /// See [`Job::gaps_told`].
+    pub async fn gaps_told(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        Ok(in_folder(&*self.ledger().await?, folder)
+            .map(|(_, job)| job.gaps_told.clone())
+            .unwrap_or_default())
     }
 
     /// The input that has been given up, and that no event has placed yet.

@@ -15,6 +15,7 @@ use kahn_store::Store;
 
 use self::contents::{Batch, Contents};
 pub use self::contents::{Fingerprint, ObjectId, Progress, beyond, unless_absent};
+pub use self::reading::ReadingRoom;
 pub use self::writing::{Content, Piece, Writer};
 use crate::Journal;
 use crate::replica::Replica;
@@ -23,6 +24,7 @@ use crate::troubles::Troubles;
 pub struct Lane {
     pub store: Store,
     pub troubles: Troubles,
+    room: Arc<ReadingRoom>,
     /// The name of its log, and the folder of its objects.
     name: String,
     pub contents: Arc<Replica<Contents>>,
@@ -36,11 +38,12 @@ pub struct Lane {
 
 impl Lane {
     pub async fn open(journal: &Journal, name: String) -> Result<Arc<Self>> {
-        let Journal { store, troubles, .. } = journal;
+        let Journal { store, troubles, room, .. } = journal;
         let contents = Replica::open(store.named_log(&name).await?).await?;
         Ok(Arc::new(Self {
             store: store.clone(),
             troubles: troubles.clone(),
+            room: room.clone(),
             name,
             contents,
             page: Mutex::default(),

@@ -7,7 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Lane;
 use super::contents::{Batch, CHECKED_BYTES, ObjectId, Page, Part};
@@ -18,10 +18,49 @@ const FETCHES_AT_ONCE: usize = 8;
 /// A read that has its least stops after this many parts, so a backlog of tiny ones starts to flow at once.
 const ENOUGH_PARTS: usize = 64;
 
-/// A read holds its bytes twice over, of which no job's memory covers the second. So this many run at once, in all.
-static READS: Semaphore = Semaphore::const_new(8);
+/// However large they are, this many reads run at once.
+const FEWEST_READS: u32 = 4;
+const LEAST_ROOM: u64 = 512 << 10;
+/// What a request to the store takes beyond its bytes.
+const FETCH_OVERHEAD: u64 = 4 << 10;
 
 const ON_SPOOLS: &str = "they were kept on spools, which `kahn spool DIR` copies to the store";
+
+/// The memory for bytes on their way from the store, which no job's share covers.
+pub struct ReadingRoom {
+    /// A permit is a kibibyte.
+    free: Semaphore,
+    largest_share: u32,
+}
+
+impl ReadingRoom {
+    pub fn new(bytes: u64) -> Self {
+        let permits = u32::try_from(bytes.max(LEAST_ROOM) >> 10).unwrap_or(u32::MAX);
+        Self { free: Semaphore::new(permits as usize), largest_share: permits / FEWEST_READS }
+    }
+
+    /// Waits for the largest share, since a read does not know yet what it needs.
+    async fn enter(&self) -> Result<SemaphorePermit<'_>> {
+        Ok(self.free.acquire_many(self.largest_share).await?)
+    }
+}
+
+/// Gives back what it does not take to fetch these parts, some at a time.
+fn shrink(share: &mut SemaphorePermit, found: &[Found], wanted: &Range<u64>) {
+    let cost = |it: &Found| it.part.checked(wanted).map_or(0, |it| it.end - it.start) + FETCH_OVERHEAD;
+    let bytes = found.iter().map(cost).max().unwrap_or(0) as usize * found.len().min(FETCHES_AT_ONCE);
+    drop(share.split(share.num_permits().saturating_sub(bytes >> 10)));
+}
+
+impl Part {
+    /// Those of its stored bytes that must be fetched, to check the ones at these offsets.
+    fn checked(&self, wanted: &Range<u64>) -> Option<Range<u64>> {
+        let [start, end] = [wanted.start.max(self.offsets.start), wanted.end.min(self.offsets.end)];
+        let first = self.stored.as_ref()?.offset;
+        let to = (end - first).next_multiple_of(CHECKED_BYTES).min(self.offsets.end - first);
+        Some((start - first) / CHECKED_BYTES * CHECKED_BYTES..to)
+    }
+}
 
 /// A part, with what it takes to fetch it.
 struct Found {
@@ -89,13 +128,14 @@ impl Lane {
     }
 
     async fn gather(&self, source: usize, wanted: Range<u64>, enough: u64) -> Result<Bytes> {
-        let _turn = READS.acquire().await?;
         let (mut next, mut bytes) = (wanted.start, Vec::new());
         while next < wanted.end && (next < enough || bytes.is_empty()) {
+            let mut share = self.room.enter().await?;
             let found = self.find(source, next..wanted.end).await?;
             let is_next = found.first().is_some_and(|first| first.part.offsets.contains(&next));
             ensure!(is_next, "the bytes at offset {next} have been trimmed from the journal");
             let end = found.last().map_or(next, |last| last.part.offsets.end.min(wanted.end));
+            shrink(&mut share, &found, &(next..end));
             bytes.reserve((end - next) as usize);
             let mut fetches =
                 stream::iter(found).map(move |found| self.fetch(found, next..end)).buffered(FETCHES_AT_ONCE);
@@ -147,10 +187,10 @@ impl Lane {
     async fn fetch(&self, Found { object, holders, part }: Found, wanted: Range<u64>) -> Result<Bytes> {
         let (start, end) = (wanted.start.max(part.offsets.start), wanted.end.min(part.offsets.end));
         let length = (end - start) as usize;
-        let Some(stored) = part.stored else { return Ok(vec![0; length].into()) };
-        let first_block = (start - stored.offset) / CHECKED_BYTES;
-        let from = first_block * CHECKED_BYTES;
-        let to = (end - stored.offset).next_multiple_of(CHECKED_BYTES).min(part.offsets.end - stored.offset);
+        let Some((Range { start: from, end: to }, stored)) = part.checked(&wanted).zip(part.stored) else {
+            return Ok(vec![0; length].into());
+        };
+        let first_block = from / CHECKED_BYTES;
         let (name, range) = (self.object_name(object), stored.at + from..stored.at + to);
         let is_intact = |bytes: &[u8]| {
             let mut blocks =

@@ -4,7 +4,7 @@
 //! wide. A clock fault then costs about its own length. The machine's date can confirm what the packets say, but
 //! never sets the time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::pace::Pace;
@@ -155,6 +155,14 @@ pub enum Verdict {
     Doubted,
 }
 
+/// See [`Clock::quicker`].
+pub struct Quicker {
+    rival: usize,
+    station: Station,
+    /// Whether it is so near the date that each confirms the other.
+    pub is_dated: bool,
+}
+
 /// Times are positions in an antenna's stream.
 pub struct Clock {
     rate: Rate,
@@ -270,6 +278,50 @@ impl Clock {
         };
         let index = self.rivals.iter().position(|rival| rival.stations.iter().any(is_right))?;
         Some((lone, self.believe(index)))
+    }
+
+    /// The antennas that are ahead of the believed time only since that comes by a slow route, within the `lateness`.
+    /// They are not ahead of the date, and have not leapt out of that time.
+    pub fn quicker(&self, Moment { now, date }: Moment, lateness: Duration) -> Vec<Quicker> {
+        let Some(believed) = self.believed.as_ref().filter(|_| !self.rivals.is_empty()) else {
+            return Vec::new();
+        };
+        let (rate, time) = (self.rate, believed.running(self.rate, now));
+        if time < rate.bytes(date.saturating_sub(lateness)) {
+            return Vec::new();
+        }
+        let proved =
+            self.rivals.iter().enumerate().filter(|(_, it)| it.proof() >= rate.bytes(PROOF_WITH_DATE));
+        let paces = proved.flat_map(|(index, it)| it.stations.iter().map(move |pace| (index, pace)));
+        let quicker = |(rival, (&station, pace)): (usize, (&Station, &Pace))| {
+            let own = pace.ceiling(rate, now);
+            let is_quicker = !believed.stations.contains_key(&station)
+                && pace.last.1 + RECENT >= now
+                && (time..=rate.bytes(date + LEEWAY)).contains(&own);
+            is_quicker.then(|| Quicker {
+                rival,
+                station,
+                is_dated: own + believed.spread / 2 >= rate.bytes(date),
+            })
+        };
+        paces.filter_map(quicker).collect()
+    }
+
+    /// Believes some of [those](Clock::quicker) along with the others, and returns their frames.
+    pub fn admit(&mut self, quicker: &[Quicker]) -> VecDeque<Arrival> {
+        let mut frames = VecDeque::new();
+        let Some(believed) = &mut self.believed else { return frames };
+        for index in BTreeSet::from_iter(quicker.iter().map(|it| it.rival)).into_iter().rev() {
+            let is_admitted = |station| quicker.iter().any(|it| (it.rival, it.station) == (index, station));
+            // The rest of it begins anew.
+            let rival = self.rivals.remove(index);
+            for (station, pace) in rival.stations.into_iter().filter(|it| is_admitted(it.0)) {
+                believed.heard_at = believed.heard_at.max(pace.last.1);
+                believed.stations.insert(station, pace);
+            }
+            frames.extend(rival.waiting.into_iter().filter(|it| is_admitted(it.frame.station)));
+        }
+        frames
     }
 
     fn believe(&mut self, rival: usize) -> VecDeque<Arrival> {

@@ -177,6 +177,21 @@ impl Assembler {
             let stations = std::mem::take(&mut self.streams).into_keys();
             self.listen_to(stations);
         }
+        let mut dropped = self.keep(believed);
+        dropped.extend(self.admit_quicker(moment, false));
+        dropped
+    }
+
+    /// Whether an antenna is doubted that would be right if the date were known to be.
+    pub(crate) fn has_quicker(&self, moment: Moment) -> bool {
+        !self.clock.quicker(moment, self.lateness).is_empty()
+    }
+
+    /// Believes the antennas that only have a quicker route than those which have set the time.
+    pub(crate) fn admit_quicker(&mut self, moment: Moment, is_date_right: bool) -> Vec<Dropped> {
+        let mut quicker = self.clock.quicker(moment, self.lateness);
+        quicker.retain(|it| it.is_dated || is_date_right);
+        let believed = self.clock.admit(&quicker);
         self.keep(believed)
     }
 

@@ -295,6 +295,40 @@ fn a_change_of_route_within_the_lateness_costs_nothing() {
 }
 
 #[test]
+fn antennas_on_a_slow_route_do_not_shut_a_timely_one_out() {
+    for (stations, silence) in [(2, 400..500), (2, 0..400), (4, 400..500), (4, 0..400)] {
+        let mut night = Night::new(stations, 0, true);
+        night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+        for _ in 0..20 * SECOND {
+            send_by_routes(&mut night, 0, &[(0, 0..silence.start), (0, silence.end..9999)]);
+            (1..stations).for_each(|it| send_by_routes(&mut night, it, &[(120, 0..9999)]));
+            night.step();
+        }
+        night.assert_lacks(0, silence);
+        assert_eq!(night.flaws(1), (vec![], vec![]));
+        assert!(night.journal[&1].len() as u64 >= 1880 * FRAME);
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_not_taken_for_a_quicker_route() {
+    // The date only happens to agree with the one that leaps.
+    for (delay, first_heard, date_error) in [(0, 500, 0), (120, 0, 0), (0, 0, SECOND)] {
+        let mut night = Night::new(3, date_error, true);
+        night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+        for now in 0..20 * SECOND {
+            if now >= first_heard + delay {
+                night.send(0, if now < 500 { 0 } else { SECOND } - delay, 1);
+            }
+            (1..3).for_each(|it| send_by_routes(&mut night, it, &[(delay, 0..9999)]));
+            night.step();
+        }
+        let gaps = night.flaws(0).0;
+        assert!((500..1500).all(|it| gaps.contains(&it)), "{delay}, {first_heard}, {date_error}");
+    }
+}
+
+#[test]
 fn a_jump_by_a_fraction_of_a_second_is_a_gap() {
     for (stations, date_error) in [(2, 0), (4, 0), (4, 99 * HOUR)] {
         for error in [-15, -50, -85, 30, 50, 85] {

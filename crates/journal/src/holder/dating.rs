@@ -1,4 +1,4 @@
-//! Asking whether other machines' antennas agree with this one's date, when the only antenna that it hears does not.
+//! Asking whether other machines' antennas agree with this one's date, when those that it hears cannot tell.
 
 use std::cmp::Ordering;
 use std::net::SocketAddr;

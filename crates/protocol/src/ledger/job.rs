@@ -70,6 +70,9 @@ pub struct Job {
     /// How often it has been mended.
     #[serde(default)]
     pub mends: u32,
+    /// After a mend, by live source: see [`Job::first_index`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub first_indexes: BTreeMap<String, Vec<u64>>,
     /// Set while a user wants it to stand still.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pause: Option<super::Pause>,
@@ -105,12 +108,12 @@ pub struct Job {
     /// The input that has been given up, and that no event has placed yet.
     #[serde(default, skip_serializing_if = "GivenUp::is_empty")]
     pub given_up: GivenUp,
-    /// The live sources that have come to their end, each with the last run in which it did.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub used_up: BTreeMap<ProcessId, RunId>,
-    /// By live source: the bytes that its readers are known to have taken. They are freed when it finishes.
+    /// By live source: the bytes that its readers are known to have taken, or `u64::MAX` for all of an ended stream.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub taken: BTreeMap<String, u64>,
+    /// The same in its latest run, of readers that will take no more.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub taken_in_run: BTreeMap<String, u64>,
     /// See [`Job::read_in_all`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub read_to: Option<u64>,
@@ -257,12 +260,13 @@ impl Job {
             sink_numbers: BTreeMap::new(),
             freed: BTreeMap::new(),
             mends: 0,
+            first_indexes: BTreeMap::new(),
             pause: None,
             stopping: None,
             gaps_told: BTreeMap::new(),
             given_up: GivenUp::default(),
-            used_up: BTreeMap::new(),
             taken: BTreeMap::new(),
+            taken_in_run: BTreeMap::new(),
             read_to: None,
             heard: BTreeMap::new(),
             journal_trouble: None,
@@ -336,9 +340,7 @@ impl Job {
                     *before = told.max(*before);
                 }
             }
-            &JobChange::InputUsed(run, source) if run == self.run && !self.state.is_final() => {
-                _ = self.used_up.insert(source, run)
-            }
+            JobChange::InputUsed(..) => {}
             JobChange::GivenUp(change) => self.change_given_up(change, time),
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
@@ -378,6 +380,7 @@ impl Job {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
                 (self.run, self.stall) = (*run, None);
                 self.heard.clear();
+                self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);
                 self.pause(time);
             }
@@ -527,7 +530,13 @@ impl Job {
                 self.set_lights([self.light.clone(), self.earlier_light.clone()]);
             }
             RunChange::Reached(reached) => raise(&mut self.reached, reached),
-            RunChange::Taken(taken) => self.taken.extend(taken.iter().cloned()),
+            RunChange::Taken(taken) => {
+                self.taken_in_run.extend(taken.iter().cloned());
+                for (source, bytes) in taken {
+                    let most = self.taken.entry(source.clone()).or_default();
+                    *most = (*bytes).max(*most);
+                }
+            }
             RunChange::Unsurveyed => self.read_to = Some(u64::MAX),
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
             RunChange::SettingAt(number, at) => {
@@ -555,8 +564,8 @@ impl Job {
                     let reached =
                         |(source, _): &(ProcessId, _)| self.reached.get(source).copied().unwrap_or(0);
                     self.read_to = self.read_to.or(self.submission.live_sources.iter().map(reached).max());
-                    self.taken.clear();
-                    (self.checkpoint, self.reached, self.settings_reached, self.used_up) = Default::default();
+                    (self.taken, self.taken_in_run) = Default::default();
+                    (self.checkpoint, self.reached, self.settings_reached) = Default::default();
                     self.spare_checkpoint = None;
                 }
             }

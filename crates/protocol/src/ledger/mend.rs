@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kahn_network::ProcessId;
 use kahn_network::changes::SettingChange;
+use kahn_network::{ChannelId, Graph, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, Event, EventKind, Job, JobState, Sink, Submission};
@@ -47,6 +47,9 @@ pub struct Mend {
     /// Before format 5 they stayed as they were.
     #[serde(default)]
     pub settings: Option<Vec<SettingChange>>,
+    /// Empty before format 6.
+    #[serde(default)]
+    pub first_indexes: BTreeMap<String, Vec<u64>>,
 }
 
 impl Job {
@@ -66,10 +69,23 @@ impl Job {
         plain.chain(self.sink_numbers.keys()).copied().filter(|&process| self.sink(process).ending.is_none())
     }
 
+    /// The index of a live source's first token in one of its channels. That counts the `initial` tokens with which the
+    /// stream began, wherever a mend has declared them since. It is unknown after a mend before format 6.
+    pub fn first_index(&self, graph: &Graph, channel: ChannelId) -> Option<u64> {
+        let channel = graph.channel(channel);
+        if self.mends == 0 {
+            return Some(channel.initial.len() as u64);
+        }
+        self.first_indexes
+            .get(&graph.process(channel.writer).name)?
+            .get(channel.writer_port as usize)
+            .copied()
+    }
+
     pub(super) fn mend(&mut self, mend: Mend, time: f64) {
-        let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached, settings } =
-            mend;
-        if let Some(settings) = settings {
+        let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached, .. } = mend;
+        self.first_indexes = mend.first_indexes;
+        if let Some(settings) = mend.settings {
             self.settings = settings;
         }
         if let Some(stopping) = &mut self.stopping {
@@ -83,7 +99,6 @@ impl Job {
         }
         self.end_pause(time);
         self.forget_lights();
-        self.used_up.clear();
         self.spare_checkpoint = None;
         (self.submission, self.checkpoint, self.archive) = (submission, checkpoint, None);
         (self.sinks, self.sink_numbers, self.deaths) = (sinks, sink_numbers, 0);

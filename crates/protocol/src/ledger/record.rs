@@ -70,7 +70,7 @@ pub enum JobChange {
     ReportGaps(Event, BTreeMap<String, u64>),
     /// Something happens to input that is given up.
     GivenUp(GivenUpChange),
-    /// A live source has come to its end in this run.
+    /// Before format 6: a live source has come to its end. It is ignored, since its last tokens may never have been read.
     InputUsed(RunId, ProcessId),
     /// Its journal cannot be written, or with `None`, nobody says so any more.
     JournalTrouble(Option<JournalTrouble>),

@@ -277,6 +277,7 @@ impl<'a> Difference<'a> {
         };
         Mend {
             seam,
+            first_indexes: self.first_indexes(job, checkpoint.is_some()),
             submission: Submission { sinks: vec![], ..self.new.submission.clone() },
             checkpoint: checkpoint.map(|checkpoint| {
                 let fed = checkpoint.fed.iter().filter_map(|(id, offset)| renamed((id, offset))).collect();
@@ -288,5 +289,20 @@ impl<'a> Difference<'a> {
             settings_reached: settings_reached.filter(still_holds).collect(),
             settings: Some(self.settings(job)),
         }
+    }
+
+    /// See [`Job::first_index`]. A job that has no checkpoint begins again.
+    fn first_indexes(&self, job: &Job, has_checkpoint: bool) -> BTreeMap<String, Vec<u64>> {
+        let first = |&id: &ChannelId| match self.origins[id as usize].written.filter(|_| has_checkpoint) {
+            Some(old) => job.first_index(self.old.graph, old),
+            None => Some(self.new.graph.channel(id).initial.len() as u64),
+        };
+        let of = |(source, name): &(ProcessId, String)| {
+            Some((
+                name.clone(),
+                self.new.graph.process(*source).outputs.iter().map(first).collect::<Option<_>>()?,
+            ))
+        };
+        self.new.submission.live_sources.iter().filter_map(of).collect()
     }
 }

@@ -72,6 +72,12 @@ pub(crate) enum Far {
     Journal(JournalEnd),
 }
 
+/// See [`Taken::tokens`]. A closed queue no longer knows.
+fn taken_from(queue: &Queue) -> Option<u64> {
+    let is_used_up = queue.is_empty() && queue.ending() == Some(Ending::Ended);
+    (queue.head() < u64::MAX).then_some(if is_used_up { u64::MAX } else { queue.head() })
+}
+
 impl End {
     fn new(plan: &EndPlan) -> Self {
         let far = match plan.beyond.clone() {
@@ -315,7 +321,7 @@ impl Channels {
         }
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
-        end.taken = end.taken.map(|_| self.queues[index].head());
+        end.taken = end.taken.and(taken_from(&self.queues[index]));
         self.queues[index].close();
         if matches!(end.far, Far::Writer(_)) {
             self.tell(index, ChannelMessage::Close, outbox);
@@ -326,8 +332,8 @@ impl Channels {
     pub fn taken(&self) -> Vec<Taken> {
         let taken = |(end, queue): (&End, &Queue)| {
             let at_close = end.reader.and(end.taken)?;
-            let tokens = if end.closed { at_close } else { queue.head() };
-            (tokens < u64::MAX).then_some(Taken { channel: end.channel, tokens, is_all: end.closed })
+            let tokens = if end.closed { at_close } else { taken_from(queue)? };
+            Some(Taken { channel: end.channel, tokens, is_all: end.closed || tokens == u64::MAX })
         };
         self.iter().filter_map(taken).collect()
     }

@@ -21,8 +21,6 @@ impl<'a> Checker<'a> {
     ) {
         self.workload = workload;
         self.mends.extend(change);
-        // What the old network read after the checkpoint is undone. The next run tells of each source that is over.
-        self.used_up.clear();
         let stops = self.job().stop_positions().cloned();
         self.change_course(stops, self.job().settings.clone(), "mends that changed output");
         checkpoint.into_iter().for_each(|checkpoint| self.check_checkpoint(checkpoint, objects, true));

@@ -43,17 +43,6 @@ impl Checker<'_> {
         let is_claim = matches!(changes[..], [Change::Lead(_)]);
         assert!(author == 0 || is_from_leader || is_claim, "a deposed leader has appended");
 
-        if is_claim
-            || self
-                .ledger
-                .jobs
-                .get(&self.workload.network.name)
-                .is_some_and(|job| job.state.has_stopped() && !job.state.is_final())
-        {
-            // The news may be lost until it is in the log. It comes again if a run ends them again.
-            let logged = self.ledger.jobs.get(&self.workload.network.name).map(|job| &job.used_up);
-            self.used_up.retain(|source, _| logged.is_some_and(|logged| logged.contains_key(source)));
-        }
         let mut has_checkpoint = false;
         for change in changes {
             let mut before_stale = None;
@@ -328,7 +317,6 @@ impl Checker<'_> {
     /// It is enough that the leader asks, since a store that is away doesn't keep a job from its end.
     pub fn note_trimming(&mut self, needed: &BTreeMap<String, u64>) {
         self.input.note_trimming(needed);
-        self.used_up.retain(|&source, _| needed[&self.workload.graph.process(source).name] < u64::MAX);
     }
 
     pub fn allow_trimming(&self, source: &str, offset: u64) {
@@ -347,7 +335,6 @@ impl Checker<'_> {
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
         self.check_deadlock_times();
         assert_eq!(job.state, right, "the job stops in the wrong state");
-        assert!(!meaning.is_finished() || self.used_up.is_empty(), "used input is kept: {:?}", self.used_up);
         for cycle in &meaning.cycles {
             assert!(
                 self.reported.contains(&from_least(without_stages(cycle.clone()))),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
 use kahn_process::Role;
+use kahn_process::engine::Ending;
 use kahn_protocol::ledger::RunId;
 use kahn_shard::{Shard, WaitView};
 
@@ -52,7 +53,9 @@ impl Checker<'_> {
             let source = picture.graph.process(channel.writer);
             if let (Role::Live { token_bytes }, [_]) = (source.role, &source.outputs[..]) {
                 let tokens = view.queue.head().saturating_sub(channel.initial.len() as u64);
-                self.input.taken.insert(source.name.clone(), tokens * token_bytes as u64);
+                let is_used_up = view.queue.is_empty() && view.queue.ending() == Some(Ending::Ended);
+                let bytes = if is_used_up { u64::MAX } else { tokens * token_bytes as u64 };
+                self.input.taken.insert(source.name.clone(), bytes);
             }
         }
     }

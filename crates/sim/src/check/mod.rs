@@ -34,10 +34,9 @@ use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::{Job, Ledger, RunId};
-use kahn_protocol::limits::ORPHAN_TIMEOUT;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
-use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard, WaitView};
+use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
 
 pub use self::availability::Availability;
 use self::input::Input;
@@ -87,8 +86,6 @@ pub struct Checker<'a> {
     input: Input,
     restores: Restores,
     shortages: Shortages,
-    /// The live sources that have been read to their ends, and when. Their journals are yet to be freed.
-    used_up: BTreeMap<ProcessId, Time>,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
     /// A sink is starved for good, by a queue that has no memory to grow. Only the user can help.
@@ -127,7 +124,6 @@ impl<'a> Checker<'a> {
             input: Input::default(),
             restores: Restores::default(),
             shortages: Shortages::default(),
-            used_up: BTreeMap::new(),
             naps: 0..0,
             is_starved_of_memory: false,
             checkpoint_lost_until: 0,
@@ -174,20 +170,6 @@ impl<'a> Checker<'a> {
             ),
             Message::Detector(ref message) => self.note_probes(now, run, message.probes()),
             _ => {}
-        }
-    }
-
-    /// A source that ends after all the sinks may be too late for the leader, and a fault may lose the news.
-    pub fn note_used_up(&mut self, now: Time, calm_since: Time, run: RunId, source: ProcessId) {
-        let is_live =
-            |sink: ProcessId| !matches!(self.runs[&run].processes[sink as usize].wait, WaitView::Over(_));
-        let is_led = calm_since == 0 || now >= calm_since + ORPHAN_TIMEOUT;
-        if is_led
-            && run == self.job().run
-            && !self.job().state.has_stopped()
-            && self.workload.graph.sinks().any(is_live)
-        {
-            self.used_up.entry(source).or_insert(now);
         }
     }
 

@@ -38,8 +38,7 @@ impl Checker<'_> {
     }
 
     /// Another fault may keep the news from the log.
-    pub fn note_fault(&mut self, now: Time) {
-        self.used_up.retain(|_, at| *at + SECOND / 10 < now);
+    pub fn note_fault(&mut self) {
         self.outage.ignored = None;
     }
 

@@ -263,10 +263,6 @@ impl World<'_> {
                     self.occasion(Occasion::Piece, Some(index));
                 }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
-                Report::Notice(Notice::InputUsed(source)) => {
-                    let (now, calm_since) = (self.now, self.mishaps.calm.since);
-                    self.checker(run).note_used_up(now, calm_since, run, *source)
-                }
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::LightSpoiled(_)) => self.tally.add("light checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => {

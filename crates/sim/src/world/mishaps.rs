@@ -103,7 +103,7 @@ impl World<'_> {
         self.tally.add(fault.name(), 1);
         self.mishaps.is_store_alone =
             matches!(fault, Fault::StoreCutOff) && self.now >= self.mishaps.calm.since;
-        self.checkers.iter_mut().for_each(|checker| checker.note_fault(self.now));
+        self.checkers.iter_mut().for_each(|checker| checker.note_fault());
         let (mishaps, random) = (&mut self.mishaps, &mut self.random);
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());

@@ -40,8 +40,13 @@ impl World<'_> {
         };
         let between = Version { graph: &graph, submission: &submission };
 
-        // Each has objects of its own, whose names go by the count of mends.
-        let job = Job { mends: job.mends + (1 << 16), ..job.clone() };
+        let first_indexes = |(source, name): &(ProcessId, String)| {
+            let outputs = old.graph.process(*source).outputs.iter();
+            (name.clone(), outputs.filter_map(|&channel| job.first_index(old.graph, channel)).collect())
+        };
+        let first_indexes = old.submission.live_sources.iter().map(first_indexes).collect();
+        // Each has objects of its own, whose names go by the count of mends. A job with such a count has `first_indexes`.
+        let job = Job { mends: job.mends + (1 << 16), first_indexes, ..job.clone() };
         let first = JobChange::Mend(self.carry_over(&job, [old, between], &afresh)?.into());
         let mut ledger = Ledger { jobs: [(String::new(), job)].into(), ..Ledger::default() };
         ledger.apply(&Record { author: 0, time: 0.0, changes: vec![Change::Job(String::new(), first)] });

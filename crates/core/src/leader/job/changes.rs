@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kahn_network::{Graph, ProcessId};
+use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::{Directive, Survey, Taken};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
@@ -209,14 +209,19 @@ fn token_bytes(graph: &Graph, source: ProcessId) -> Option<u64> {
 }
 
 /// The bytes of each live source that all its readers have taken, where that is news. Until the job's end, only a
-/// reader that is over counts: no later run can tell of it.
+/// reader that will take no more counts: no later run can tell of it.
 fn newly_taken(job: &Job, graph: &Graph, taken: &[Taken], is_end: bool) -> Vec<(String, u64)> {
     let taken = taken.iter().filter(|it| is_end || it.is_all).map(|it| (it.channel, it.tokens));
     let taken = BTreeMap::from_iter(taken);
-    let own = |&id| taken.get(&id).unwrap_or(&0).saturating_sub(graph.channel(id).initial.len() as u64);
+    let own = |&id: &ChannelId| match *taken.get(&id)? {
+        u64::MAX => Some(u64::MAX),
+        tokens => Some(job.first_index(graph, id).map_or(0, |first| tokens.saturating_sub(first))),
+    };
     let news = |(source, name): &(ProcessId, String)| {
-        let bytes = graph.process(*source).outputs.iter().map(own).min()? * token_bytes(graph, *source)?;
-        (bytes > job.taken.get(name).copied().unwrap_or(0)).then(|| (name.clone(), bytes))
+        // It is unknown if that of any reader is.
+        let tokens = graph.process(*source).outputs.iter().map(own).min()??;
+        let bytes = tokens.saturating_mul(token_bytes(graph, *source)?);
+        (job.taken_in_run.get(name) < Some(&bytes)).then(|| (name.clone(), bytes))
     };
     job.submission.live_sources.iter().filter_map(news).collect()
 }

@@ -7,7 +7,7 @@ use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{PieceEntry, writer_of};
-use kahn_protocol::ledger::{FOLLOWING_SECONDS, JobChange, RunChange, RunId, Sink, output_folder};
+use kahn_protocol::ledger::{FOLLOWING_SECONDS, RunChange, RunId, Sink, output_folder};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::manifests::Manifests;
@@ -53,8 +53,6 @@ pub(super) struct Cleanup {
     requests: Requests<Step>,
     /// If the job cannot replay, this goes only once that checkpoint is the spare one.
     spent: Option<Spent>,
-    /// The live sources that have come to their end, which the log may not know yet.
-    ended_sources: BTreeSet<ProcessId>,
     /// A true deadlock may have dropped what they wrote.
     pub has_deadlock: bool,
     /// When it last began on old checkpoints, and how long that last took.
@@ -82,13 +80,6 @@ impl Cleanup {
         self.requests.retry(io);
     }
 
-    pub fn note_used_up(&mut self, scope: &mut Scope, source: ProcessId) {
-        self.ended_sources.insert(source);
-        if scope.job.used_up.get(&source) != Some(&scope.run) {
-            scope.commits.push(scope.name, JobChange::InputUsed(scope.run, source));
-        }
-    }
-
     /// The checkpoint that the run began from has just become the spare one. If this leader did not see it committed,
     /// the earlier ones are due all the same. Its input waits for the next checkpoint.
     pub fn recall_spare(&mut self, scope: &Scope, manifests: &Manifests) {
@@ -113,23 +104,32 @@ impl Cleanup {
         objects: BTreeSet<String>,
     ) {
         let Some(last) = &scope.job.checkpoint else { return };
-        // A source that is over has no position, and may have left any amount unread.
-        let mut used: BTreeMap<_, _> =
-            last.fed.iter().copied().filter(|&(_, offset)| offset < u64::MAX).collect();
-        if !self.has_deadlock && scope.job.sinks.values().all(|sink| sink.ending != Some(Ending::Stuck)) {
-            let over = last.fed.iter().filter(|(source, offset)| {
-                *offset == u64::MAX && scope.job.used_up.get(source) == Some(&scope.run)
-            });
-            used.extend(over.copied());
-        }
+        let is_sound =
+            !self.has_deadlock && scope.job.sinks.values().all(|sink| sink.ending != Some(Ending::Stuck));
+        let waiting =
+            BTreeSet::from_iter(pieces.iter().filter_map(|piece| Some(piece.tokens.as_ref()?.channel)));
+        let bound = |&(source, offset): &(ProcessId, u64)| {
+            // A reader that is over has dropped what it did not take.
+            let process = graph.process(source);
+            let taken = scope.job.taken_in_run.get(&process.name).copied();
+            if offset < u64::MAX {
+                return Some((source, taken.map_or(offset, |taken| taken.min(offset))));
+            }
+            // A source that is over has no position, and may have left any amount unread.
+            let is_being_read = process.outputs.iter().all(|channel| waiting.contains(channel));
+            (is_sound && (is_being_read || taken == Some(u64::MAX))).then_some((source, u64::MAX))
+        };
+        let mut used = BTreeMap::from_iter(last.fed.iter().filter_map(bound));
         // What waits in a source's own output is not used yet, and a deadlock would drop it.
         for tokens in pieces.iter().filter_map(|piece| piece.tokens.as_ref()) {
             let writer = graph.channel(tokens.channel).writer;
             if let (Some(offset), Role::Live { token_bytes }) =
                 (used.get_mut(&writer), graph.process(writer).role)
             {
-                let own =
-                    tokens.indexes.start.saturating_sub(graph.channel(tokens.channel).initial.len() as u64);
+                // Where that is unknown, the job must still free its input as it runs.
+                let declared = graph.channel(tokens.channel).initial.len() as u64;
+                let first = scope.job.first_index(graph, tokens.channel).unwrap_or(declared);
+                let own = tokens.indexes.start.saturating_sub(first);
                 *offset = own.saturating_mul(token_bytes as u64).min(*offset);
             }
         }
@@ -196,10 +196,7 @@ impl Cleanup {
         self.tails_due = scope.io.now + wait;
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let job = scope.job;
-        let used = |(source, name): &(ProcessId, String)| {
-            let has_ended = self.ended_sources.contains(source) || job.used_up.contains_key(source);
-            Some((*source, if has_ended { u64::MAX } else { *job.taken.get(name)? }))
-        };
+        let used = |(source, name): &(ProcessId, String)| Some((*source, *job.taken.get(name)?));
         let used = job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
         self.begin(scope, (&used, &BTreeSet::new()), Obsolete::All);
         wait

@@ -627,7 +627,6 @@ impl Job {
                 let planned = balance.after_reading(scope, &run.roster, placement, pieces);
                 self.make_move(scope, planned);
             }
-            Outcome::SourceEnded(source) => self.cleanup.note_used_up(scope, source),
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
             Outcome::NoRoom(worker) => {
                 placement.note_full(worker);

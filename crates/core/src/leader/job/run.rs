@@ -46,7 +46,6 @@ pub(super) enum Outcome {
     Checkpoint(Complete),
     /// Every shard has reported its load.
     Reading,
-    SourceEnded(ProcessId),
     /// It cannot go on, for this reason, though another run could.
     Broken(String),
     /// Other jobs hold the memory that this worker should have had for it.
@@ -328,7 +327,6 @@ impl Run {
                 );
                 return Some(Outcome::Failed { cause, is_temporary: false, is_sink: false });
             }
-            Notice::InputUsed(source) => return Some(Outcome::SourceEnded(source)),
             Notice::Damaged(source, lost, cause) => {
                 let (told, name) = (self.gaps_told.entry(source).or_default(), name(source));
                 *told = scope.job.gaps_told.get(&name).map_or(*told, |&logged| logged.max(*told));
