@@ -11,7 +11,10 @@ const LATER_STAGES: [&str; 3] = ["block_counter", BLOCK_FORK, "summed_*"];
 /// It was put into a channel that was there before.
 const BLOCK_FORK: &str = "block_fork";
 
-const LATER_PARAMETERS: [&str; 3] = ["calibrates", "least_gap", "ut1_error"];
+const LATER_PARAMETERS: [&str; 2] = ["calibrates", "least_gap"];
+
+/// It lies within the parameter `site`.
+const LATER_OF_SITE: &str = "ut1_error";
 
 /// It is now worked out otherwise from the same request.
 const REWORKED_PARAMETER: &str = "least_blocks";
@@ -36,6 +39,9 @@ fn without_later_stages(new: &Network, kinds: &Kinds) -> Option<Network> {
 
 fn drop_later_parameters(process: &mut ProcessSpec) {
     process.params.retain(|key, _| !LATER_PARAMETERS.contains(&key.as_str()));
+    if let Some(site) = process.params.get_mut("site").and_then(|site| site.as_object_mut()) {
+        site.retain(|key, _| key != LATER_OF_SITE);
+    }
 }
 
 /// The observation `new` in the form of a job's `old` one, if that is an earlier form. A process that has the same
