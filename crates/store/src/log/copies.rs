@@ -143,8 +143,8 @@ impl Copies {
             Kinship::Outdated => return Ok(Lead::default()),
             Kinship::Forked => return Ok(Lead { is_forked: true, ..Lead::default() }),
         }
-        // An older copy may have logs that have been removed since.
-        if copied.get(&own) < present.get(&own) {
+        // An older copy may have logs that have been removed since, or be of a history that has been given up.
+        if [&own, &self.home.key("mark")].iter().any(|key| copied.get(*key) < present.get(*key)) {
             return Ok(Lead::default());
         }
         let lasts = copied.keys().filter(|key| key.ends_with("/last") && **key != own).chain([&own]);
@@ -180,22 +180,29 @@ impl Copies {
     }
 
     /// The last whole copy that can be read, with all that follows on from it.
+    ///
+    /// An earlier release's restore leaves the copies of the history that it gives up, which may be the longer one. But it
+    /// replaces the cluster's key, and raises the [count](crate::marks) past that history's.
     async fn newest(&self) -> Result<Keys> {
-        let (mut keys, mut reached) = (Keys::new(), 0);
+        let mut by_key = BTreeMap::<Option<Bytes>, (Keys, u64)>::new();
         for name in self.objects.sizes("").await?.into_keys() {
             let numbers: Vec<u64> = stem(&name).split('-').filter_map(|number| number.parse().ok()).collect();
-            let (index, revision, since) = match numbers[..] {
-                [index, revision, since] if since <= reached => (index, revision, since),
-                _ => continue,
-            };
+            let [index, revision, since] = numbers[..] else { continue };
             let Some(found) = self.read(&name, index).await? else { continue };
+            let (keys, reached) = by_key.entry(found.value(&self.home.key("key"))).or_default();
+            if since > *reached {
+                continue;
+            }
             if since == 0 {
                 keys.clear();
             }
             keys.extend(keys_in(&found));
-            reached = revision;
+            *reached = revision;
         }
-        Ok(keys)
+        let age = |(keys, revision): &(Keys, u64)| {
+            (["mark", "last"].map(|name| keys.get(&self.home.key(name)).cloned()), *revision)
+        };
+        Ok(by_key.into_values().max_by_key(age).unwrap_or_default().0)
     }
 
     async fn read(&self, name: &str, index: u64) -> Result<Option<Outcome>> {
