@@ -24,3 +24,6 @@ A fault that ends after some seconds has a twin too, in a clock that is right on
 The harm is bounded: a believed error is under 0.9 s, and no more than the route's delay and 0.1 s, or the lateness. Each such step leaves a gap, with its event.
 
 **Tests,** all expected to fail: `tests/bugs/holders/clock_that_jumps_by_its_routes_delay_is_saved.py`, `a_step_back_within_the_lateness_is_never_believed` and `a_clock_that_is_set_back_on_a_slow_route_loses_nothing`.
+
+**Small jumps** are believed too: those under 0.25 s forward or 0.1 s back, though the manual once promised a gap for every jump that comes back.
+`a_jump_forward_by_under_a_quarter_of_a_second_is_a_gap` and `a_jump_back_by_under_a_tenth_of_a_second_is_a_gap` are expected to fail.

@@ -328,17 +328,38 @@ fn a_wrong_clock_is_not_taken_for_a_quicker_route() {
     }
 }
 
+/// One antenna's clock is off by so many frames for 4 s.
+fn assert_jump_is_a_gap(stations: Station, date_error: i64, error: i64) {
+    let (mut night, fault) = (Night::new(stations, date_error, true), 1500..1900);
+    let error_of = |station, now| Some(if station == 0 && fault.contains(&now) { error } else { 0 });
+    night.run(30 * SECOND, error_of);
+    let (gaps, wrong) = night.flaws(0);
+    assert!(wrong.is_empty(), "{stations}, {error}: {} frames are saved at a wrong time", wrong.len());
+    assert_eq!(gaps, Vec::from_iter(fault), "{stations}, {error}");
+    night.assert_lacks(1, 0..0);
+}
+
 #[test]
 fn a_jump_by_a_fraction_of_a_second_is_a_gap() {
     for (stations, date_error) in [(2, 0), (4, 0), (4, 99 * HOUR)] {
         for error in [-15, -50, -85, 30, 50, 85] {
-            let (mut night, fault) = (Night::new(stations, date_error, true), 1500..1900);
-            let error_of = |station, now| Some(if station == 0 && fault.contains(&now) { error } else { 0 });
-            night.run(30 * SECOND, error_of);
-            assert_eq!(night.flaws(0), (fault.collect(), vec![]), "{stations}, {error}");
-            night.assert_lacks(1, 0..0);
+            assert_jump_is_a_gap(stations, date_error, error);
         }
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_jump_forward_by_under_a_quarter_of_a_second_is_a_gap() {
+    assert_jump_is_a_gap(4, 0, 20);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_jump_back_by_under_a_tenth_of_a_second_is_a_gap() {
+    assert_jump_is_a_gap(4, 0, -5);
 }
 
 #[test]
