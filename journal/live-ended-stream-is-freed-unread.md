@@ -7,3 +7,4 @@
 - **Test:** `core/ended_stream_is_freed_though_nothing_has_read_it`. The simulator required the wrong rule, that all be freed once the source has ended. It now requires that once the reader has taken all, with no excuse for faults.
 - **Wrong guess:** Freeing what was taken from a source that is left without readers, before the job's end. The simulator refuses that, and also going by what an earlier run had taken, or forgetting that at a mend. So what a run took before a mend undid it still counts as read when the job ends.
 - **Cost:** If a shard never answers the last survey, input after the last checkpoint stays until `rm`, even of an ended stream. So does that of a reader which ended before the upgrade.
+- **Left:** Of 30,000 seeds of the simulator, 18949 and 22636 fail its check of used input. In both the last survey goes unanswered, and the job keeps input that it has used. Why it goes unanswered was not looked into.
