@@ -237,6 +237,9 @@ pub struct StationStatus {
     pub released: Block,
     /// The epoch in which it is at work as the owner, unless frames that were heard a while ago have yet to be released.
     pub current_in: Option<u64>,
+    /// How often, as an owner, it has found what the listeners have heard and then released that. So once this has
+    /// risen by two, all that they had heard before is released.
+    pub laps: u64,
     /// As [`Gaps::known_to`].
     pub known_to: u64,
     /// As [`Gaps::bytes`].

@@ -13,6 +13,7 @@ use kahn_journal::Station;
 use tokio::time::{Instant, sleep};
 
 use super::map::{self, Bound, Change, Cut, Rest};
+use super::progress::Cover;
 use super::{Array, Binding};
 use crate::Complaints;
 use crate::troubles::Troubles;
@@ -44,7 +45,9 @@ impl Array {
         }
         let (mut complaints, mut is_announced) = (Complaints::default(), false);
         while !lengths.is_empty() {
-            let progress = troubles.persist(|| self.exact_progress(folder)).await?;
+            // A cut never goes back from where it was announced.
+            let cover = if is_announced { Cover::Backlog } else { Cover::Heard };
+            let progress = troubles.persist(|| self.measure(folder, cover)).await?;
             lengths.retain(|source, _| progress.get(source).is_some_and(|progress| !progress.ended));
             if let Some(source) = lengths.keys().find(|source| progress[*source].is_unknown) {
                 complaints
@@ -74,7 +77,7 @@ impl Array {
         if self.known_binding(folder).is_none_or(|binding| binding.length.is_some()) {
             return Ok(());
         }
-        let progress = self.exact_progress(folder).await?;
+        let progress = self.measure(folder, Cover::Backlog).await?;
         if progress.values().any(|source| source.is_unknown) {
             return Ok(());
         }

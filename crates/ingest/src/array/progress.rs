@@ -2,25 +2,33 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_journal::{
-    Block, Cluster, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, decided_end,
+    BLOCK_TIME, Block, Cluster, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus,
+    decided_end,
 };
+use tokio::time::{Instant, sleep};
 
 use super::Array;
 use super::map::{Cut, Rest};
 use super::survey::{CALLS_AT_ONCE, by_station};
 use crate::Progress;
 
+/// An owner that gets nowhere for this long is held up. Callers ask again.
+const STANDSTILL: Duration = Duration::from_secs(3);
+
 /// What a position must cover, or else be unknown.
-#[derive(Clone, Copy, PartialEq)]
-enum Cover {
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Cover {
     /// What is released, on the word of any owner that is at work.
     Nearly,
     Released,
-    /// Also what the listeners heard while nothing could be released.
+    /// Also what the listeners heard while the owner knew that nothing could be released.
+    Backlog,
+    /// All that they had heard before the call. That waits for the owners.
     Heard,
 }
 
@@ -40,7 +48,7 @@ impl Array {
         self.measure(folder, Cover::Heard).await
     }
 
-    async fn measure(&self, folder: &str, cover: Cover) -> Result<BTreeMap<String, Progress>> {
+    pub(super) async fn measure(&self, folder: &str, cover: Cover) -> Result<BTreeMap<String, Progress>> {
         let map = self.map().await?;
         let (job, cuts) = {
             let array = &self.log().await?.view().state;
@@ -115,10 +123,55 @@ impl Array {
             let ahead = history.iter().find(|epoch| epoch.doubt == Some(Doubt::Future));
             let told = holders.get(&last.holders[0].address).and_then(|it| it.stations.get(&station));
             let is_current = ahead.is_some() || told.is_some_and(|it| it.current_in == Some(last.id));
-            let is_known = lives.contains(&last.holders[0].process) && (is_current || cover != Cover::Heard);
+            let is_known = lives.contains(&last.holders[0].process) && (is_current || cover < Cover::Backlog);
             (ahead.map_or(decided_end(history, last.first_sealed), |epoch| epoch.start), is_known)
         };
-        Ok(histories.iter().map(|(&station, history)| (station, judge(station, history))).collect())
+        let mut vouched =
+            BTreeMap::from_iter(histories.iter().map(|(&station, it)| (station, judge(station, it))));
+        if cover == Cover::Heard {
+            let is_at_work = |(station, history): &(&Station, &Vec<Epoch>)| {
+                vouched[*station].1 && history.iter().all(|epoch| epoch.doubt != Some(Doubt::Future))
+            };
+            let owners = histories.iter().filter(is_at_work).filter_map(|(&station, history)| {
+                let owner = history.last()?.holders[0].address;
+                Some((station, (owner, *holders.get(&owner)?.stations.get(&station)?)))
+            });
+            for (station, released) in self.await_release(owners.collect()).await {
+                let (least, is_known) = vouched.get_mut(&station).expect("it has a history");
+                (*least, *is_known) = (released.unwrap_or(0).max(*least), released.is_some());
+            }
+        }
+        Ok(vouched)
+    }
+
+    /// How far each station has come once its owner has released all that was heard when it told this, unless that
+    /// is held up. An owner takes itself for current until it notices that a holder is silent, or while a disk is full.
+    async fn await_release(
+        &self,
+        mut owners: BTreeMap<Station, (SocketAddr, StationStatus)>,
+    ) -> BTreeMap<Station, Option<Block>> {
+        let mut ends = BTreeMap::from_iter(owners.keys().map(|&station| (station, None)));
+        let (mut moves, began) = (BTreeMap::new(), Instant::now());
+        while !owners.is_empty() {
+            sleep(BLOCK_TIME).await;
+            let holders = self.ask_holders(BTreeSet::from_iter(owners.values().map(|it| it.0)), 0..0).await;
+            owners.retain(|&station, (owner, first)| {
+                let (last, moved_at) = moves.entry(station).or_insert(((first.laps, first.released), began));
+                let told = holders.get(owner).and_then(|it| it.stations.get(&station));
+                match told.filter(|told| told.current_in == first.current_in) {
+                    Some(told) if told.laps >= first.laps + 2 => {
+                        ends.insert(station, Some(told.released));
+                        return false;
+                    }
+                    Some(told) if (told.laps, told.released) != *last => {
+                        (*last, *moved_at) = ((told.laps, told.released), Instant::now());
+                    }
+                    _ => {}
+                }
+                moved_at.elapsed() < STANDSTILL
+            });
+        }
+        ends
     }
 
     pub(super) async fn histories(&self, stations: Vec<Station>) -> Result<BTreeMap<Station, Vec<Epoch>>> {

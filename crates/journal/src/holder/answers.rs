@@ -294,10 +294,13 @@ impl<W: World> Holder<W> {
             let holds = shelf.history.last().is_some_and(|last| last.holders.contains(&self.me));
             let oldest = (holds && within == HolderStatus::WITH_OLDEST).then(|| shelf.whole_from()).flatten();
             let gaps = shelf.gaps(state.plan.rate, within.clone());
+            // The holders learn of a release with the next round.
+            let is_untold = shelf.current_in.is_some_and(|epoch| shelf.released_in(epoch) < shelf.laps.1);
             StationStatus {
                 oldest,
                 released,
                 current_in: shelf.current_in,
+                laps: shelf.laps.0 - u64::from(is_untold),
                 known_to: gaps.known_to,
                 gap_bytes: gaps.bytes,
             }

@@ -84,6 +84,12 @@ impl Hearing {
         self.drafts().filter(|drafts| drafts.over > Some(0)).map(|drafts| drafts.heard).min()
     }
 
+    /// The end of what any listener has heard, unless its time is far from the others'.
+    pub fn latest(&self) -> Option<Block> {
+        let limit = self.present()? + FAR;
+        self.drafts().map(|drafts| drafts.heard).filter(|&heard| heard < limit).max()
+    }
+
     /// No listener that answered will hear more of the blocks before this one. One right clock is enough to hold a
     /// gap back, but not one that keeps far behind both its date and a listener that agrees with its own.
     pub fn over(&self) -> Block {

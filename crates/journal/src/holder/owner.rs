@@ -50,15 +50,16 @@ struct Decision {
 
 /// What came of a round.
 pub enum Round {
-    /// With the time, and how long each holder took to sync.
-    Sealed { until: Block, present: Option<Block>, took: Vec<Duration> },
+    /// With the time, the end of what was heard, and how long each holder took to sync.
+    Sealed { until: Block, present: Option<Block>, latest: Option<Block>, took: Vec<Duration> },
     /// Nobody heard the blocks before this one, which are too many to seal.
     Silent { until: Block },
     /// The next block waits for a listener that is out of reach, and later ones may have been heard.
     /// That `may_pass` by itself, if the listener turns out to be lost.
     Awaits { listener: SocketAddr, resumes: bool, may_pass: bool },
     /// The next block may still be heard. It `is_sure` that no frames of long ago wait behind that.
-    Open { is_sure: bool },
+    /// If later blocks do, they end at `latest`.
+    Open { is_sure: bool, latest: Option<Block> },
 }
 
 pub struct Owner<'a, W> {
@@ -73,7 +74,7 @@ impl<W: World> Owner<'_, W> {
     /// Releases round after round.
     pub async fn run(&self) -> Result<Infallible, Ending> {
         let (mut released, mut slow_for) = (self.epoch.first_sealed, [Duration::ZERO; 3]);
-        let (mut awaited_since, mut owed) = (None, None);
+        let (mut awaited_since, mut owed, mut lap_end) = (None, None, None);
         loop {
             let history = self.holder.lock().shelf(self.station).history.clone();
             let round = self.round(&history, released).await?;
@@ -83,13 +84,18 @@ impl<W: World> Owner<'_, W> {
                     owed = owed.or(present);
                     owed.is_some_and(|owed| until >= owed)
                 }
-                Round::Open { is_sure } => is_sure && decided_end(&history, released) == released,
+                Round::Open { is_sure, .. } => is_sure && decided_end(&history, released) == released,
                 Round::Silent { .. } | Round::Awaits { .. } => {
                     owed = None;
                     false
                 }
             };
             self.publish(is_current, None);
+            match round {
+                Round::Sealed { until, latest, .. } if is_current => self.lap(&mut lap_end, latest, until),
+                Round::Open { latest, .. } if is_current => self.lap(&mut lap_end, latest, released),
+                _ => {}
+            }
             match round {
                 Round::Sealed { until, took, .. } => {
                     self.judge_speeds(&took, &mut slow_for)?;
@@ -124,6 +130,16 @@ impl<W: World> Owner<'_, W> {
         let mut state = self.holder.lock();
         let shelf = state.shelf(self.station);
         (shelf.current_in, shelf.why) = (is_current.then_some(self.epoch.id), why);
+    }
+
+    /// A lap ends once what was the `latest` in its first round is released, or nothing is left to release.
+    fn lap(&self, end: &mut Option<Block>, latest: Option<Block>, released: Block) {
+        *end = latest.map(|latest| end.unwrap_or(latest).min(latest)).filter(|&end| end > released);
+        if end.is_none() {
+            let mut state = self.holder.lock();
+            let laps = &mut state.shelf(self.station).laps;
+            *laps = (laps.0 + 1, released);
+        }
     }
 
     /// Asks the three holders what they have heard, and before any gap all others who may have. Then it joins that,
@@ -168,7 +184,8 @@ impl<W: World> Owner<'_, W> {
             let resumes = awaited.is_some() && hearing.resumes_after(from).is_some();
             let is_sure = expected.is_none() && (hearing.over() > 0 || hearing.drafted().next().is_none());
             let awaits = |listener| Round::Awaits { listener, resumes, may_pass: awaited.is_none() };
-            return Ok(listener.map_or(Round::Open { is_sure }, awaits));
+            let latest = hearing.resumes_after(from).and(hearing.latest());
+            return Ok(listener.map_or(Round::Open { is_sure, latest }, awaits));
         }
         let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
         if silent_until > from + LONGEST_SEALED_SILENCE {
@@ -176,7 +193,7 @@ impl<W: World> Owner<'_, W> {
         }
         let decisions = try_join_all((from..until).map(|block| self.decide(block, &hearing))).await?;
         let Some(decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
-            return Ok(Round::Open { is_sure: false });
+            return Ok(Round::Open { is_sure: false, latest: None });
         };
         let seals = self.epoch.holders.iter().zip(hearing.drafts());
         let seals = Vec::from_iter(seals.map(|(&to, drafts)| self.seal(to, &decisions, drafts)));
@@ -184,7 +201,7 @@ impl<W: World> Owner<'_, W> {
             true => vec![select_ok(seals.into_iter().map(Box::pin)).await?.0; 3],
             false => try_join_all(seals).await?,
         };
-        Ok(Round::Sealed { until, present: hearing.present(), took })
+        Ok(Round::Sealed { until, present: hearing.present(), latest: hearing.latest(), took })
     }
 
     async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {

@@ -98,6 +98,8 @@ pub struct Shelf {
     pub owned: Option<u64>,
     /// See [`StationStatus::current_in`](crate::StationStatus::current_in).
     pub current_in: Option<u64>,
+    /// See [`StationStatus::laps`](crate::StationStatus::laps). With the block at which the last one ended.
+    pub laps: (u64, Block),
     /// Since when it has been waiting as the owner, and for what.
     pub why: Option<(Instant, String)>,
     /// The end of the census in which other machines were last asked for its epochs.
