@@ -37,7 +37,7 @@ impl Reads<'_> {
         if let Some(token) = self.ports.take(self.queues, port.number) {
             return Ok(Some(token.cast()));
         }
-        self.halted = why_empty(&mut self.queues[self.ports.inputs[port.number].queue], port.number);
+        self.halted = why_empty(self.queues, self.ports, port.number);
         if self.halted.is_some() { Err(Halt(())) } else { Ok(None) }
     }
 
@@ -74,10 +74,13 @@ impl Reads<'_> {
 
 /// What a read of an empty queue comes to, unless its channel has ended.
 #[inline]
-fn why_empty(queue: &mut Queue, port: usize) -> Option<Blocked> {
+fn why_empty(queues: &mut [Queue], ports: &Ports, port: usize) -> Option<Blocked> {
+    let input = ports.inputs[port].queue;
+    let queue = &mut queues[input];
     match queue.ending().filter(|_| queue.hole().is_empty()) {
         Some(Ending::Ended) => {
-            queue.note_end_seen();
+            let written = ports.first_output_position(queues);
+            queues[input].note_end_seen(written);
             None
         }
         Some(Ending::Stuck) => Some(Blocked::Stuck),

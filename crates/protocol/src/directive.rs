@@ -185,6 +185,8 @@ pub struct Standing {
     pub written: Vec<u64>,
     /// The tokens that it has read or come for, or `u64::MAX` for an input at which it has found the end.
     pub asked: Vec<u64>,
+    /// For an input at which it has found the end: the most that it had then written to its first output.
+    pub written_at_end: Vec<Option<u64>>,
     /// The port at which it waits for a token, so all that follows from those before is written.
     pub awaited_input: Option<usize>,
     /// The port at which it waits for room.

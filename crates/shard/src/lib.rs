@@ -464,6 +464,7 @@ impl Shard {
             read: process.inputs().map(queue).map(read).collect(),
             written: process.outputs().map(queue).map(Queue::pushed).collect(),
             asked: process.inputs().map(queue).map(Queue::asked).collect(),
+            written_at_end: process.inputs().map(queue).map(Queue::written_at_end).collect(),
             awaited_input: process.inputs().position(|input| process.wait == Wait::Read(input)),
             full_output: process.outputs().position(|output| process.wait == Wait::Write(output)),
             is_over: process.ending().is_some(),

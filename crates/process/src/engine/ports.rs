@@ -166,6 +166,11 @@ impl Ports {
         }
     }
 
+    /// The tokens written to the first output, even in the middle of a burst.
+    pub(crate) fn first_output_position(&self, queues: &[Queue]) -> u64 {
+        self.outputs.first().map_or(0, |port| queues[port.queue].pushed() + port.lease.tokens())
+    }
+
     /// How far a source has come: the tokens in all of its outputs so far, or those that it has taken from
     /// the journal if it is live. That is the same at the same firing in every run.
     pub fn source_position(&self, queues: &[Queue]) -> u64 {

@@ -117,11 +117,11 @@ impl Processes {
         self.call(index, |instance, _| instance.restore(state))
     }
 
-    /// Tells a restored process's inputs whose ends it had found.
+    /// Tells a restored process's inputs whose ends it had found. What it had then written is not known.
     pub fn note_ended_inputs(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<()> {
         for port in self.call(index, |instance, _| Ok(instance.ended_inputs()))? {
             if let Some(input) = self.all[index].ports.inputs.get(port) {
-                queues[input.queue].note_end_seen();
+                queues[input.queue].note_end_seen(u64::MAX);
             }
         }
         Ok(())

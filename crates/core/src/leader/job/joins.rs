@@ -257,6 +257,8 @@ impl Joins {
             let mut is_taking = process.inputs.is_empty() && own.written != old.written
                 || process.kind == "zip" && own.read != old.read;
             let (mut first_fed, mut unread, mut to_come) = (None, None, None);
+            // Once these have found their input's end, they may fill their queue with a generator's tokens.
+            let mut written_at_end = ["gather", "merge"].contains(&&*process.kind).then_some(0);
             for (port, &input) in process.inputs.iter().enumerate() {
                 let (writer, from) = (graph.channel(input).writer, graph.channel(input).writer_port as usize);
                 let Some(earlier) = before.get(&writer).filter(|_| !own.is_over) else { continue };
@@ -266,6 +268,8 @@ impl Joins {
                 };
                 let end = mark.unwrap_or(u64::MAX);
                 first_fed.get_or_insert(port);
+                written_at_end =
+                    written_at_end.zip(own.written_at_end[port]).map(|(one, other)| one.max(other));
                 to_come = to_come.or(mark.is_none().then_some(input));
                 has_arrived &= mark.is_some() && own.read[port] >= end;
                 has_come_back &= own.asked[port] > end.min(u64::MAX - 1);
@@ -288,6 +292,7 @@ impl Joins {
                 let has_read_on =
                     own.read.iter().zip(&then.read).any(|(&now, &then)| now != then && now < u64::MAX);
                 match &*process.kind {
+                    _ if written_at_end.is_some() => true,
                     _ if holds_none => own.awaited_input.is_some() || has_read_on,
                     // It comes for an input's next token only once it has written the last.
                     "merge" => true,
@@ -298,7 +303,10 @@ impl Joins {
             };
             let is_given_up = self.passed_over.get(&id) >= Some(&PATIENCE);
             if own.is_over || has_gone_on || is_given_up || has_arrived && self.marks.contains_key(&place) {
-                self.marks.entry(place).or_insert_with(|| own.written.clone());
+                let most = written_at_end.filter(|_| first_fed.is_some()).unwrap_or(u64::MAX);
+                self.marks
+                    .entry(place)
+                    .or_insert_with(|| own.written.iter().map(|&all| all.min(most)).collect());
                 passed.insert(place);
             } else {
                 course.short.insert(id);

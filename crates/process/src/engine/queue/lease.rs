@@ -79,6 +79,11 @@ impl ReadLease {
 }
 
 impl WriteLease {
+    /// The tokens that have been put, which the queue has yet to count.
+    pub fn tokens(&self) -> u64 {
+        (self.0.count - self.0.left).into()
+    }
+
     #[inline(always)]
     pub fn has_room_for(&self, len: usize) -> bool {
         self.0.left > 0 && self.0.len == len

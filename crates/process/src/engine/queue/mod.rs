@@ -82,7 +82,7 @@ pub struct Queue {
     reading: Cursor,
     taken_weight: u64,
     wanted: u64,
-    is_end_seen: bool,
+    written_at_end: Option<u64>,
     page_bytes: usize,
     ending: Option<Ending>,
     /// For each checkpoint that can be under way: the index from which reads are summed, and their sum.
@@ -114,7 +114,7 @@ impl Queue {
             taken: 0,
             taken_weight: 0,
             wanted: 0,
-            is_end_seen: false,
+            written_at_end: None,
             page_bytes: 64,
             ending: None,
             summed_from: u64::MAX,

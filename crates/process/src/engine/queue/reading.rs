@@ -67,14 +67,19 @@ impl Queue {
         self.wanted = self.head + self.taken + 1;
     }
 
-    /// Says that the reader has found the end.
-    pub fn note_end_seen(&mut self) {
-        self.is_end_seen = true;
+    /// Says that the reader has found the end, and had then written at most so many tokens to its first output.
+    pub fn note_end_seen(&mut self, written: u64) {
+        self.written_at_end.get_or_insert(written);
+    }
+
+    /// That number, once the reader has found the end.
+    pub fn written_at_end(&self) -> Option<u64> {
+        self.written_at_end
     }
 
     /// How many tokens the reader has read or come for, or `u64::MAX` once it has found that there are no more.
     pub fn asked(&self) -> u64 {
-        if self.is_end_seen { u64::MAX } else { self.head.max(self.wanted) }
+        if self.written_at_end.is_some() { u64::MAX } else { self.head.max(self.wanted) }
     }
 
     pub(crate) fn rewind(&mut self) {
