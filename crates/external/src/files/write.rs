@@ -1,10 +1,11 @@
 //! The sink that writes a file.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use crc32fast::Hasher;
 use kahn_process::engine::{JobRun, Scope};
 use kahn_process::prelude::*;
 use kahn_process::{SAVED, Temporary};
@@ -14,6 +15,8 @@ use super::label::Label;
 
 /// So much of the end of what was written is compared at a restore.
 const TAIL_BYTES: usize = 4096;
+const OTHER: &str =
+    "it is not the file that this job has written; put that back, or start the job again after `kahn rm`";
 const CUT: &str = "it has been deleted or cut short; put it back, or start the job again after `kahn rm`";
 
 /// Writes its tokens to a file outside the store, back to back, and each once whatever crashes.
@@ -43,7 +46,16 @@ pub struct Progress {
 
 impl Progress {
     fn has_only_compared(&self) -> bool {
-        self.written == 0 || matches!(self.tail, Tail::Compared { .. })
+        self.written == 0
+            || matches!(self.tail, Tail::Compared { .. } | Tail::Whole { is_compared: true, .. })
+    }
+
+    /// The checksum of all that was written, unless an earlier version began it.
+    fn whole(&self) -> Option<u32> {
+        match self.tail {
+            Tail::Whole { whole, .. } => Some(whole),
+            _ => (self.written == 0).then_some(0),
+        }
     }
 }
 
@@ -61,6 +73,13 @@ enum Tail {
     Compared {
         length: u32,
         checksum: u32,
+    },
+    /// Either of those, with the checksum of all that was written.
+    Whole {
+        length: u32,
+        checksum: u32,
+        is_compared: bool,
+        whole: u32,
     },
 }
 
@@ -127,6 +146,9 @@ impl WriteFile {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored`";
             return Err(anyhow::anyhow!(cause).context(Temporary));
+        }
+        if earlier.is_none() {
+            check_beginning(&self.path, progress)?;
         }
         if is_new && self.replace {
             ensure!(
@@ -250,17 +272,32 @@ impl Output {
     /// Its last bytes, if it still ends as this job has written it.
     fn checked_tail(&self, progress: &Progress) -> Result<Vec<u8>> {
         self.length_from(progress.written)?;
-        let (Tail::Summed { length, checksum } | Tail::Compared { length, checksum }) = progress.tail else {
+        let (Tail::Summed { length, checksum }
+        | Tail::Compared { length, checksum }
+        | Tail::Whole { length, checksum, .. }) = progress.tail
+        else {
             return Ok(vec![]);
         };
         let mut tail = vec![0; length as usize];
         self.file.read_exact_at(&mut tail, progress.written - u64::from(length))?;
-        ensure!(
-            crc32fast::hash(&tail) == checksum,
-            "it is not the file that this job has written; put that back, or start the job again after `kahn rm`"
-        );
+        ensure!(crc32fast::hash(&tail) == checksum, OTHER);
         Ok(tail)
     }
+}
+
+/// With no label of the job's own, nothing else shows that a file still begins as the job has found or written it.
+fn check_beginning(path: &Path, progress: &Progress) -> Result<()> {
+    let Tail::Whole { whole, .. } = progress.tail else { return Ok(()) };
+    let mut file = BufReader::with_capacity(1 << 20, io::Read::take(File::open(path)?, progress.written));
+    let mut hasher = Hasher::new();
+    while let bytes @ [_, ..] = file.fill_buf()? {
+        hasher.update(bytes);
+        let length = bytes.len();
+        file.consume(length);
+    }
+    ensure!(file.get_ref().limit() == 0, CUT);
+    ensure!(hasher.finalize() == whole, OTHER);
+    Ok(())
 }
 
 fn unwritable(path: &Path) -> String {
@@ -303,7 +340,14 @@ impl Kind for WriteFile {
         progress.has_ended = token.is_none();
         if let Some(token) = token.as_ref().filter(|token| !token.is_empty()) {
             let tail = &token[token.len().saturating_sub(TAIL_BYTES)..];
-            progress.tail = Tail::Summed { length: tail.len() as u32, checksum: crc32fast::hash(tail) };
+            let (length, checksum) = (tail.len() as u32, crc32fast::hash(tail));
+            progress.tail = match progress.whole().map(Hasher::new_with_initial) {
+                Some(mut hasher) => {
+                    hasher.update(token);
+                    Tail::Whole { length, checksum, is_compared: false, whole: hasher.finalize() }
+                }
+                None => Tail::Summed { length, checksum },
+            };
             progress.written += token.len() as u64;
         }
         match (&mut self.output, token) {
@@ -318,10 +362,12 @@ impl Kind for WriteFile {
             }
         }
         .with_context(|| unwritable(&self.path))?;
-        if let Tail::Summed { length, checksum } = progress.tail
-            && self.output.as_ref().is_some_and(|output| output.label.is_none())
-        {
-            progress.tail = Tail::Compared { length, checksum };
+        if self.output.as_ref().is_some_and(|output| output.label.is_none()) {
+            match &mut progress.tail {
+                &mut Tail::Summed { length, checksum } => progress.tail = Tail::Compared { length, checksum },
+                Tail::Whole { is_compared, .. } => *is_compared = true,
+                _ => {}
+            }
         }
         Ok(())
     }

@@ -106,17 +106,27 @@ impl Sifter {
         }
     }
 
+    /// Has a candidate span all of its echoes, since a weak one may be the link to a stronger.
+    fn stretch(&self, open: &mut (Open, Span), events: &[(u16, Boxcar)]) {
+        let mut before = None;
+        while self.search.echo_gap > 0.0 && before.replace(open.1) != Some(open.1) {
+            for &(beam, event) in events {
+                if self.takes(open, event, beam) {
+                    open.1 = [middle(event).min(open.1[0]), middle(event).max(open.1[1])];
+                }
+            }
+        }
+    }
+
     fn take_in(&self, state: &mut Sifting, beams: &[Token<Boxcar>], span_of: fn(Boxcar) -> Span) {
         let of_beam =
             |(beam, events): (u16, &Token<Boxcar>)| events.iter().map(|&event| (beam, event)).collect();
         let mut events = (0..).zip(beams).map(of_beam).collect::<Vec<Vec<_>>>().concat();
         events.sort_by(|(_, one), (_, other)| other.snr.total_cmp(&one.snr));
         let block = state.blocks_read;
-        for (beam, event) in events {
-            if let Some((open, [first, last])) =
-                state.open.iter_mut().find(|open| self.takes(open, event, beam))
-            {
-                (*first, *last) = (middle(event).min(*first), middle(event).max(*last));
+        state.open.iter_mut().for_each(|open| self.stretch(open, &events));
+        for &(beam, event) in &events {
+            if let Some((open, _)) = state.open.iter_mut().find(|open| self.takes(open, event, beam)) {
                 open.last_block = block;
                 if event.snr > open.strongest.snr {
                     (open.strongest, open.beam) = (event, beam);
@@ -124,7 +134,9 @@ impl Sifter {
             } else if state.open.len() < MOST_OPEN {
                 let (first_block, last_block) = (block, block);
                 let open = Open { strongest: event, beam, first_block, last_block, is_logged: false };
-                state.open.push((open, span_of(event)));
+                let mut open = (open, span_of(event));
+                self.stretch(&mut open, &events);
+                state.open.push(open);
             }
         }
         state.blocks_read += 1;

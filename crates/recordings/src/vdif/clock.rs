@@ -90,8 +90,8 @@ fn steps(
         highest: i64,
         /// Where a frame is known to pass the highest slot.
         passed_at: u64,
-        /// Where its times last stepped back.
-        stepped_back: Option<u64>,
+        /// Where its times last stepped back, and to which slot.
+        stepped_back: Option<(u64, i64)>,
         steps: Vec<Step>,
     }
     let (mut tracks, mut from, mut around) = (BTreeMap::new(), 0, frames.headers());
@@ -116,11 +116,16 @@ fn steps(
             continue;
         } else {
             let back = previous + 1 + replaced - slot;
-            let clock = Clock { thread, sender: sender(&frame), rising_from: stepped_back.unwrap_or(0) };
+            let clock =
+                Clock { thread, sender: sender(&frame), rising_from: stepped_back.map_or(0, |it| it.0) };
             let has_stepped = match clock.differs_from_twin(&mut around, (slot, frame), back)? {
                 Some(differs) => differs,
                 // Just behind another step back, a twin may be anywhere.
-                None if stepped_back.is_some_and(|it| frame.offset <= it + thread.bytes_for(back)) => true,
+                None if stepped_back
+                    .is_some_and(|(at, to)| slot <= to && frame.offset <= at + thread.bytes_for(back)) =>
+                {
+                    true
+                }
                 None if back <= REORDER_FRAMES => false,
                 None if slot < *lowest - REORDER_FRAMES => true,
                 // Frames that fill a hole have only changed places with others, if time then goes on.
@@ -131,14 +136,19 @@ fn steps(
                     *passed_at < frame.offset
                 }
             };
-            if !has_stepped {
+            if !has_stepped && *passed_at > frame.offset + thread.bytes_for(2 * REORDER_FRAMES) {
+                // Those before it were early, and the times go on from here.
+                steps.pop_if(|step| step.size > 0 && step.slot > slot);
+                (*highest, *passed_at) = (slot, 0);
+                continue;
+            } else if !has_stepped {
                 fill(steps, slot);
                 continue;
             }
             -back
         };
         *highest = slot;
-        *stepped_back = if size < 0 { Some(frame.offset) } else { *stepped_back };
+        *stepped_back = if size < 0 { Some((frame.offset, slot)) } else { *stepped_back };
         steps
             .extend(Some(Step { offset: frame.offset, slot, size }).filter(|step| size != 0 && wanted(step)));
     }
@@ -147,8 +157,10 @@ fn steps(
 
 /// Takes a late frame out of the step forward that skipped it.
 fn fill(steps: &mut Vec<Step>, slot: i64) {
-    let near = steps.len().saturating_sub(REORDER_FRAMES as usize);
-    let skipped = |step: &Step| step.size > 0 && (1..=REORDER_FRAMES).contains(&(step.slot - slot));
+    // Times before a step back are those of another clock.
+    let since = steps.iter().rev().take(REORDER_FRAMES as usize).take_while(|step| step.size > 0).count();
+    let near = steps.len() - since;
+    let skipped = |step: &Step| (1..=REORDER_FRAMES).contains(&(step.slot - slot));
     if let Some(index) = steps[near..].iter().position(skipped).map(|index| near + index) {
         steps[index].size -= 1;
         if steps[index].size == 0 {

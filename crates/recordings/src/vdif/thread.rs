@@ -208,7 +208,9 @@ impl Thread {
         let ends_at = |last: u32| last_numbers.iter().filter(|&&number| number == last).count();
         // One number that is out of order may be damaged, so it does not outvote two ends of a second.
         let needed = if ends_at(highest) > 1 { 2 } else { 1 };
-        let highest = nearby.agreed_end().unwrap_or(highest.max(nearby.reached_in(needed)));
+        let highest = highest.max(nearby.reached_in(needed));
+        let is_given = given == Some((f64::from(highest) + 1.0) * self.frame_samples as f64);
+        let highest = nearby.agreed_end().filter(|_| !is_given).unwrap_or(highest);
         let counted = i64::from(highest) + 1;
         let Some(given) = given else { return Ok((seconds.len() > 1).then_some(counted)) };
         let expected = self.whole_frames(given)?;
@@ -294,8 +296,9 @@ impl Nearby {
         let ends =
             self.highest.iter().filter(|(second, _)| self.begun.contains(&(*second + 1))).map(|it| *it.1);
         let end = ends.clone().max()?;
-        let beyond = self.highest.values().filter(|&&number| number > end).count();
-        (ends.filter(|&number| number == end).count() > beyond.max(1)).then_some(end)
+        let beyond = Vec::from_iter(self.highest.iter().filter(|it| *it.1 > end).map(|it| it.0));
+        let may_tick_late = beyond.iter().all(|&second| self.highest.contains_key(&(second + 1)));
+        (may_tick_late && ends.filter(|&number| number == end).count() > beyond.len().max(1)).then_some(end)
     }
 
     /// The highest number that this many seconds reach.

@@ -23,9 +23,10 @@ ASTROPY_DEFAULTS = {
     "astropy.cosmology:default_cosmology": "Planck18",
     "astropy.coordinates:solar_system_ephemeris": "builtin",
 }
+LONGEST_FORMAT = 256
 TEXT_MAKERS = re.compile(
     r"\A(_*(str|repr|ascii|v?format)_*|format_map|p?print|pformat|array2string|array_str|array_repr|"
-    r"get_printoptions|writerows?|(safe_)?substitute|encode)\Z|%(\(\w*\))?[-#+\d.*]*[sra]"
+    r"get_printoptions|writerows?|(safe_)?substitute|encode|bytes_?|[<>=|]?[US]\d*)\Z|%(\(\w*\))?[-#+\d.*]*[sra]"
 )
 
 
@@ -34,6 +35,8 @@ def may_make_text(part: object) -> bool:
     set them only for their own display, which must not make another job."""
     if isinstance(part, CodeType):
         return any(step.opname.startswith("FORMAT_") for step in dis.get_instructions(part))
+    if isinstance(part, bytes):
+        part = part[:LONGEST_FORMAT].decode("latin-1")
     return isinstance(part, str) and TEXT_MAKERS.search(part) is not None
 
 

@@ -35,6 +35,7 @@ from .stage import Stage
 
 SPARE_STATE_BYTES = 4096
 MOST_CODE_BYTES = 4 << 20
+TWINS = 32
 
 
 def process_of(stage: Stage) -> dict[str, Any]:
@@ -72,7 +73,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
 
 def _started(code: str) -> Instance:
     """A `start` that seeds a global generator before it draws leaves that the same each time, and any other doesn't.
-    The states tell nothing, since two draws may agree by chance."""
+    Some libraries draw with no effect on their result, so the states decide: many, since two may agree by chance."""
 
     def generators() -> bytes:
         return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
@@ -80,7 +81,7 @@ def _started(code: str) -> Instance:
     before, instance = generators(), Instance(code)
     if (after := generators()) != before:
         Instance(code)
-        if generators() != after:
+        if generators() != after and any(Instance(code).save() != instance.save() for _ in range(TWINS)):
             raise instance.mistake(
                 "`start` draws from a global random generator, which workers have not seeded; "
                 "seed it in `start`, or make one there, as in `np.random.default_rng(42)`"
