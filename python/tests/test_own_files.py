@@ -34,3 +34,11 @@ def test_a_written_file_outlasts_exports(empty, tmp_path, free):
     job.export(results, free=free)
     empty.run(network, workers=1, threads=1).export(results, free=free)
     assert [(results / name).read_bytes() for name in ["written.bin", "out.bin"]] == [b"a\n"] * 2
+
+
+def test_an_empty_list_of_sinks_frees_none(empty, tmp_path):
+    (source := tmp_path / "in.txt").write_bytes(b"a\n")
+    job = empty.run(copying(source, tmp_path / "copy.txt"), workers=1, threads=1)
+    with pytest.raises(kahn.BadInput, match="no sink is named"):
+        job.export(tmp_path / "results", [], free=True)
+    assert job.read("out").tobytes() == b"a\n"

@@ -180,3 +180,13 @@ def test_a_stopped_observation_ends_in_a_short_integration(cluster, tmp_path):
     blocks, data = len(job.read("verdicts")), written(Observation(job), tmp_path)
     assert data.Ntimes == -(-blocks // 96)
     assert data.integration_time[:: data.Nbls].sum() == pytest.approx(blocks * BLOCK_SECONDS)
+
+
+def test_an_observation_does_not_read_a_later_job_of_its_name(tmp_path):
+    cluster = kahn.Cluster(tmp_path / "store")
+    first = Observation(cluster.run(observation_network(cluster, antennas=3, seconds=0.3, seed=1), workers=1))
+    first.job.remove()
+    cluster.run(observation_network(cluster, antennas=3, seconds=0.3, seed=2), workers=1)
+    for read in (lambda: first.beam(0), lambda: first.visibilities(0)):
+        with pytest.raises(kahn.KahnError, match="removed and run again"):
+            read()

@@ -68,6 +68,8 @@ pub struct Description {
     pub samples: u64,
     /// Samples per second, if the file or the selection tells.
     pub sample_rate: Option<f64>,
+    /// The true rate, if the header has rounded that one. It takes its place if it is selected.
+    pub unrounded_rate: Option<f64>,
     /// Whether the samples are complex. Real ones are read with `im` zero.
     pub complex: bool,
     /// Bits in a real or an imaginary part, as stored.

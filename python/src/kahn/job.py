@@ -180,7 +180,7 @@ class Job:
     def export(
         self,
         directory: PathLike,
-        sinks: Iterable[str] = (),
+        sinks: Iterable[str] | None = None,
         *,
         offset: int = 0,
         length: int | None = None,
@@ -191,7 +191,9 @@ class Job:
 
         With `free` it adds what is new to the files, and then frees that in the store.
         """
-        names = sinks if isinstance(sinks, str) else ",".join(sinks)
+        names = sinks if isinstance(sinks, str) else ",".join(() if sinks is None else sinks)
+        if free and sinks is not None and not names:
+            raise BadInput("no sink is named to be freed; leave `sinks` out to free them all")
         self._call(
             "export",
             directory,

@@ -1,6 +1,7 @@
 """The stages joined, from raw samples to everything that is saved."""
 
 from collections.abc import Callable, Sequence
+from copy import deepcopy
 from dataclasses import dataclass
 from functools import cache
 from typing import Any
@@ -11,6 +12,7 @@ from numpy.typing import NDArray
 from . import calibration, rfi, search
 from .filter_bank import TAPS
 from .sky import Sky
+from .strays import strays
 from .units import BLOCK_VALUES, SPECTRA, VALUE_SPECTRA
 
 FilterBank = Callable[[NDArray[np.int8]], NDArray[np.complex128]]
@@ -118,7 +120,7 @@ def observe(
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
         distances, strengths, is_fresh = (np.zeros(doubts.shape, kind) for kind in (complex, float, bool))
-        is_off, stated = np.zeros(doubts.shape, bool), quality.copy()
+        (is_off, is_stray), stated = np.zeros((2, *doubts.shape), bool), quality.copy()
         models = cache(sky.block_visibilities)
         for channel in range(band.channels):
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
@@ -130,10 +132,13 @@ def observe(
                 new = calibration.Sums.of(
                     sums[channel, side, side], shared_blocks[channel, side, side], model, own
                 )
+                before = deepcopy(estimate)
                 fit = estimate.update(new, own, length * band.block_seconds)
                 distances[side, channel], strengths[side, channel] = new.responses(
                     own, quality[side, channel], fit
                 )
+                samples = SPECTRA * shared_blocks[channel, side, side].max()
+                is_stray[side, channel] = strays(new, own, quality[side, channel], fit, before, samples)
                 is_fresh[side, channel] = estimate.age == 0
                 is_off[side, channel] = calibration.were_wrong(
                     own, quality[side, channel], fit, 0, calibration.CERTAIN
@@ -149,7 +154,7 @@ def observe(
         for side in sides:
             calibration.doubt(doubts[side], distances[side], strengths[side], is_fresh[side], stated[side])
         summed[first : first + length] &= quality["weight"] == 1
-        is_calibrated = calibration.is_solved(quality) & (doubts == 0) & ~(is_off & is_fresh) | (
+        is_calibrated = calibration.is_solved(quality) & (doubts == 0) & ~(is_off & is_fresh | is_stray) | (
             not manifest["sources"]
         )
         weights[first : first + length] = summed[first : first + length] & is_calibrated

@@ -10,6 +10,7 @@ use kahn_client::{Client, Cursor, Selection, bad_input};
 use kahn_network::Network;
 use kahn_process::Registry;
 use kahn_radio::elements::{Candidate, Quality, Sample};
+use kahn_radio::units::SOLUTION_DELAY;
 use kahn_radio::{Band, Instrument, Manifest, Observation, RecordingFormat};
 use serde::Deserialize;
 
@@ -144,8 +145,21 @@ async fn saved<T: Pod>(client: &Client, name: &str, sink: &str, offset: u64) -> 
 async fn report_gains(client: &Client, name: &str) -> Result<()> {
     let manifest: Manifest = serde_json::from_slice(&saved(client, name, "manifest", 0).await?)?;
     let table_bytes = manifest.inputs() * manifest.channels * size_of::<Quality>();
-    let offset = client.status(name)?.sinks["gain_quality"].saved_bytes.saturating_sub(table_bytes as u64);
-    print(manifest.describe_gains(&saved(client, name, "gain_quality", offset).await?))
+    let saved_bytes = client.status(name)?.sinks["gain_quality"].saved_bytes;
+    let last = (saved_bytes / table_bytes as u64).saturating_sub(1);
+    let mut had_weight = Vec::new();
+    if last >= SOLUTION_DELAY {
+        had_weight.resize(manifest.inputs() * manifest.channels, false);
+    }
+    for (station, own) in had_weight.chunks_mut(manifest.station_antennas * manifest.channels).enumerate() {
+        let offset = last * manifest.integration_blocks * own.len() as u64;
+        for block in saved::<u8>(client, name, &format!("weights_{station}"), offset).await?.chunks(own.len())
+        {
+            own.iter_mut().zip(block).for_each(|(had, &weight)| *had |= weight > 0);
+        }
+    }
+    let table = saved(client, name, "gain_quality", last * table_bytes as u64).await?;
+    print(manifest.describe_gains(&table, &had_weight))
 }
 
 /// Tells of the pulses, the gains and, if the whole observation ran at one go on `cores`, of its speed.

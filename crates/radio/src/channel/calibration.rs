@@ -1,5 +1,6 @@
 //! One polarisation of one channel, from its visibilities to what is known of its gains.
 
+use kahn_dsp::SPECTRA;
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
@@ -10,6 +11,7 @@ use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
 use super::presence::Presence;
 use super::sky_model::ModelSource;
 use super::solution::Solution;
+use super::strays::strays;
 use crate::elements::Cf32;
 use crate::median;
 
@@ -67,9 +69,17 @@ impl Calibration {
         let (wrong, responses) = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
             let doubtful = if is_fourth { vec![false; own.len()] } else { doubtful_gains(applied, &own) };
-            let wrong = [wrong_gains(applied, &own), doubtful];
             let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
-            let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
+            let spoilt = median(&mut misfits).filter(|&misfit| misfit > SPOILT);
+            let is_spoilt = spoilt.is_some();
+            let strays = match spoilt.filter(|_| !is_fourth) {
+                Some(misfit) => {
+                    let may_be_lit = self.estimates.added_power(&own) > least_power(misfit, presence);
+                    strays(sums, applied, self.estimates.usual_misfit(), may_be_lit)
+                }
+                None => vec![false; own.len()],
+            };
+            let wrong = [wrong_gains(applied, &own), doubtful, strays];
             let trusted = |(solution, is_off): (&Solution, &bool)| {
                 solution.quality.is_solved() && !is_spoilt && !is_off
             };
@@ -107,14 +117,21 @@ impl Calibration {
                 check(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
             },
         );
+        let [is_wrong, is_off, is_stray] = wrong;
         // A fit that was taken for interference casts no doubt.
-        let may_doubt = self.estimates.are_fresh();
-        let verdict = |((&is_wrong, &is_off), may_doubt): ((&bool, &bool), bool)| match is_wrong {
-            false if is_off && may_doubt => Solution::IN_DOUBT,
-            _ => is_wrong.into(),
+        let verdict = |(at, may_doubt): (usize, bool)| match is_wrong[at] {
+            false if is_off[at] && may_doubt || is_stray[at] => Solution::IN_DOUBT,
+            is_wrong => is_wrong.into(),
         };
-        wrong[0].iter().zip(&wrong[1]).zip(may_doubt).map(verdict).zip(checks).collect()
+        self.estimates.are_fresh().enumerate().map(verdict).zip(checks).collect()
     }
+}
+
+/// A signal adds as much to two antennas' powers as to their baseline. This is half of the share that one which left
+/// such a misfit would have.
+fn least_power(misfit: f32, presence: &[Presence]) -> f32 {
+    let blocks = presence.iter().map(|&own| own.shared_with(own)).max().unwrap_or_default();
+    0.5 * (misfit / (SPECTRA as f32 * blocks as f32)).sqrt()
 }
 
 fn is_ripe(fits: &[Option<Fit>]) -> bool {

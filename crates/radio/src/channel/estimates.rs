@@ -264,6 +264,19 @@ impl Estimates {
         pairs.filter(|(estimate, fit)| estimate.is_known() && is_usable(fit))
     }
 
+    /// What fits have lately left unexplained, and at least what noise does.
+    pub fn usual_misfit(&self) -> f32 {
+        self.misfit.unwrap_or_default().max(1.0)
+    }
+
+    /// The share of the known antennas' power that is new since their gains were last fitted.
+    pub fn added_power(&self, fits: &[Option<Fit>]) -> f32 {
+        let known = self.antennas.iter().zip(fits).filter(|(estimate, _)| estimate.is_known());
+        let powers = known.filter_map(|(estimate, fit)| Some((estimate.power, fit.as_ref()?.power)));
+        let (then, now) = powers.fold((0.0, 0.0), |sums, own| (sums.0 + own.0, sums.1 + own.1));
+        if now > 0.0 { 1.0 - then / now } else { 0.0 }
+    }
+
     /// Whether the antennas share a signal that the model lacks. Either it spoils the fit, or it passes for more of
     /// the sources, and then the antennas seem to have become both louder and more sensitive.
     fn is_disturbed(&self, fits: &[Option<Fit>], misfit: f32, seconds: f32) -> bool {

@@ -115,6 +115,11 @@ fn run_count(antennas: usize) -> usize {
     baseline_count(antennas) / LANES + antennas
 }
 
+/// Where each row's first run is.
+fn row_starts(antennas: usize) -> Vec<usize> {
+    (0..antennas).scan(0, |start, row| Some(std::mem::replace(start, *start + row.div_ceil(LANES)))).collect()
+}
+
 /// The size of one [`Sums`].
 pub fn sums_bytes(antennas: usize) -> usize {
     run_count(antennas) * size_of::<Terms>() + antennas * size_of::<Share>() + 16
@@ -275,6 +280,18 @@ impl Sums {
         sum_baselines(&self.baselines, &gains).iter().zip(&self.antennas).map(response).collect()
     }
 
+    /// For two antennas with a baseline: the square of what gains of 1 leave unexplained, and that of the model's
+    /// visibility. Noise gives 1 of either.
+    pub fn residuals(&self) -> impl Fn(usize, usize) -> Option<(f32, f32)> {
+        let starts = row_starts(self.antennas.len());
+        move |one, other| {
+            let (i, j) = (one.max(other), one.min(other));
+            let (run, k) = (self.baselines.get(starts[i] + j / LANES).filter(|_| i != j)?, j % LANES);
+            let (power, left) = (run.power[k], Complex32::new(run.re[k] - run.power[k], run.im[k]));
+            (power > 0.0).then(|| ((left / power).norm_sqr() * power / THERMAL, power / THERMAL))
+        }
+    }
+
     /// The anchor is the antenna that is best known and best fitted, so that it stays in one cluster.
     fn ties(&self, sums: &[(Complex32, f32)], priors: &[f32]) -> Option<Ties> {
         let totals = Vec::from_iter(sums.iter().map(|sum| f64::from(total_weight(sum))));
@@ -283,9 +300,7 @@ impl Sums {
         let anchor = fitted.min_by(|&a, &b| doubt(a).total_cmp(&doubt(b)))?;
         let gains =
             Vec::from_iter(sums.iter().map(quotient).map(|it| Complex64::new(it.re.into(), it.im.into())));
-        let starts = (0..gains.len())
-            .scan(0, |start, row| Some(std::mem::replace(start, *start + row.div_ceil(LANES))));
-        let (starts, unit) = (Vec::from_iter(starts), 1.0 / f64::from(THERMAL));
+        let (starts, unit) = (row_starts(gains.len()), 1.0 / f64::from(THERMAL));
         Some(Ties::new(&totals, anchor, |i, j| {
             let (run, k) = (&self.baselines[starts[i] + j / LANES], j % LANES);
             let both = gains[i].conj() * gains[j];

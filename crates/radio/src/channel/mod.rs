@@ -16,6 +16,7 @@ mod presence;
 mod sky_model;
 pub mod solution;
 pub mod solver;
+mod strays;
 mod ties;
 
 use kahn_dsp::{Ci8, SPECTRA};

@@ -97,8 +97,9 @@ impl Manifest {
         name + if self.polarisations == 1 { "" } else { [" X", " Y"][input % 2] }
     }
 
-    /// Says for people how much of one integration's `gain_quality` is unsolved.
-    pub fn describe_gains(&self, table: &[Quality]) -> String {
+    /// Says for people how much of the last integration's `gain_quality` is unsolved, and how much else `had_weight`
+    /// in none of its blocks. That is empty if no gain was applied yet.
+    pub fn describe_gains(&self, table: &[Quality], had_weight: &[bool]) -> String {
         const MOST_NAMED: usize = 10;
         if self.catalogue.sources.is_empty() {
             return "gains: none are solved, as the sky model has no source".into();
@@ -120,9 +121,19 @@ impl Manifest {
             1..=MOST_NAMED => format!(", with most of those of antenna {}", worst.join(", ")),
             count => format!(", with most of those of {count} antennas"),
         };
+        let unused = |(row, had_weight): (&[Quality], &[bool])| {
+            wanted.iter().filter(|&&c| row[c].is_solved() && !had_weight[c]).count()
+        };
+        let unused = match table.chunks(self.channels).zip(had_weight.chunks(self.channels)).map(unused).sum()
+        {
+            0_usize => String::new(),
+            count => format!("; {count} solved ones did not hold in the last integration, or had no data"),
+        };
         match total {
-            0 => format!("gains: all {all} are solved at the end"),
-            _ => format!("gains: {total} of {all} are unsolved at the end, and flagged in products{detail}"),
+            0 => format!("gains: all {all} are solved at the end{unused}"),
+            _ => format!(
+                "gains: {total} of {all} are unsolved at the end, and flagged in products{detail}{unused}"
+            ),
         }
     }
 }

@@ -34,7 +34,11 @@ impl<'a> Recordings<'a> {
                 "{path}: an observation has one `start`, at the top of its array file"
             );
             recording.start = (!recording.ignore_start).then_some(near);
-            let description = recording.open_player()?.description().clone();
+            let mut description = recording.open_player()?.description().clone();
+            if recording.sample_rate.is_none() && description.unrounded_rate.is_some() {
+                recording.sample_rate = description.unrounded_rate;
+                description = recording.open_player()?.description().clone();
+            }
             if let Some(objection) = &description.objection {
                 bail!("the header of {path} does not tell its band and time: {objection}");
             }
@@ -122,6 +126,12 @@ impl<'a> Recordings<'a> {
         let origin = self.origin(start, has_live, doubts)?;
         let mut longest = 0;
         for (recording, found) in &mut self.0 {
+            ensure!(
+                found.start.is_some() || recording.ignore_start || origin.is_none_or(is_undated),
+                "{} tells no time, so it cannot be lined up with the recordings that do. If it begins with the \
+                 observation, give its input `ignore_start = true` in an array file",
+                recording.path.display()
+            );
             recording.start = origin.filter(|_| found.start.is_some() && !recording.ignore_start);
             longest = longest.max(found.span(recording.start.map(Timestamp::as_nanosecond)).end);
         }

@@ -60,6 +60,18 @@ fn recordings_give_the_band_and_the_start_and_are_lined_up() {
 }
 
 #[test]
+fn a_rounded_interval_gives_way_to_an_exact_bandwidth() {
+    let directory = tempfile::tempdir().unwrap();
+    let rates =
+        [("3", "0.3333", 3e6), ("12", "0.08333", 12e6), ("0.78", "1.28", 781_250.0), ("3", "0.25", 4e6)];
+    for (width, interval, rate) in rates {
+        let keys = format!("FREQ 408\nBW {width}\nTSAMP {interval}\nUTC_START 2025-01-05-14:00:00");
+        (0..2).for_each(|antenna| record(directory.path(), antenna, &keys, 1));
+        assert_eq!(Night::of(&array(directory.path(), "")).truth.manifest.sample_rate, rate);
+    }
+}
+
+#[test]
 fn an_offset_that_antennas_share_does_not_correlate() {
     let directory = tempfile::tempdir().unwrap();
     (0..2).for_each(|antenna| record(directory.path(), antenna, AT_408, 4));
@@ -78,6 +90,7 @@ fn what_disagrees_is_refused_by_name() {
         ("FREQ 408\nBW 10", "", "antenna_1.dada has the upper sideband"),
         ("BW -10\nTSAMP 0.4", "", "antenna_1.dada does not tell its band and time: TSAMP gives"),
         ("UTC_START 2025-01-05-15:00:00", "", "antenna_1.dada only starts at 2025-01-05T15:00:00Z"),
+        ("FREQ 408\nBW -10", "", "antenna_1.dada tells no time"),
         (AT_408, "centre_frequency = 150e6", "the array file has a centre frequency of 150 MHz"),
         (AT_408, "sideband = 'upper'", "the array file has the upper sideband"),
         (AT_408, "start = 2025-01-05T12:00:00Z", "--start 2025-01-05T14:00:00Z"),

@@ -27,6 +27,7 @@ pub(super) struct Layout {
     /// Flipped in a code to make it two's complement.
     pub sign_flip: u8,
     pub sample_rate: Option<f64>,
+    pub unrounded_rate: Option<f64>,
 }
 
 impl Layout {
@@ -85,6 +86,7 @@ impl Layout {
             polarization_fastest: axes == "TFP",
             sign_flip,
             sample_rate,
+            unrounded_rate: tuning::unrounded_rate(text, complex, channels),
         })
     }
 }

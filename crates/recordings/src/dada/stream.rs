@@ -52,9 +52,11 @@ pub(crate) struct Stream {
 impl Stream {
     pub fn open(file: SourceFile, selection: &Selection) -> Result<(Self, Description)> {
         let first = Header::read(&file.open()?, 0, selection.ignore_start).context("the header at byte 0")?;
-        let layout
-        @ Layout { complex, channels, polarizations, polarization_fastest, sign_flip, sample_rate } =
+        let layout @ Layout { complex, channels, polarizations, polarization_fastest, sign_flip, .. } =
             first.layout;
+        let unrounded_rate = layout.unrounded_rate;
+        let sample_rate =
+            unrounded_rate.filter(|&rate| selection.sample_rate == Some(rate)).or(layout.sample_rate);
         let (sequels, mut checksum) = (later_files(&file.path, first.observation_offset)?, file.checksum);
         let &Selection { thread, channel, polarization, .. } = selection;
         ensure!(thread.is_none(), "DADA has no `thread`; choose a `polarization` or a `channel`");
@@ -90,6 +92,7 @@ impl Stream {
         let description = Description {
             samples,
             sample_rate,
+            unrounded_rate,
             complex,
             bits: 8,
             start: tuning

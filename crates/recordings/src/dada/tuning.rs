@@ -32,6 +32,19 @@ pub(super) fn sample_rate(text: &Text, complex: bool, channels: usize) -> Result
     Ok(rate.map(|rate| if (rate / rate.round() - 1.0).abs() < 1e-12 { rate.round() } else { rate }))
 }
 
+/// The rate that `BW` gives, if `TSAMP` is only its interval cut to a few digits, as 0.3333 is for 3 MHz.
+pub(super) fn unrounded_rate(text: &Text, complex: bool, channels: usize) -> Option<f64> {
+    let (interval, width) = (text.number::<f64>("TSAMP").ok()??, hertz(text, "BW").ok()??);
+    let digits = |number: f64| {
+        let written = format!("{number:e}");
+        let (mantissa, exponent) = written.split_once('e')?;
+        Some((mantissa.matches(char::is_numeric).count() as i32, exponent.parse::<i32>().ok()?))
+    };
+    let ((count, exponent), rate) = (digits(interval)?, critical_rate(width, complex, channels));
+    let is_cut = (1e6 / rate - interval).abs() < 10_f64.powi(exponent + 1 - count).min(2e-3 * interval);
+    (is_cut && count >= digits(width)?.0 + 2 && !is_same_rate(1e6 / interval, rate)).then_some(rate)
+}
+
 fn significant(number: &str) -> usize {
     number.trim_matches(['-', '+', '0', '.']).len()
 }

@@ -86,6 +86,7 @@ impl Stream {
             centre_frequency: None,
             sideband: thread.sideband(),
             maker: Some(thread.maker),
+            unrounded_rate: None,
             objection: None,
             truncation,
             checksum: file.checksum,

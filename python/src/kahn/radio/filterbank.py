@@ -61,6 +61,7 @@ def write_filterbanks(
                 if abandoned.is_set():
                     raise CancelledError
                 file.write(np.stack([chunk[:, ::-1] for chunk in chunks], axis=1).data)
+            observation.check_job()
 
     with copying_threads() as pool:
         try:

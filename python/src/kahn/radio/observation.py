@@ -17,6 +17,7 @@ from ..job import Job
 from ..network import Network
 from .changes import Process, Tap, changes_json
 from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
+from .rfi_log import were_flagged
 
 VISIBILITY = np.dtype("<c8")
 
@@ -243,19 +244,25 @@ class Observation:
         return result
 
     def _lost_weight(self, integrations: range) -> NDArray[np.bool_]:
-        """`[integration][input][channel]`: where data was summed, and has no weight."""
-        result, length = (
-            np.zeros((len(integrations), *self._gains_row.shape), bool),
-            self.manifest.integration_blocks,
-        )
+        """`[integration][input][channel]`: where there was data, and it has no weight.
+
+        That of a gain which was found wrong is not even summed, so only the log tells it from flagged data.
+        """
+        result, is_empty = np.zeros((2, len(integrations), *self._gains_row.shape), bool)
+        length = self.manifest.integration_blocks
         step = max(1, HINDSIGHT_BYTES // (length * result[0].size))
-        for first in range(0, len(integrations), step) if self._summed != "weights" else ():
+        for first in range(0, len(integrations), step):
             part = integrations[first : first + step]
             blocks = part.start * length, part.stop * length
-            is_lost = self.summed(*blocks) > self.weights(*blocks)
+            summed, weights = self.summed(*blocks), self.weights(*blocks)
             for number in range(len(part)):
-                result[first + number] = is_lost[number * length : (number + 1) * length].any(axis=0)
-        return result
+                own = slice(number * length, (number + 1) * length)
+                result[first + number] = (summed[own] > weights[own]).any(axis=0)
+                is_empty[first + number] = ~summed[own].any(axis=0)
+        if np.delete(is_empty, [0, *self.manifest.masked], axis=2).any():
+            whole = range(self.blocks)[integrations.start * length : integrations.stop * length]
+            is_empty &= ~were_flagged(self.job, self.status.sinks["rfi_log"], self.manifest, whole)
+        return np.asarray(result | is_empty)
 
     def beam_sinks(self, beam: int, *, stokes: bool = False) -> list[str]:
         """The sink of a beam's power, and with `stokes` those of its Q, U and V too."""
@@ -323,6 +330,7 @@ class Observation:
         for events in self.job.stream("rfi_log", RFI_EVENT, 0, saved, rows=1 << 18):
             gaps = events[events["class"] == GAP_CLASS]
             np.add.at(counts, gaps["antenna"], gaps["blocks"])
+        self.check_job()
         return counts
 
     def dumped_blocks(self) -> NDArray[np.intp]:
@@ -342,7 +350,14 @@ class Observation:
     def _read(self, sink: str, dtype: Any, start: int = 0, stop: int | None = None) -> NDArray[Any]:
         row = np.dtype(dtype)
         rows = self._rows(sink, row)[start:stop]
-        return self.job.read_into(sink, np.empty(len(rows), row), rows.start * row.itemsize)
+        result = self.job.read_into(sink, np.empty(len(rows), row), rows.start * row.itemsize)
+        self.check_job()
+        return result
+
+    def check_job(self) -> None:
+        """Raises `KahnError` if another job has taken the name. Call it after reading through `job`."""
+        if self.job.status().json["origin"] != self.status.json["origin"]:
+            raise KahnError(f"job `{self.job.name}` was removed and run again; make a new `Observation`")
 
     @contextmanager
     def _files(
@@ -357,4 +372,5 @@ class Observation:
             paths = [Path(directory, f"{sink}.bin") for sink in sinks]
             if any(path.stat().st_size != len(rows) * row_bytes for path in paths):
                 raise KahnError(f"job `{self.job.name}` has less than it had: was it removed and run again?")
+            self.check_job()
             yield paths

@@ -20,6 +20,8 @@ struct Scene {
     model: Vec<ModelSource>,
     /// How many of its last sources the solver is not told of.
     unlisted: usize,
+    /// What it is told in place of `model`.
+    told: Option<Vec<ModelSource>>,
     cross_phase: CrossPhase,
     gains: Vec<Complex32>,
     blocks: u32,
@@ -43,6 +45,7 @@ impl Scene {
             gains: positions.iter().map(gain).collect(),
             blocks,
             unlisted: 0,
+            told: None,
             cross_phase: CrossPhase::default(),
             calibration: Calibration::default(),
             coming: vec![vec![Solution::NONE; positions.len()]; 2].into(),
@@ -81,7 +84,7 @@ impl Scene {
         let pairs = (0..left.len()).flat_map(|i| (0..=i).map(move |j| (i, j)));
         let measured =
             Vec::from_iter(pairs.zip(means).map(|((i, j), mean)| mean * blocks * left[i] * left[j].conj()));
-        let model = &self.model[..self.model.len() - self.unlisted];
+        let model = self.told.as_deref().unwrap_or(&self.model[..self.model.len() - self.unlisted]);
         let word = [(1 << self.blocks) - 1];
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
         let integration = Integration { measured, presence, model, applied: &applied, seconds };
@@ -371,4 +374,59 @@ fn a_jump_of_over_a_tenth_takes_the_weight_until_it_is_followed() {
             assert!(!scene.were_wrong[1..].contains(&true));
         }
     }
+}
+
+/// In 100 arrays whose sky of two sources `change` has altered in mid-night, given a third source: the share of the
+/// baselines that have weight though they are off by half of the flux, and the share of antennas 2 and up that have weight.
+fn wrong_and_kept(antennas: usize, change: impl Fn(&mut Vec<ModelSource>, ModelSource)) -> (f32, f32) {
+    let (mut wrong, mut kept) = (Vec::new(), Vec::new());
+    let visibility = |sky: &[ModelSource], i: usize, j: usize| {
+        sky.iter().map(|it| it.voltages[i] * it.voltages[j].conj() / BLOCK_FLUX).sum::<Complex32>()
+    };
+    for seed in 0..100 {
+        let mut random = Rng::with_seed(seed);
+        let positions = clusters(antennas, 1, 0.0, &mut random);
+        let sources = [0.2, 0.08, 0.1].map(|flux| source(flux, [0; 2].map(|_| 1.2 * random.f64() - 0.6)));
+        let mut scene = Scene::new(&positions, sources.to_vec(), 16, random);
+        let third = scene.model.pop().unwrap();
+        let copy =
+            |it: &ModelSource| ModelSource { voltages: it.voltages.clone(), smears: it.smears.clone() };
+        scene.told = Some(scene.model.iter().map(copy).collect());
+        (0..10).for_each(|_| _ = scene.integrate(1.0));
+        change(&mut scene.model, third);
+        for _ in 0..6 {
+            let applied = scene.coming[0].clone();
+            scene.integrate(1.0);
+            let has_weight = |at: usize| applied[at].quality.is_solved() && !scene.were_wrong[at];
+            let left = |at: usize| scene.gains[at] / applied[at].gain;
+            for (i, j) in (0..antennas).flat_map(|i| (0..i).map(move |j| (i, j))) {
+                let error = left(i) * left(j).conj() * visibility(&scene.model, i, j)
+                    - visibility(scene.told.as_ref().unwrap(), i, j);
+                wrong.push(f32::from(has_weight(i) && has_weight(j) && error.norm() > 0.1));
+            }
+            kept.extend((2..antennas).map(|at| f32::from(has_weight(at))));
+        }
+    }
+    let (wrong, kept) = (mean(wrong), mean(kept));
+    println!("{antennas} antennas: {wrong} are wrong, and {kept} kept");
+    (wrong, kept)
+}
+
+#[test]
+fn antennas_that_change_places_lose_their_weight_and_the_others_keep_theirs() {
+    let swap = |sky: &mut Vec<ModelSource>, _| sky.iter_mut().for_each(|it| it.voltages.swap(0, 1));
+    let outcomes = [(4, 0.7), (6, 0.9), (8, 0.9), (16, 0.9)]
+        .map(|(antennas, least)| (wrong_and_kept(antennas, swap), least));
+    assert!(outcomes.iter().all(|&((wrong, kept), least)| wrong < 0.01 && kept > least), "{outcomes:?}");
+}
+
+#[test]
+fn an_array_that_is_plugged_in_backwards_loses_its_weight() {
+    let (wrong, _) = wrong_and_kept(8, |sky, _| sky.iter_mut().for_each(|it| it.voltages.reverse()));
+    assert!(wrong < 0.01);
+}
+
+#[test]
+fn a_source_that_lights_up_is_no_antennas_fault() {
+    assert!([6, 16].iter().all(|&antennas| wrong_and_kept(antennas, Vec::push).1 > 0.95));
 }
