@@ -12,4 +12,4 @@
 - **A piece that the two share,** such as a standing backlog, cost both (`operator/live_job_fails_without_a_piece_that_its_checkpoints_share.py`). The leader now has the store copy each object that a checkpoint takes over from an earlier one,
   and a restore reads that twin if the object is missing or damaged. Only what stands still is stored twice, once, and its bytes cross no worker. Freeing doesn't wait for twins, since a full store would have no way out. So a piece is single until its copy ends.
 - **What is left:** Losing both is still fatal (`operator/live_job_fails_without_its_checkpoint.py`, expected to fail), and no fix is possible: the state follows from input that is gone, and no copy of it is left.
-  A second reader (a model) agrees: the script deletes every checkpoint, so more of them would not help, and keeping all input would break the promise that space stays flat. A mend's own checkpoint is single until the next.
+  A second reader (a model) agrees: the script deletes every checkpoint, so more of them would not help, and keeping all input would break the promise that space stays flat.

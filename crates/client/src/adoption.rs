@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use kahn_ingest::Journal;
-use kahn_protocol::checkpoint::{self, PieceEntry};
+use kahn_protocol::checkpoint::{self, PieceEntry, twin_of};
 use kahn_protocol::ledger::{self, Change, Chapter, Extent, Job};
 use kahn_store::{InitOptions, Store};
 
@@ -24,6 +24,10 @@ impl Holdings {
 
     fn need_extent(&self, extent: &Extent) -> Result<()> {
         self.need(&extent.object, extent.range.end)
+    }
+
+    fn need_piece(&self, extent: &Extent) -> Result<()> {
+        self.need(&twin_of(&extent.object), extent.range.end).or_else(|_| self.need_extent(extent))
     }
 }
 
@@ -67,9 +71,10 @@ impl Client {
         }
         let is_needed = job.sinks.values().any(|sink| sink.ending.is_none());
         for manifest in job.checkpoint.iter().filter(|_| is_needed).flat_map(|last| &last.manifests) {
-            let (mut pieces, _) = checkpoint::decode::<Vec<PieceEntry>>(&read(manifest).await?)?;
+            holdings.need_piece(manifest)?;
+            let (mut pieces, _) = checkpoint::decode::<Vec<PieceEntry>>(&self.read_piece(manifest).await?)?;
             checkpoint::locate(&mut pieces, manifest);
-            pieces.iter().try_for_each(|piece| holdings.need_extent(&piece.extent))?;
+            pieces.iter().try_for_each(|piece| holdings.need_piece(&piece.extent))?;
         }
         if !job.submission.live_sources.is_empty() {
             let input = Journal::new(self.store.clone()).objects(folder).await?;

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, FutureExt, Shared, ready};
 use kahn_network::did_you_mean;
+use kahn_protocol::checkpoint::twin_of;
 use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTail, Record};
 use kahn_store::{Patience, Share, Store, Tail};
 
@@ -246,6 +247,18 @@ impl Client {
     /// Returns once a restore that lost any live input so far would be noticed. It comes before an exit with 0.
     pub async fn confirm_input(&self) -> Result<()> {
         Ok(Patience::ENDLESS.retry(|| self.store.mark_logs()).await?)
+    }
+
+    /// As [`Client::read_extent`], for a part of a checkpoint, whose object may have a twin.
+    pub(crate) async fn read_piece(&self, extent: &Extent) -> Result<Bytes> {
+        for object in [extent.object.clone(), twin_of(&extent.object)] {
+            if let Ok(bytes) = self.store.look_for_range(&object, extent.range.clone()).await
+                && extent.verify(&bytes).is_ok()
+            {
+                return Ok(bytes);
+            }
+        }
+        self.read_extent(extent).await
     }
 
     /// Reads bytes that the log names, and checks them.

@@ -1,6 +1,6 @@
 //! Giving a job another network or other code, and having it go on from where it is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
@@ -10,15 +10,19 @@ use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::Registry;
-use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot};
+use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot, twin_of};
 use kahn_protocol::ledger::{Change, Checkpoint, Job, JobChange, JobState, Submission};
 use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version};
+use tokio::time::timeout;
 
 use crate::earlier::in_form_of;
 use crate::{Client, bad_input};
 
 const READS_AT_ONCE: usize = 64;
+const COPIES_AT_ONCE: usize = 16;
+/// The job may be standing still meanwhile.
+const COPYING_TIME: Duration = Duration::from_secs(10);
 
 /// Where the new network goes on.
 #[derive(Default)]
@@ -208,7 +212,7 @@ impl Client {
         };
         let mut entries = vec![];
         for manifest in &old.manifests {
-            let (mut own, _) = checkpoint::decode::<Vec<PieceEntry>>(&self.read_extent(manifest).await?)?;
+            let (mut own, _) = checkpoint::decode::<Vec<PieceEntry>>(&self.read_piece(manifest).await?)?;
             checkpoint::locate(&mut own, manifest);
             entries.extend(own);
         }
@@ -221,21 +225,35 @@ impl Client {
                     continue;
                 }
                 Carried::New(process, tokens, piece) => packer.add(process, tokens, &piece),
-                Carried::Moved(entry) => packer.add_moved(&entry, &self.read_extent(&entry.extent).await?)?,
+                Carried::Moved(entry) => packer.add_moved(&entry, &self.read_piece(&entry.extent).await?)?,
             };
             if let Some(object) = object {
                 self.put(object).await?;
             }
         }
+        let mut objects = BTreeSet::from_iter(packer.entries.iter().map(|entry| entry.extent.object.clone()));
         let (object, checkpoint) = packer.finish(old);
+        objects.insert(object.0.clone());
         self.put(object).await?;
+        if let Err(error) = self.make_twins(objects).await {
+            tracing::warn!(
+                "until the job's next checkpoint, a part of this one is stored only once: {error:#}"
+            );
+        }
         Ok(Outset { checkpoint: Some(checkpoint), offsets_in_files: difference.offsets_in_files(&snapshots) })
+    }
+
+    /// The checkpoints from before a mend are of no use after it, so its own has no spare one.
+    async fn make_twins(&self, objects: BTreeSet<String>) -> Result<()> {
+        let copy = |name: String| async move { self.store.duplicate(&name, &twin_of(&name)).await };
+        let copies = stream::iter(objects).map(copy).buffer_unordered(COPIES_AT_ONCE).try_collect();
+        Ok(timeout(COPYING_TIME, copies).await.context("the store is slow to copy it")??)
     }
 
     async fn snapshots(&self, entries: &[PieceEntry]) -> Result<BTreeMap<ProcessId, Snapshot>> {
         let wanted = Vec::from_iter(entries.iter().filter(|entry| entry.tokens.is_none()).cloned());
         let read = |entry: PieceEntry| async move {
-            anyhow::Ok((entry.process, self.read_extent(&entry.extent).await?))
+            anyhow::Ok((entry.process, self.read_piece(&entry.extent).await?))
         };
         let parts: Vec<_> = stream::iter(wanted).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         kahn_protocol::mend::snapshots(parts).context("its checkpoint cannot be read")

@@ -182,6 +182,14 @@ pub fn writer_of(object: &str) -> Option<(u64, u64)> {
     numbers.next().flatten().zip(numbers.next().flatten())
 }
 
+/// What follows the run and the number in the name of an object that a mend has written.
+pub(crate) const MEND: &str = "-mend-";
+
+/// Whether a mend has written this object. Its checkpoint has no spare one, so all of its objects get twins.
+pub fn is_of_mend(object: &str) -> bool {
+    object.rsplit_once("/checkpoints/").is_some_and(|(_, file)| file.contains(MEND))
+}
+
 /// Where an object that two checkpoints share is stored a second time, if their job cannot replay.
 pub fn twin_of(object: &str) -> String {
     format!("{object}-twin")

@@ -7,7 +7,7 @@ use kahn_network::placement::{self, DoesNotFit, Host, Slot};
 use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::budget::memory_for;
-use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::checkpoint::{PieceEntry, is_of_mend};
 use kahn_protocol::ledger::Job;
 use kahn_protocol::plan::{Beyond, Contact, EndPlan, Place, ProcessPlan, ShardPlan, WorkerPlan};
 use kahn_protocol::usage::StageId;
@@ -416,6 +416,7 @@ impl Planner<'_> {
                 _ => None,
             }));
         }
+        let manifests = self.job.checkpoint.as_ref().map_or(&[][..], |last| &last.manifests);
         let plan = |(index, peers): (u32, &BTreeSet<u32>)| WorkerPlan {
             folder: self.job.submission.folder.clone(),
             run: self.job.run,
@@ -426,6 +427,7 @@ impl Planner<'_> {
             transient: 0,
             overdraft: 0,
             restore: vec![],
+            is_of_mend: manifests.iter().any(|manifest| is_of_mend(&manifest.object)),
             parts: vec![],
         };
         let mut plans: Vec<WorkerPlan> = (0..).zip(&peers).map(plan).collect();

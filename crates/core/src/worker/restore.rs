@@ -68,8 +68,8 @@ pub(super) struct Restore {
     unasked: Vec<Fetch>,
     in_flight: usize,
     largest_fetch: u64,
-    /// The checkpoint. What earlier ones wrote may have a twin.
-    id: Option<(RunId, u64)>,
+    /// The checkpoint whose own objects have no twins, unless all may have.
+    single: Option<(RunId, u64)>,
     /// Snapshots that are stored in chunks. There is memory for a copy of only one, so they take turns.
     large: VecDeque<(Place, Vec<Extent>)>,
     assembling: Option<(Place, Vec<u8>)>,
@@ -78,7 +78,7 @@ pub(super) struct Restore {
 impl Restore {
     pub fn new(plan: &mut WorkerPlan, staging_limit: u64) -> Self {
         let (mut snapshots, mut whole) = (BTreeMap::<Place, Vec<Extent>>::new(), vec![]);
-        let id = plan.restore.iter().filter_map(|(.., piece)| writer_of(&piece.extent.object)).max();
+        let newest = plan.restore.iter().filter_map(|(.., piece)| writer_of(&piece.extent.object)).max();
         for (thread, index, PieceEntry { tokens, extent, .. }) in std::mem::take(&mut plan.restore) {
             match tokens {
                 Some(_) => whole.push((extent, Target::Piece((thread, index)))),
@@ -93,7 +93,7 @@ impl Restore {
             unasked: fetches(whole, largest_fetch),
             in_flight: 0,
             largest_fetch,
-            id,
+            single: newest.filter(|_| !plan.is_of_mend),
             large,
             assembling: None,
         }
@@ -150,7 +150,7 @@ impl Restore {
         reply: Reply,
     ) -> Result<()> {
         let parts = match fetch.parts_of(reply) {
-            Err(_) if !fetch.is_of_twin && writer_of(fetch.object()) < self.id => {
+            Err(_) if !fetch.is_of_twin && writer_of(fetch.object()) != self.single => {
                 self.unasked.push(Fetch { is_of_twin: true, _charge: None, ..fetch });
                 self.in_flight -= 1;
                 return Ok(());

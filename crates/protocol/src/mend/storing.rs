@@ -23,7 +23,8 @@ pub struct Packer {
 impl Packer {
     /// No other packer for this job may have had the number `unique`.
     pub fn new(folder: &str, old: &Checkpoint, unique: u64) -> Self {
-        let prefix = format!("{folder}/checkpoints/{}-{}-mend-{unique:016x}", old.run, old.number);
+        let prefix =
+            format!("{folder}/checkpoints/{}-{}{}{unique:016x}", old.run, old.number, checkpoint::MEND);
         Self { prefix, entries: vec![], open: vec![], objects: 0 }
     }
 

@@ -54,6 +54,8 @@ pub struct WorkerPlan {
     pub overdraft: u64,
     /// What to read from the checkpoint, with the thread and process index that each piece goes to.
     pub restore: Vec<(u32, u32, PieceEntry)>,
+    /// Whether a [mend](crate::checkpoint::is_of_mend) has made that checkpoint.
+    pub is_of_mend: bool,
     /// What to read instead, if the checkpoint is a light one.
     pub parts: Vec<PartSource>,
 }

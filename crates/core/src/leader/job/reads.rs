@@ -1,7 +1,8 @@
 //! Reading what a job cannot be placed without.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
+use kahn_protocol::checkpoint::{is_of_mend, twin_of};
 use kahn_protocol::ledger::Extent;
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, STALL, STORE_OVERDUE};
 
@@ -9,11 +10,22 @@ use super::lifecycle::Wait;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 
 #[derive(Default)]
-pub(super) struct Reads(Requests<Extent>);
+pub(super) struct Reads(Requests<Read>);
+
+struct Read {
+    extent: Extent,
+    is_of_twin: bool,
+}
 
 impl Reads {
     pub fn ask(&mut self, io: &mut Io, extent: Extent) {
-        self.0.ask(io, Request::Get { name: extent.object.clone(), range: extent.range.clone() }, extent);
+        self.send(io, Read { extent, is_of_twin: false });
+    }
+
+    fn send(&mut self, io: &mut Io, read: Read) {
+        let Extent { object, range, .. } = read.extent.clone();
+        let name = if read.is_of_twin { twin_of(&object) } else { object };
+        self.0.ask(io, Request::Get { name, range }, read);
     }
 
     pub fn owns(&self, ticket: Ticket) -> bool {
@@ -31,15 +43,20 @@ impl Reads {
     /// Returns the checked bytes, unless the read is made again.
     pub fn take_answer(
         &mut self,
-        io: &Io,
+        io: &mut Io,
         ticket: Ticket,
         result: Result<Reply, String>,
     ) -> Option<Result<(Extent, Bytes)>> {
-        let verified = |(extent, reply): (Extent, Reply)| {
-            let Reply::Bytes(bytes) = reply else { bail!("the object {} is missing", extent.object) };
-            extent.verify(&bytes).map(|()| (extent, bytes))
+        let (Read { extent, is_of_twin }, reply) = self.0.answer(io, ticket, result)?;
+        let verified = match reply {
+            Reply::Bytes(bytes) => extent.verify(&bytes).map(|()| bytes),
+            _ => Err(anyhow!("the object {} is missing", extent.object)),
         };
-        self.0.answer(io, ticket, result).map(verified)
+        if verified.is_err() && !is_of_twin && is_of_mend(&extent.object) {
+            self.send(io, Read { extent, is_of_twin: true });
+            return None;
+        }
+        Some(verified.map(|bytes| (extent, bytes)))
     }
 
     /// Returns the wait to log, if a read has taken long. A store that is only slow is as slow for another leader.
