@@ -6,8 +6,8 @@
 
 **Cause.** Of freed bytes only checksums of stretches are left. The feeder told how far it had read as accepted, though the stretch's sum could not be compared yet.
 
-**Fix.** It tells which part is undecided, and `flush` raises `BadInput` within that. The feeder can write on.
+**Fix.** It tells which part is undecided, and `flush` raises `BadInput` within that, unless an `offset` was stated.
 
 **Test.** `clients/flush_confirms_new_bytes_over_freed_input`.
 
-**Cost.** A producer that repeats its stream from 0, and flushes on the way, must now give an offset. Making `flush` wait was rejected: that producer would wait for itself.
+**Cost.** A producer that repeats its stream from 0, and flushes on the way, must now say `offset=0`. Making `flush` wait was rejected: that producer would wait for itself.

@@ -34,7 +34,7 @@ pub struct Feed {
     /// With each of those, print the offset up to which this input is durable or has been found to be the stream's, and
     /// that up to which it cannot be compared yet
     #[arg(long, hide = true, requires = "acks")]
-    accepted: bool,
+    compared: bool,
     /// Don't end the stream at the end of the input
     #[arg(long)]
     keep_open: bool,
@@ -58,7 +58,7 @@ impl Feed {
                     "`{source}` has {durable} bytes, so input up to there is skipped; new input needs --offset {durable}"
                 ));
             }
-            let line = if self.accepted { format!("{durable} {start} {end}") } else { durable.to_string() };
+            let line = if self.compared { format!("{durable} {start} {end}") } else { durable.to_string() };
             if acknowledged.replace(line.clone()).as_ref() != Some(&line) && self.acks {
                 // Samples matter more than whoever was listening.
                 output.line(line).ok();

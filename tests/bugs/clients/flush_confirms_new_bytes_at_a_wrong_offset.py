@@ -1,0 +1,10 @@
+"""A second program feeds new bytes to an open source whose job has used and freed its input, and says `offset=0`.
+`flush` must not return for them: they are neither durable nor found to be the stream's. In the control the input is
+still held."""
+
+from _clients import conclude
+from _second_feeder import lost_bytes
+
+assert not lost_bytes(False, offset=0), "the control failed"
+lost = lost_bytes(True, offset=0)
+conclude(lost and f"flush returned for {lost} bytes that were never stored", "the bytes were not confirmed")
