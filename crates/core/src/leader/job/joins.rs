@@ -8,6 +8,8 @@
 //! tokens that the generators have really made and lost count towards that, and never a wait for a clock, a link or a stage.
 //! A join is also given up on if it is stuck: its chain of waits, for input and for room, ends in a cycle, or at a full
 //! queue of one that is given up on, and no queue has grown to free it. Only joins are waited for, since the rest lose nothing.
+//!
+//! A loop's entry has passed the end only once the loop has drained. It is given up on likewise, unless its backlog shrinks.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +20,7 @@ use kahn_protocol::ledger::Job;
 use kahn_protocol::limits::{PATH_TIMEOUT, STALL};
 use kahn_protocol::time::{SECOND, Time};
 
+use super::laps::{Laps, Standings, holds_none};
 use crate::leader::scope::Scope;
 
 /// A wait of this length is logged. Joins that pass their live input over for so long may want a generator to end first.
@@ -34,10 +37,14 @@ pub(super) struct Joins {
     order: Vec<ProcessId>,
     /// All that are upstream of such a join, since it may be waiting for any.
     watched: Vec<ProcessId>,
+    /// The loops on that way, by their entries.
+    loops: BTreeMap<ProcessId, Laps>,
     last: Standings,
     /// By place in that order: how it was first seen at its marks, and what it had written when it had passed them.
     arrived: BTreeMap<usize, Standing>,
     marks: BTreeMap<usize, Vec<u64>>,
+    /// By place of a loop's entry: the least backlog since its input has all come in.
+    least: BTreeMap<usize, Option<u64>>,
     surveyed_at: Time,
     /// For how long each has passed its input over.
     passed_over: BTreeMap<ProcessId, Time>,
@@ -46,8 +53,6 @@ pub(super) struct Joins {
     /// When the wait is to be logged, unless it has been.
     tell_at: Option<Time>,
 }
-
-type Standings = BTreeMap<ProcessId, Standing>;
 
 /// What one survey shows.
 #[derive(Default)]
@@ -115,18 +120,36 @@ fn unwritten_input(graph: &Graph, found: &Standings, id: ProcessId) -> Option<Ch
     (!writer.is_over && writer.written[from] < found[&id].asked[port]).then_some(input)
 }
 
+/// Whether a process waits for good for what can only come out of a loop with one of these entries.
+fn is_behind_drained(
+    graph: &Graph,
+    found: &Standings,
+    entries: &BTreeSet<ProcessId>,
+    mut id: ProcessId,
+) -> bool {
+    let mut seen = BTreeSet::new();
+    while seen.insert(id) {
+        let Some(channel) = unwritten_input(graph, found, id) else { return false };
+        id = graph.channel(channel).writer;
+    }
+    !seen.is_disjoint(entries)
+}
+
 impl Joins {
     pub fn new(job: &Job, graph: &Graph, now: Time) -> Self {
         let joins = if job.submission.lockstep { BTreeSet::new() } else { joins_with_generators(graph) };
         let way = graph.upstream_of(joins.iter().copied());
-        let (last, arrived, marks, passed_over, stuck) = Default::default();
+        let order = on_the_way(graph, &way);
+        let (last, arrived, marks, least, passed_over, stuck) = Default::default();
         Self {
             joins,
-            order: on_the_way(graph, &way),
+            loops: Laps::find(graph, &order),
+            order,
             watched: way.into_iter().collect(),
             last,
             arrived,
             marks,
+            least,
             surveyed_at: now,
             passed_over,
             stuck,
@@ -150,10 +173,11 @@ impl Joins {
             return true;
         }
         let (found, now) = (Standings::from_iter(found), scope.io.now);
-        if self.last.is_empty() {
+        let is_first = self.last.is_empty();
+        if is_first {
             self.last = found.clone();
         }
-        let course = self.follow(graph, &found);
+        let course = self.follow(graph, &found, is_first);
         let gap = LONGEST_GAP.min(now - std::mem::replace(&mut self.surveyed_at, now));
         let stuck = course.short.iter().filter(|&&id| self.is_stuck(graph, &found, id));
         self.stuck = stuck.map(|&id| (id, self.stuck.get(&id).unwrap_or(&0) + gap)).collect();
@@ -248,8 +272,9 @@ impl Joins {
         true
     }
 
-    fn follow(&mut self, graph: &Graph, found: &Standings) -> Course {
+    fn follow(&mut self, graph: &Graph, found: &Standings, is_first: bool) -> Course {
         let (mut before, mut passed, mut course) = (BTreeMap::new(), BTreeSet::new(), Course::default());
+        let mut drained = BTreeSet::new();
         for (place, &id) in self.order.iter().enumerate() {
             let (old, own, process) = (&self.last[&id], &found[&id], graph.process(id));
             let (mut has_arrived, mut has_come_back) = (!process.inputs.is_empty(), true);
@@ -279,13 +304,27 @@ impl Joins {
                 }
             }
             before.insert(id, place);
+            let laps = self.loops.get(&id).filter(|_| has_arrived);
+            let mut going_round = None;
+            if let Some(laps) = laps {
+                // One survey cannot show a loop at rest, since its processes answer at different times.
+                let backlog = if is_first { Some(u64::MAX) } else { laps.backlog(graph, &self.last, found) };
+                let least = self.least.entry(place).or_insert(backlog);
+                is_taking |= backlog < *least;
+                *least = backlog.min(*least);
+                drained.extend(backlog.is_none().then_some(id));
+                going_round = least.map(|_| laps.feedback);
+                // What it has written since its input's end is live too.
+                written_at_end = written_at_end.map(|most| if least.is_none() { u64::MAX } else { most });
+            } else {
+                self.least.remove(&place);
+            }
             if is_taking && self.passed_over.remove(&id) >= Some(PATIENCE) {
                 self.marks.remove(&place);
                 self.arrived.remove(&place);
             }
             // Any other join may hold the last token in its state, until its other inputs have theirs.
-            let holds_none =
-                process.inputs.len() == 1 || ["gather", "select", "switch"].contains(&&*process.kind);
+            let holds_none = holds_none(graph, id);
             let has_gone_on = has_arrived && (holds_none || process.kind == "zip" || has_come_back) && {
                 let then = self.arrived.entry(place).or_insert_with(|| own.clone());
                 // An input is read to its end as soon as its writer ends, with no firing.
@@ -298,9 +337,10 @@ impl Joins {
                     "merge" => true,
                     // It reads its inputs in order, and writes after the last.
                     "zip" if own.awaited_input.is_some_and(|port| Some(port) < first_fed) => true,
-                    _ => own.written != then.written,
+                    _ => own.written != then.written || is_behind_drained(graph, found, &drained, id),
                 }
             };
+            let has_gone_on = has_gone_on && going_round.is_none();
             let is_given_up = self.passed_over.get(&id) >= Some(&PATIENCE);
             if own.is_over || has_gone_on || is_given_up || has_arrived && self.marks.contains_key(&place) {
                 let most = written_at_end.filter(|_| first_fed.is_some()).unwrap_or(u64::MAX);
@@ -316,6 +356,7 @@ impl Joins {
                 }
             }
             let held = first_fed.filter(|_| has_arrived && !holds_none).map(|port| process.inputs[port]);
+            let held = going_round.or(held);
             if !has_gone_on && is_given_up {
                 course.forgone.extend(unread.or(held).or(to_come).map(|channel| (id, channel)));
             } else if !passed.contains(&place) {

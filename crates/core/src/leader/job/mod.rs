@@ -15,6 +15,7 @@ mod findings;
 mod gauge;
 mod headway;
 mod joins;
+mod laps;
 mod lifecycle;
 mod light;
 mod loading;

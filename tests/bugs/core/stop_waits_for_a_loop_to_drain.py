@@ -1,0 +1,47 @@
+"""`stop` lets generators go on while a loop drains, even for longer than its patience, and gives up aloud on one that never does.
+
+A paced generator steers the loop, or is zipped with what leaves it. What is saved must be what a job saves that nobody stops.
+"""
+
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+from _core import KAHN, Cluster, Net, verdict
+
+FED = np.arange(101, 107, dtype=np.uint64)
+
+
+def run(name, shape, stops):
+    n = Net(name)
+    n.chain(n.p("input", "live"), n.p("entry", "gather"), n.p("route", "switch") + ".1")
+    control = {"step": 2} if shape == "endless" else {"tokens": 200}
+    n.c(n.p("control", "count", rate=10, **control), "route.0")
+    n.c("route.0", "entry.1", initial=[0] * 40)
+    if shape == "zipped":
+        n.chain("route.1", n.p("pair", "zip"), n.p("out", "sink"))
+        n.c(n.p("clock", "count", rate=4, tokens=60), "pair.1")
+    else:
+        n.c("route.1", n.p("out", "sink"))
+    assert cluster.submit(n).returncode == 0
+    subprocess.run([KAHN, "feed", name, "input", "--store", cluster.store], input=FED.tobytes(), check=True)
+    if stops:
+        cluster.kahn("stop", name, timeout=80)
+    code = cluster.kahn("wait", name, timeout=80).returncode
+    stalls = [event["cause"] for event in cluster.events(name) if event["event"] == "stall"]
+    saved = cluster.kahn("cat", name, "out", text=False).stdout
+    print(f"{name}: exit {code}, {len(saved) // 8} tokens; {stalls}")
+    return code, saved, any("passed over" in cause for cause in stalls)
+
+
+with Cluster() as cluster, ThreadPoolExecutor(5) as pool:
+    cluster.worker()
+    cluster.worker()
+    cases = [(shape, stops) for shape in ("steered", "zipped") for stops in (False, True)] + [
+        ("endless", True)
+    ]
+    found = dict(zip(cases, pool.map(lambda case: run(f"{case[0]}_{case[1]}", *case), cases), strict=True))
+assert all(len(found[shape, False][1]) == 8 * 46 for shape in ("steered", "zipped")), "the control failed"
+wrong = [shape for shape in ("steered", "zipped") if found[shape, True] != found[shape, False]]
+wrong += ["endless"] * (found["endless", True] != (0, b"", True))
+verdict(not wrong, f"the loops that a stop has treated wrongly: {wrong}")
