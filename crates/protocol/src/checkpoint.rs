@@ -47,7 +47,7 @@ pub struct PortSnapshot {
     /// This port's part of the checksum of what its channel's reader is ahead by, if it is known.
     #[serde(skip)]
     pub checksum: Option<u64>,
-    /// For an input that is closed, whose position is `u64::MAX`: the tokens that it had read, or 0 if that is unknown.
+    /// For an input that is closed, whose position is `u64::MAX`: the tokens that it had read, or `u64::MAX` if that is unknown.
     #[serde(skip)]
     pub closed_at: u64,
 }
@@ -95,7 +95,7 @@ impl Piece {
                     snapshot.inputs.iter().chain(&snapshot.outputs).map(|port| port.checksum).collect();
                 let stored = if snapshot.is_first {
                     Stored::<_, &Batch>::FirstSnapshot(snapshot, checksums)
-                } else if snapshot.inputs.iter().any(|port| port.closed_at > 0) {
+                } else if snapshot.inputs.iter().any(|port| port.position == u64::MAX) {
                     let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
                     Stored::ClosedSnapshot(snapshot, checksums, closed_at)
                 } else {
@@ -113,8 +113,15 @@ impl Piece {
     /// Reads a stored piece.
     pub fn decode(bytes: &Bytes) -> Result<Self> {
         let (mut stored, mut rest) = decode::<Stored<Snapshot, Batch>>(bytes)?;
-        if let Stored::ClosedSnapshot(snapshot, _, closed_at) = &mut stored {
-            snapshot.inputs.iter_mut().zip(closed_at).for_each(|(port, at)| port.closed_at = *at);
+        match &mut stored {
+            Stored::ClosedSnapshot(snapshot, _, closed_at) => {
+                snapshot.inputs.iter_mut().zip(closed_at).for_each(|(port, at)| port.closed_at = *at)
+            }
+            Stored::Snapshot(snapshot) | Stored::CheckedSnapshot(snapshot, _) => {
+                let closed = snapshot.inputs.iter_mut().filter(|port| port.position == u64::MAX);
+                closed.for_each(|port| port.closed_at = u64::MAX)
+            }
+            _ => {}
         }
         let is_first = matches!(stored, Stored::FirstSnapshot(..));
         let mut piece = match stored {

@@ -11,7 +11,7 @@ use kahn_process::engine::{Batch, guarded};
 use super::Difference;
 use super::streams::Origin;
 use crate::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
-use crate::ledger::Job;
+use crate::ledger::{Job, JobState};
 
 /// This checkpoint won't do, but one that is taken while the job stands still would.
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +52,7 @@ impl Difference<'_> {
         }
         let (mut carried, channels) = (vec![], 0..self.new.graph.channels.len() as ChannelId);
         let describe = |channel| format!("the channel {}", self.new.graph.channel_name(channel));
-        let ends = channels.map(|id| self.ends(id, snapshots).with_context(|| describe(id)));
+        let ends = channels.map(|id| self.ends(job, id, snapshots).with_context(|| describe(id)));
         let mut ends: Vec<_> = ends.collect::<Result<_>>()?;
         self.check_streams(snapshots)?;
         self.count_in_step(&mut ends);
@@ -131,7 +131,7 @@ impl Difference<'_> {
     }
 
     /// Where a new channel's writer and its reader stand.
-    fn ends(&self, channel: ChannelId, snapshots: &Snapshots) -> Result<[PortSnapshot; 2]> {
+    fn ends(&self, job: &Job, channel: ChannelId, snapshots: &Snapshots) -> Result<[PortSnapshot; 2]> {
         let new = self.new.graph.channel(channel);
         let old_ends = |channel| old_ends(self.old.graph, snapshots, channel);
         let Origin { written, read } = self.origins[channel as usize];
@@ -150,8 +150,16 @@ impl Difference<'_> {
         if (writer.position + 1..u64::MAX).contains(&reader.position) {
             bail!(Unaligned("its reader is ahead".into()));
         }
-        if reader.position == u64::MAX && writer.position < reader.closed_at {
-            let cause = "its reader has ended on tokens that have yet to be written again; let the job run until they are";
+        // Earlier releases didn't store how far it had read, and a cancelled job's writer is often behind.
+        let stopped = job.pause.as_ref().and_then(|pause| pause.stopped.as_ref());
+        let old_writer = self.before[new.writer as usize].and_then(|id| snapshots.get(&id));
+        let is_unknown = reader.closed_at == u64::MAX
+            && old_writer.is_some_and(|writer| writer.ending.is_none())
+            && stopped.map_or(job.state, |stopped| stopped.0) == JobState::Cancelled;
+        if reader.position == u64::MAX
+            && ((writer.position + 1..u64::MAX).contains(&reader.closed_at) || is_unknown)
+        {
+            let cause = "its reader has ended on tokens that may have yet to be written again; let the job run until they are";
             bail!(Unaligned(cause.into()));
         }
         // With no reader ahead there is no replay to check.
