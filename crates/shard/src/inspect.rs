@@ -59,6 +59,8 @@ pub struct QueueView<'a> {
     pub reserved: u64,
     /// Whether its tokens must wait for a checkpoint to save them.
     pub is_being_saved: bool,
+    /// Whether its reader closed it after taking all of a live stream. The queue itself no longer shows that.
+    pub was_used_up: bool,
 }
 
 impl Shard {
@@ -93,6 +95,7 @@ impl Shard {
             awaits_disk: self.spills.is_busy(index),
             footprint: end.footprint,
             is_being_saved: self.snapshots.holds_tokens(index, queue),
+            was_used_up: end.was_used_up(),
             reserved: self.capacity.reserved(&self.channels, index),
         })
     }

@@ -6,7 +6,7 @@ use kahn_network::ProcessId;
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::ledger::RunId;
-use kahn_shard::{Shard, WaitView};
+use kahn_shard::{QueueView, Shard, WaitView};
 
 use super::Checker;
 
@@ -48,12 +48,15 @@ impl Checker<'_> {
         if !picture.is_running() || !picture.graph.sinks().any(is_live) {
             return;
         }
-        for view in shard.queues().filter(|view| view.reader.is_some() && view.queue.head() < u64::MAX) {
+        // A reader may take the last token and close its queue in one step.
+        let is_known = |view: &QueueView| view.queue.head() < u64::MAX || view.was_used_up;
+        for view in shard.queues().filter(|view| view.reader.is_some() && is_known(view)) {
             let Some(channel) = view.channel.map(|id| picture.graph.channel(id)) else { continue };
             let source = picture.graph.process(channel.writer);
             if let (Role::Live { token_bytes }, [_]) = (source.role, &source.outputs[..]) {
                 let tokens = view.queue.head().saturating_sub(channel.initial.len() as u64);
-                let is_used_up = view.queue.is_empty() && view.queue.ending() == Some(Ending::Ended);
+                let is_used_up =
+                    view.was_used_up || view.queue.is_empty() && view.queue.ending() == Some(Ending::Ended);
                 let bytes = if is_used_up { u64::MAX } else { tokens * token_bytes as u64 };
                 self.input.taken.insert(source.name.clone(), bytes);
             }
