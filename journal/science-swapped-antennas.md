@@ -10,6 +10,6 @@
 
 **Tests.** `science/swapped_antennas_keep_their_weight`, and in `calibration/tests.rs` a swap, a reversed array, and a source that lights up.
 
-**Cost and limits.** Among four antennas the wrong pair is sometimes blamed too: the sound ones keep 76% of their weight. A fault that spoils over half of the antennas just as the power rises passes for interference. Strays stay in the beams.
+**Cost and limits.** Among four antennas the wrong pair is sometimes blamed too: the sound ones keep 76% of their weight. A fault that spoils over half of the antennas just as the power changes passes for [a change of the sky](science-fading-source.md). Strays stay in the beams.
 
 **Wrong guess.** A first test asked that swapped antennas always lose their weight. In some channels a swap is only a change of gain, which is rightly solved, so the test judges the baselines' true errors.

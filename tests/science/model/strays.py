@@ -28,5 +28,6 @@ def strays(
             break
         kept = kept & (np.arange(len(kept)) != means.argmax())
     both = is_present & before.is_known
-    may_be_lit = 1 - before.power[both].sum() / own.power[both].sum() > np.sqrt(misfit / samples) / 2
-    return none if may_be_lit and 2 * kept.sum() < judged.sum() else judged & ~kept
+    changed = abs(1 - before.power[both].sum() / own.power[both].sum()) > np.sqrt(misfit / samples) / 2
+    is_same_sky = 2 * kept.sum() >= judged.sum() and residuals.sum(where=counts) <= 2 * counts.sum()
+    return none if changed and not is_same_sky else judged & ~kept

@@ -74,8 +74,8 @@ impl Calibration {
             let is_spoilt = spoilt.is_some();
             let strays = match spoilt.filter(|_| !is_fourth) {
                 Some(misfit) => {
-                    let may_be_lit = self.estimates.added_power(&own) > least_power(misfit, presence);
-                    strays(sums, applied, self.estimates.usual_misfit(), may_be_lit)
+                    let changed = self.estimates.added_power(&own).abs() > least_power(misfit, presence);
+                    strays(sums, applied, self.estimates.usual_misfit(), changed)
                 }
                 None => vec![false; own.len()],
             };

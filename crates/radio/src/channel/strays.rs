@@ -7,10 +7,13 @@ use super::solution::Solution;
 /// An antenna's baselines may leave this many times their variance: twice their errors.
 const MOST_RESIDUAL: f32 = 4.0;
 
+/// Baselines that leave up to this many times their variance, on average, show the sky that the model has.
+const SAME_SKY: f64 = 2.0;
+
 /// Which antennas must go, so that the solved gains of the rest fit as well as fits have lately done (`usual_misfit`).
 ///
-/// If the array `may_be_lit` by a signal that the model lacks, and under half of it fits, then none is to blame.
-pub fn strays(sums: &Sums, applied: &[Solution], usual_misfit: f32, may_be_lit: bool) -> Vec<bool> {
+/// If the array's `power_changed`, so may the sky have. Then none is to blame, unless half of them show the same sky.
+pub fn strays(sums: &Sums, applied: &[Solution], usual_misfit: f32, power_changed: bool) -> Vec<bool> {
     let baselines = sums.residuals();
     let residual = |i: usize, j: usize| {
         let (square, strength) = baselines(i, j)?;
@@ -29,11 +32,8 @@ pub fn strays(sums: &Sums, applied: &[Solution], usual_misfit: f32, may_be_lit: 
     loop {
         let mean = |at: usize| totals[at].0 / f64::from(totals[at].1.max(1));
         let worst = kept.iter().copied().max_by(|&a, &b| mean(a).total_cmp(&mean(b)));
-        let Some(worst) = worst.filter(|&at| mean(at) > MOST_RESIDUAL.into()) else { return must_go };
+        let Some(worst) = worst.filter(|&at| mean(at) > MOST_RESIDUAL.into()) else { break };
         kept.retain(|&at| at != worst);
-        if may_be_lit && 2 * kept.len() < judged {
-            return vec![false; applied.len()];
-        }
         must_go[worst] = true;
         for &own in &kept {
             if let Some(residual) = residual(own, worst) {
@@ -41,4 +41,9 @@ pub fn strays(sums: &Sums, applied: &[Solution], usual_misfit: f32, may_be_lit: 
             }
         }
     }
+    let (sum, count) = kept.iter().fold((0.0, 0), |all, &at| (all.0 + totals[at].0, all.1 + totals[at].1));
+    if power_changed && (2 * kept.len() < judged || sum > SAME_SKY * f64::from(count)) {
+        must_go.fill(false);
+    }
+    must_go
 }

@@ -119,6 +119,9 @@ def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None
 
 
 def _report_gaps(observation: Observation) -> None:
+    if observation.status.sinks["rfi_log"].freed_bytes:
+        print("note: missing samples are not counted, since `rfi_log` has been freed", file=sys.stderr)
+        return
     gaps = observation.gap_blocks()
     if gaps.any():
         print(
@@ -137,6 +140,13 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
         seconds = SOLUTION_DELAY * manifest.integration_blocks * manifest.block_seconds
         print(f"note: the observation's first {seconds:.1f} s are uncalibrated", file=sys.stderr)
     later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
+    if freed := later[: max(observation.first_unfreed_integration() - later.start, 0)]:
+        print(
+            f"note: whether integrations {freed[0]} to {freed[-1]} were calibrated is not known, since their "
+            "weights or gains have been freed",
+            file=sys.stderr,
+        )
+        later = later[len(freed) :]
     unsolved = np.zeros(manifest.inputs)
     step = max(1, 16_384 // manifest.inputs)
     for first in later[::step]:

@@ -243,6 +243,18 @@ class Observation:
             result[-len(later) :] &= ~self._lost_weight(later)
         return result
 
+    def first_unfreed_integration(self) -> int:
+        """The first from which `calibrated` needs no output that has been freed."""
+        sinks, manifest, first = self.status.sinks, self.manifest, 0
+        for station, members in enumerate(self._stations):
+            size = len(members) * manifest.channels * manifest.integration_blocks
+            for stage in "weights", self._summed:
+                first = max(first, -(-sinks[f"{stage}_{station}"].freed_bytes // size))
+        for sink in {"gains", "gain_quality"} & sinks.keys():
+            if freed := sinks[sink].freed_bytes:
+                first = max(first, -(-freed // self._gains_row.itemsize) + SOLUTION_DELAY)
+        return first
+
     def _lost_weight(self, integrations: range) -> NDArray[np.bool_]:
         """`[integration][input][channel]`: where there was data, and it has no weight.
 

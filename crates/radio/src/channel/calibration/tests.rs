@@ -430,3 +430,11 @@ fn an_array_that_is_plugged_in_backwards_loses_its_weight() {
 fn a_source_that_lights_up_is_no_antennas_fault() {
     assert!([6, 16].iter().all(|&antennas| wrong_and_kept(antennas, Vec::push).1 > 0.95));
 }
+
+#[test]
+fn a_source_that_fades_is_no_antennas_fault() {
+    let kept = [(8, 0.0), (8, 0.6), (24, 0.6), (24, 0.8)].map(|(antennas, left)| {
+        wrong_and_kept(antennas, |sky, _| sky[1].voltages.iter_mut().for_each(|it| *it *= left)).1
+    });
+    assert!(kept.iter().all(|&kept| kept > 0.95), "{kept:?}");
+}
