@@ -4,10 +4,14 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use kahn_protocol::checkpoint::{is_of_mend, twin_of};
 use kahn_protocol::ledger::Extent;
-use kahn_protocol::limits::{ORPHAN_TIMEOUT, STALL, STORE_OVERDUE};
+use kahn_protocol::limits::{STALL, STORE_OVERDUE};
+use kahn_protocol::time::{SECOND, Time};
 
 use super::lifecycle::Wait;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
+
+/// A bucket that denies an object is doubted for two minutes, which would begin again under another leader.
+const LONGEST_SILENCE: Time = 150 * SECOND;
 
 #[derive(Default)]
 pub(super) struct Reads(Requests<Read>);
@@ -65,7 +69,7 @@ impl Reads {
         self.0.overdue(io.now, STORE_OVERDUE).next()?;
         let has_failed = self.0.overdue(io.now, STALL).any(|(.., error)| error.is_some());
         Some(Wait::Store {
-            is_hopeless: has_failed || self.0.overdue(io.now, ORPHAN_TIMEOUT).next().is_some(),
+            is_hopeless: has_failed || self.0.overdue(io.now, LONGEST_SILENCE).next().is_some(),
         })
     }
 }
