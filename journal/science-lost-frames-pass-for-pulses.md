@@ -7,12 +7,11 @@
 **Cause.** A beam that lacks an antenna has other fringes. The baseline took out one factor for the band, and followed only a subband's dips, so it left whole blocks high in parts of the band.
 Two such patches on a slant fitted a sweep better than any one undispersed burst.
 
-**Fix.** A block that is a step under the band's usual level keeps its own level in every subband. `baseline` has version 2, and `baseline@1` stands in for the old one.
+**Still open.** `science/lost_frames_are_confirmed_as_pulses` is expected to fail.
 
-**Test.** `science/lost_frames_are_confirmed_as_pulses`. Six more nights, with up to 12% of blocks lost, confirmed none of their 31 candidates.
+**Tried and undone** (35debaad). A block that was a step under the band's usual level kept its own level in every subband. That passed the script, and six more nights confirmed none of their 31 candidates.
+But it [subtracted real pulses](science-wide-pulse-vanishes-in-a-gap.md), which is worse, and no narrower rule that was tried avoided both.
 
 **Also tried.** Leaving such blocks out of the others' baselines, and giving them their own mean in every channel. Neither changed the script's counts.
 
-**Cost.** A pulse loses its mean over such a block. Of 15 pulses amid those losses, the same 12 were found as before, with up to 18% less of their signal-to-noise ratios, the most for one of two blocks.
-
-**Limits.** The search is still not told which blocks lack antennas, and knows them only by a step of 1.5%. A smaller one, as in an array of over about 60, and a whole block among mostly low ones, are treated as before. Neither was tried on its own.
+**Left to try.** The search is not told which antennas a block lacks. If it were, it could take a block's baseline from those that lack the same ones, and distrust a candidate that rests on blocks with no such peers.

@@ -77,7 +77,6 @@ pub fn register(registry: &mut Registry) {
         .add::<Earlier<channel::earlier::GainTable3>>()
         .add::<Earlier<channel::earlier::Solver2>>()
         .add::<Earlier<channel::earlier::Solver4>>()
-        .add::<Earlier<search::baseline::Baseline1>>()
         .add::<Earlier<search::sifter::Sifter2>>();
     yardstick::register(registry);
 }

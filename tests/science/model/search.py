@@ -60,7 +60,6 @@ def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.fl
         window = means[first : first + length]
         levels = np.ma.median(window / own, axis=1)
         usual = np.ma.median(levels)
-        is_low = np.ma.filled(usual > step, False)
         factors = np.ma.filled((usual if usual <= step else 1) / levels, 1)
         window = window * np.where(abs(np.log(factors)) > np.log(step), factors, 1)[:, None]
         subbands = window.reshape(len(window), -1, 16)
@@ -68,8 +67,7 @@ def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.fl
         usual = np.ma.median(levels, axis=0)
         for _ in range(2):
             usual = np.ma.masked_where(abs(levels / usual - 1) > same, levels).mean(axis=0).filled(usual)
-        keeps_own = is_low | (levels[block - first] < (1 - 2 * same) * usual)
-        level = np.ma.where(keeps_own, levels[block - first], usual)
+        level = np.ma.where(levels[block - first] < (1 - 2 * same) * usual, levels[block - first], usual)
         median = (level[:, None] * np.ma.median(subbands / levels[..., None], axis=0)).ravel()
         baseline = np.ma.where(own >= 0.85 * median, median, own)
         baseline[0] = np.ma.masked

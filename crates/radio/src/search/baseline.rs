@@ -2,7 +2,6 @@ use std::array::from_fn;
 use std::collections::VecDeque;
 
 use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
-use kahn_process::earlier::Version;
 use kahn_process::prelude::*;
 
 use super::subband::SUBBAND_CHANNELS;
@@ -49,7 +48,6 @@ pub struct Window {
 
 impl Kind for Baseline {
     const NAME: &str = "baseline";
-    const VERSION: u32 = 2;
     const KEEPS_TIME: bool = true;
     type State = Window;
     /// `None` once the input has ended.
@@ -82,41 +80,6 @@ impl Kind for Baseline {
     }
 
     fn fire(&mut self, window: &mut Window, powers: Self::Input, writes: &mut Writes) -> Result<()> {
-        self.subtract(window, powers, writes, true)
-    }
-}
-
-/// Version 1 followed only a subband's dips, even in a block that lacked antennas.
-pub struct Baseline1;
-
-impl Version for Baseline1 {
-    type Kind = Baseline;
-    const NAME: &str = "baseline@1";
-    type Stored = Window;
-    type Rest = ();
-
-    fn convert(window: Window) -> (Window, ()) {
-        (window, ())
-    }
-
-    fn fire(
-        baseline: &mut Baseline,
-        (window, ()): (&mut Window, &mut ()),
-        powers: Option<Token<f32>>,
-        writes: &mut Writes,
-    ) -> Result<()> {
-        baseline.subtract(window, powers, writes, false)
-    }
-}
-
-impl Baseline {
-    fn subtract(
-        &self,
-        window: &mut Window,
-        powers: Option<Token<f32>>,
-        writes: &mut Writes,
-        follows_losses: bool,
-    ) -> Result<()> {
         let Window { means, waiting } = window;
         let ready = match powers {
             Some(powers) => {
@@ -137,13 +100,10 @@ impl Baseline {
         };
         for _ in 0..ready {
             let own = means.len() - waiting.len();
-            let (levelled, is_low) = levelled(self.band, means, &means[own]);
+            let levelled = levelled(self.band, means, &means[own]);
             let subbands = (0..self.band.channels).step_by(SUBBAND_CHANNELS);
-            let mut baseline: Vec<_> = subbands
-                .flat_map(|first| {
-                    subband_baseline(self.band, &levelled, own, first, is_low && follows_losses)
-                })
-                .collect();
+            let mut baseline: Vec<_> =
+                subbands.flat_map(|first| subband_baseline(self.band, &levelled, own, first)).collect();
             for (level, &mean) in
                 baseline.iter_mut().zip(means[own].iter()).filter(|(level, mean)| **mean < DIP * **level)
             {
@@ -158,12 +118,12 @@ impl Baseline {
     }
 }
 
-/// The means, with every block at the band's usual level, and whether the own block is a step under that.
+/// The means, with every block at the band's usual level.
 ///
 /// Flags and gains make steps, and next to a step a plain median is the most extreme value of its side: an error
 /// that adds up over the channels like a pulse. So steps are followed in the levels of many channels, which have
 /// less noise: first the band's, and then, as a step may vary across the band, each subband's.
-fn levelled(band: Band, window: &VecDeque<Token<f32>>, own: &[f32]) -> (Vec<Vec<f32>>, bool) {
+fn levelled(band: Band, window: &VecDeque<Token<f32>>, own: &[f32]) -> Vec<Vec<f32>> {
     let same = (1.0 + SAME_BAND_LEVEL * (256.0 / (band.channels * band.polarisations) as f64).sqrt()) as f32;
     let level = |means: &Token<f32>| {
         let both = means.iter().zip(own).filter(|&(&mean, &own)| mean > 0.0 && own > 0.0);
@@ -171,7 +131,6 @@ fn levelled(band: Band, window: &VecDeque<Token<f32>>, own: &[f32]) -> (Vec<Vec<
     };
     let levels: Vec<_> = window.iter().map(level).collect();
     let usual = median(&mut levels.iter().flatten().copied().collect::<Vec<_>>());
-    let is_low = usual.is_some_and(|usual| usual > same);
     // A block under the usual level holds no pulse, so its own level is the right one.
     let usual = usual.filter(|&usual| usual <= same).unwrap_or(1.0);
     let scaled = |(means, level): (&Token<f32>, Option<f32>)| {
@@ -179,19 +138,11 @@ fn levelled(band: Band, window: &VecDeque<Token<f32>>, own: &[f32]) -> (Vec<Vec<
         let factor = level.map(|level| usual / level).filter(is_step).unwrap_or(1.0);
         means.iter().map(|mean| mean * factor).collect()
     };
-    (window.iter().zip(levels).map(scaled).collect(), is_low)
+    window.iter().zip(levels).map(scaled).collect()
 }
 
 /// The level without pulses, in block `own`, of the channels from `first` on.
-///
-/// A block that `is_low` lacks antennas, and so has other fringes and bandpasses. They leave some subbands high.
-fn subband_baseline(
-    band: Band,
-    window: &[Vec<f32>],
-    own: usize,
-    first: usize,
-    is_low: bool,
-) -> [f32; SUBBAND_CHANNELS] {
+fn subband_baseline(band: Band, window: &[Vec<f32>], own: usize, first: usize) -> [f32; SUBBAND_CHANNELS] {
     let same = SAME_LEVEL / (band.polarisations as f32).sqrt();
     let rows: Vec<_> = window.iter().map(|means| &means[first..][..SUBBAND_CHANNELS]).collect();
     let mut values = Vec::with_capacity(rows.len().max(SUBBAND_CHANNELS));
@@ -210,7 +161,7 @@ fn subband_baseline(
             usual = near.sum::<f32>() / count as f32;
         }
     }
-    let level = if is_low || levels[own] < (1.0 - 2.0 * same) * usual { levels[own] } else { usual };
+    let level = if levels[own] < (1.0 - 2.0 * same) * usual { levels[own] } else { usual };
     from_fn(|c| level * median_ratio(&mut rows.iter().zip(&levels).map(|(row, &level)| (row[c], level))))
 }
 
