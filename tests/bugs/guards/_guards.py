@@ -11,19 +11,12 @@ import sys
 import tempfile
 import time
 import urllib.request
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[1]))
+from _ports import free_port
 
 KAHN = os.environ["KAHN"]
-
-
-def free_port():
-    while True:
-        with socket.socket() as tcp, socket.socket(type=socket.SOCK_DGRAM) as udp:
-            tcp.bind(("127.0.0.1", 0))
-            try:
-                udp.bind(tcp.getsockname())
-            except OSError:
-                continue
-            return tcp.getsockname()[1]
 
 
 def until(test, seconds, what, gap=0.2):

@@ -15,6 +15,9 @@ import threading
 import time
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parents[1]))
+from _ports import free_port
+
 KAHN = os.environ["KAHN"]
 FRAME = 1000  # bytes: 500 complex samples
 FPS = 100
@@ -22,23 +25,6 @@ RATE = FRAME // 2 * FPS
 SECOND = FRAME * FPS
 ZEROS = bytes(FRAME)
 OFFSET_BINARY = bytes((code + 128) % 256 for code in range(256))
-_reserved = []
-
-
-def free_port():
-    """Below the ephemeral range, so that it stays free while a worker restarts."""
-    while True:
-        port = random.randrange(18500, 19000)
-        try:
-            mark = socket.socket(socket.AF_UNIX)
-            mark.bind(f"\0kahn-leads-port-{port}")
-            for kind in socket.SOCK_STREAM, socket.SOCK_DGRAM:
-                with socket.socket(type=kind) as probe:
-                    probe.bind(("127.0.0.1", port))
-        except OSError:
-            continue
-        _reserved.append(mark)
-        return port
 
 
 def samples(station, frame):

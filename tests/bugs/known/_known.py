@@ -19,14 +19,11 @@ import time
 import urllib.parse
 from pathlib import Path
 
+sys.path.append(str(Path(__file__).parents[1]))
+from _ports import free_port
+
 KAHN = os.environ["KAHN"]
 KEY, SECRET = "kahn", "kahn-secret-1"
-
-
-def free_port():
-    with socket.socket() as s:
-        s.bind(("127.0.0.1", 0))
-        return s.getsockname()[1]
 
 
 def until(test, seconds, what, pause=0.1):

@@ -15,12 +15,10 @@ from pathlib import Path
 
 import numpy as np
 
+sys.path.append(str(Path(__file__).parents[1]))
+from _ports import free_port
+
 KAHN = os.environ["KAHN"]
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def until(test, what, seconds=40, pause=0.05):

@@ -6,8 +6,13 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import time
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).parents[1]))
+from _ports import free_port
 
 KAHN = os.environ["KAHN"]
 
@@ -111,11 +116,6 @@ class Cluster:
             for w in json.loads(self.kahn("workers", "--json").stdout)["workers"]
             if w["is_leader"]
         )
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
 
 
 def until(condition, what, seconds=30, step=0.1):

@@ -5,6 +5,8 @@ mod garbage;
 mod journal;
 
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU16, Ordering};
 
 use bytes::Bytes;
 use kahn_ingest::Journal;
@@ -35,11 +37,12 @@ impl Site {
     }
 }
 
-/// An address that is free for both TCP and UDP, and that no outgoing connection will take.
+/// An address that is free for both TCP and UDP, and that no outgoing connection or other test will take.
 fn free_address() -> SocketAddr {
-    let addresses = (0..100).map(|_| SocketAddr::from(([127, 0, 0, 1], fastrand::u16(10_000..30_000))));
-    addresses
-        .into_iter()
+    static NEXT_PORT: LazyLock<AtomicU16> = LazyLock::new(|| fastrand::u16(10_000..19_000).into());
+    let next = || SocketAddr::from(([127, 0, 0, 1], NEXT_PORT.fetch_add(1, Ordering::Relaxed)));
+    std::iter::repeat_with(next)
+        .take(100)
         .find(|address| TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok())
         .unwrap()
 }

@@ -2,11 +2,12 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use rustix::process::{Resource, getrlimit, prlimit};
 
+use crate::holders::free_address;
 use crate::scene::{Running, Scene, eventually};
 use crate::{RUN, scene};
 
@@ -110,8 +111,7 @@ fn the_journal_is_trimmed_while_the_job_runs() {
 #[test]
 fn packets_reach_a_sink_through_captures() {
     let scene = submitted();
-    let free = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let [a, b] = free.map(|socket| socket.local_addr().unwrap());
+    let [a, b] = [free_address(), free_address()];
     let streams = "--stations 0 --sample-rate 100000 --seconds 2";
     let captures = [(a, b), (b, a)].map(|(listen, peer)| {
         scene.start(&format!("capture night --listen {listen} --peer {peer} --senders 127.0.0.1 {streams}"))
@@ -173,7 +173,7 @@ fn a_feed_to_a_job_that_has_stopped_says_so() {
 
 #[test]
 fn a_capture_reports_gaps_and_ends_when_its_job_is_removed() {
-    let (scene, at) = (submitted(), TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let (scene, at) = (submitted(), free_address());
     let streams = "--stations 0 --sample-rate 100000";
     let capture = scene.start(&format!("capture night --listen {at} --senders 127.0.0.1 {streams}"));
     scene.expect(0, &format!("antenna-sim --to {at} {streams} --seconds 2 --loss 0.3"));

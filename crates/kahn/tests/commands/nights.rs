@@ -1,12 +1,13 @@
 //! An observatory's own array, with a generator, a recording and a UDP antenna, on two nights in a row.
 
 use std::fs;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 
 use jiff::{Timestamp, ToSpan, Unit};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::holders::free_address;
 use crate::scene::{Running, Scene, eventually, signal};
 
 const BLOCK_BYTES: u64 = 512 << 10;
@@ -36,8 +37,7 @@ fn begin(scene: &Scene, name: &str, start: Timestamp, flags: &str) -> [Running; 
     fs::write(scene.path(format!("{name}.json")), network.to_string()).unwrap();
     scene.expect(0, &format!("submit {name}.json"));
 
-    let [listen, peer] =
-        [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()).map(|free| free.local_addr().unwrap());
+    let [listen, peer] = [free_address(), free_address()];
     let streams = "--stations 2";
     let capture = scene.start(&format!(
         "capture {name} --listen {listen} --peer {peer} --senders 127.0.0.1 {streams} {flags}"
