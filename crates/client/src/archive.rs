@@ -88,7 +88,7 @@ impl Archive {
                 saved.bytes
             );
             ensure!(
-                (first..=end).contains(&start.max(synced.map_or(0, |synced| synced.bytes))),
+                first <= start && start.max(synced.map_or(0, |synced| synced.bytes)) <= end,
                 "its {name}.bin does not reach the output that is left; use another directory"
             );
             let position = synced.filter(|synced| synced.bytes >= start);

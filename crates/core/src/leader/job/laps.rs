@@ -35,11 +35,15 @@ impl Laps {
             let feedback = feedback.filter(|_| !is_of(entry, &["switch", "zip"]));
             let feedback = to_come.remove(&entry).then_some(feedback)??;
             let members = &graph.downstream_of([entry]) & &graph.upstream_of([entry]);
-            // These make a delay line, which sends out on the first lap whatever it sends round, and never drains.
-            let is_line =
-                |&id: &ProcessId| id == entry || is_of(id, &["add", "fork", "gather", "map", "zip"]);
             let inputs = members.iter().flat_map(|&id| graph.process(id).inputs.iter().copied());
-            let channels = inputs.filter(|&input| members.contains(&graph.channel(input).writer)).collect();
+            let channels: BTreeSet<_> =
+                inputs.filter(|&input| members.contains(&graph.channel(input).writer)).collect();
+            // These make a delay line, which sends out on the first lap whatever it sends round, and never drains.
+            let is_line = |&id: &ProcessId| {
+                is_of(id, &["add", "fork", "gather", "map"])
+                    || is_of(id, &["zip"]) && !folds(graph, id, &channels)
+                    || is_of(id, &["merge", "select"]) && id == entry
+            };
             (!members.iter().all(is_line)).then_some((entry, Self { entry, feedback, channels }))
         };
         order.iter().filter_map(entered_at).collect()
@@ -75,6 +79,13 @@ impl Laps {
         }
         true
     }
+}
+
+/// Whether a zip makes one token of several from one of these channels.
+fn folds(graph: &Graph, zip: ProcessId, channels: &BTreeSet<ChannelId>) -> bool {
+    let zip = graph.process(zip);
+    let counts = zip.params.get("counts").and_then(|counts| counts.as_array()).into_iter().flatten();
+    zip.inputs.iter().zip(counts).any(|(input, count)| channels.contains(input) && *count != 1)
 }
 
 /// The tokens written to a channel, and those read from it.
