@@ -10,3 +10,6 @@
   The signs and the routine look are gone. Every put is followed by a read of the newest mark, and begins with one if there has been none for 0.5 s. Only a miss leads to a listing.
   A swap in the midst of a mark's own step gave the older objects that mark, and they then passed for good. The mark before must now be there too.
 - **Cost of that:** One or two reads of an empty object for each put, of which the put waits for one, and a read of etcd every 2 s. A swap there and back within half a second and one put is not seen.
+- **While etcd was slow,** the fault came back. A model saw it when the script ran on an overloaded machine. A put that had missed the mark waited 3 s for a full look, which needs etcd, and then passed if none had ended. So "nobody answered" was taken for "all is well".
+  Now a put counts only once the newest mark that the process knows of, or a later one, has been seen. The script has a third trial, with etcd paused, which lost input before the fix.
+  **Cost:** puts fail, and are tried again, while the store answers neither reads nor listings.

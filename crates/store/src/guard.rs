@@ -17,7 +17,7 @@ use crate::{Error, Result};
 const REST: Duration = Duration::from_secs(2);
 /// The log must go on while the objects are out of reach, so it waits no longer for them.
 const DETOUR: Duration = Duration::from_millis(500);
-/// Puts wait no longer for a look at the marks, since a listing can hang while they would get through.
+/// A put that is in doubt waits no longer for a look at the marks, before it fails and is tried again.
 const LOOKING_TIME: Duration = Duration::from_secs(3);
 
 pub fn went_back(place: impl Display) -> Error {
@@ -101,13 +101,14 @@ impl Guard {
         marks.recall_since(start).map(|()| stored)
     }
 
-    /// Fails if the objects are found to be older. A listing is needed only if the newest mark doesn't show.
+    /// Fails unless the objects are seen to be the newest. A look that does not end in time vouches for nothing.
     async fn vouch(self: &Arc<Self>, marks: &Marks) -> Result<()> {
         let start = Instant::now();
-        match timeout(LOOKING_TIME, marks.is_newest_there()).await {
-            Ok(true) => Ok(()),
-            _ => self.await_look(start).await,
+        let found = marks.find_newest().await;
+        if found.is_err() {
+            self.await_look(start).await?;
         }
+        found
     }
 
     async fn await_look(self: &Arc<Self>, asked_at: Instant) -> Result<()> {

@@ -1,9 +1,11 @@
 """MinIO is restarted on an older copy of its drive while a job runs and is fed. New commands refuse it, and say to put the newest back. But the
 running workers and the feeder do not wait: for two minutes they go on saving output and acknowledging input, into the wrong drive.
 Once the newest is back, as advised, those bytes are gone, and nothing says that the objects are older than the log.
-Right: as docs/backups.md says, running processes wait, and with the newest back all goes on with no command and nothing lost."""
+Right: as docs/backups.md says, running processes wait, and with the newest back all goes on with no command and nothing lost.
+The same must hold if etcd is paused meanwhile, so that no process can ask it."""
 
 import random
+import signal
 import subprocess
 import sys
 import threading
@@ -16,7 +18,7 @@ INPUT, CHUNK, STORE = random.Random(1).randbytes(8 << 20), 4096, "s3://kahn/arra
 PATIENCE = 12
 
 
-def trial(is_swapped):
+def trial(is_swapped, pauses_etcd=False):
     with Site() as site:
         etcd, minio = Etcd(site).start(), Minio(site).start()
         older, newest = site.dir / "older", site.dir / "newest"
@@ -49,13 +51,19 @@ def trial(is_swapped):
                 wanted.rename(minio.data)
             minio.start()
 
+        if pauses_etcd:
+            etcd.child.send_signal(signal.SIGSTOP)
         restart(older, newest)
-        status = site.kahn(STORE, "status", "night", check=False)
-        print(f"`status` exits {status.returncode}: {status.said[-200:]}")
+        if pauses_etcd:
+            time.sleep(8)
+        else:
+            status = site.kahn(STORE, "status", "night", check=False)
+            print(f"`status` exits {status.returncode}: {status.said[-200:]}")
         before = acks[-1]
         time.sleep(4)
         meanwhile = acks[-1] - before
         restart(newest, older)
+        etcd.child.send_signal(signal.SIGCONT)
         time.sleep(2)
         is_over.set()
         fed = feeder.wait(60)
@@ -77,4 +85,4 @@ def trial(is_swapped):
 if failure := trial(is_swapped=False):
     print(f"the control has failed: {failure}")
     sys.exit(2)
-verdict(trial(is_swapped=True), "nothing was lost")
+verdict(trial(is_swapped=True) or trial(is_swapped=True, pauses_etcd=True), "nothing was lost")
