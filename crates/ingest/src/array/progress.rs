@@ -74,7 +74,9 @@ impl Array {
             let is_over = job.needed.is_none() && binding.length.is_some();
             !is_plain && !is_over && offset(released).max(proved) < length
         };
-        let doubtful = binding.stations.values().copied().filter(is_doubtful).collect();
+        let proved_block = binding.rate().block(binding.origin().saturating_add(proved));
+        let reached = |station| (station, told(station).released.max(proved_block));
+        let doubtful = binding.stations.values().copied().filter(is_doubtful).map(reached).collect();
         let vouched = self.vouch(doubtful, &holders, cover).await?;
 
         let progress = |&station: &Station| {
@@ -102,14 +104,15 @@ impl Array {
     }
 
     /// For each station: the blocks that its log shows as released, and whether nothing more is but what these holders
-    /// have said. Only the last epoch's owner, in the life in which it became that, is sure to know.
+    /// have said. Only the last epoch's owner, in the life in which it became that, is sure to know, and not even that
+    /// while an earlier epoch may have ended beyond what the station is known to have `reached`.
     async fn vouch(
         &self,
-        stations: Vec<Station>,
+        reached: BTreeMap<Station, Block>,
         holders: &BTreeMap<SocketAddr, HolderStatus>,
         cover: Cover,
     ) -> Result<BTreeMap<Station, (Block, bool)>> {
-        let histories = self.histories(stations).await?;
+        let histories = self.histories(reached.keys().copied().collect()).await?;
         let owners = histories.values().filter_map(|history| Some(history.last()?.holders[0].address));
         let owners = BTreeSet::from_iter(owners.filter(|owner| holders.contains_key(owner)));
         let greet = |owner| async move {
@@ -123,8 +126,11 @@ impl Array {
             let ahead = history.iter().find(|epoch| epoch.doubt == Some(Doubt::Future));
             let told = holders.get(&last.holders[0].address).and_then(|it| it.stations.get(&station));
             let is_current = ahead.is_some() || told.is_some_and(|it| it.current_in == Some(last.id));
-            let is_known = lives.contains(&last.holders[0].process) && (is_current || cover < Cover::Backlog);
-            (ahead.map_or(decided_end(history, last.first_sealed), |epoch| epoch.start), is_known)
+            let least = ahead.map_or(decided_end(history, last.first_sealed), |epoch| epoch.start);
+            let may_hide_more =
+                |it: &Epoch| it.doubt == Some(Doubt::Tail) && it.first_sealed > least.max(reached[&station]);
+            let is_told = is_current || cover < Cover::Backlog && !history.iter().any(may_hide_more);
+            (least, is_told && lives.contains(&last.holders[0].process))
         };
         let mut vouched =
             BTreeMap::from_iter(histories.iter().map(|(&station, it)| (station, judge(station, it))));

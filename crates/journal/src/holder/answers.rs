@@ -279,6 +279,8 @@ impl<W: World> Holder<W> {
             let counts = |&(&id, &released): &(&u64, &Block)| {
                 let has_sealed = shelf.seals.contains_key(&(released.saturating_sub(1), id));
                 match shelf.history.iter().rfind(|epoch| epoch.id == id) {
+                    // Only its start tells of the last round before a restart, and an owner at work is believed.
+                    _ if shelf.current_in == Some(id) => true,
                     Some(epoch) => {
                         has_sealed
                             || released > epoch.first_sealed
