@@ -8,8 +8,9 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_journal::{Drops, Epoch, Gaps, Reply, Request, Station, keepers};
+use kahn_journal::{Block, Drops, Epoch, Gaps, HolderStatus, Reply, Request, Station, keepers};
 use kahn_protocol::ledger::EventKind;
 
 use super::jobs::Jobs;
@@ -62,18 +63,25 @@ impl Array {
         let lacking = binding.stations.values().copied().filter(|it| !best.contains_key(it));
         let histories = self.histories(lacking.filter(|_| used_up > within.start).collect()).await?;
         let is_away = |it: &SocketAddr| map.machines().contains(it) && !holders.contains_key(it);
-        // The next epoch has other holders, who may know their blocks.
-        let lost_to = |history: &Vec<Epoch>| {
-            let next = history.partition_point(|it| it.start <= binding.rate().block(within.start));
+        let (rate, mut ends) = (binding.rate(), Vec::new());
+        let first = rate.block(within.start);
+        for (&station, history) in histories.iter().filter(|_| !has_other_rate) {
+            let next = history.partition_point(|it| it.start <= first);
             let is_given_up = history[next..].iter().any(|it| it.gives_up);
             let is_awaited = keepers(history, next.saturating_sub(1)).iter().any(is_away);
-            let is_lost = if is_awaited { is_given_up && gives_up } else { is_given_up || gives_up };
-            let end = history.get(next).map_or(u64::MAX, |it| binding.rate().positions(it.start).start);
-            if is_lost { end } else { within.start }
-        };
+            let may_be_lost = if is_awaited { is_given_up && gives_up } else { is_given_up || gives_up };
+            // The next epoch has other holders, who may know their blocks.
+            let end = history.get(next).map_or(Block::MAX, |it| it.start).min(rate.block(used_up) + 1);
+            let lost_to = match history[..next].last() {
+                _ if !may_be_lost => first,
+                Some(epoch) => self.first_held(&holders, station, epoch, first..end).await,
+                None => end,
+            };
+            ends.push(rate.positions(lost_to).start);
+        }
         let unknown_to = match has_other_rate {
             true => binding.length.map_or(within.start, |_| used_up),
-            false => histories.values().map(lost_to).min().unwrap_or(within.start).min(used_up),
+            false => ends.into_iter().min().unwrap_or(0).clamp(within.start, used_up),
         };
         let cut = |station: &Station| {
             cuts.as_ref()?.get(station).map(|cut| Cut { at: binding.origin() + cut.at, ..*cut })
@@ -140,6 +148,29 @@ impl Array {
         }
     }
 
+    /// The first of an epoch's blocks whose gaps one of these holders may yet tell, or else their end. Its status does
+    /// not show that: one that has just started knows neither the epochs, nor that its last blocks were released.
+    async fn first_held(
+        &self,
+        holders: &BTreeMap<SocketAddr, HolderStatus>,
+        station: Station,
+        epoch: &Epoch,
+        blocks: Range<Block>,
+    ) -> Block {
+        let Range { start, end } = blocks;
+        // The epoch itself says that these are gaps.
+        let needs_no_disk = start < epoch.first_sealed && epoch.doubt.is_none();
+        let ask = |holder| async move {
+            let request = Request::Holdings { station, epoch: epoch.id, within: start..end };
+            match self.ask_holder(holder, request).await {
+                Some(Reply::Holdings(runs)) if !needs_no_disk => runs.first().map_or(end, |run| run.start),
+                _ => start,
+            }
+        };
+        let having = holders.iter().filter(|(_, status)| status.stations.contains_key(&station));
+        join_all(having.map(|(&holder, _)| ask(holder))).await.into_iter().fold(end, Block::min)
+    }
+
     async fn list_gaps(
         &self,
         holder: SocketAddr,
@@ -194,7 +225,79 @@ fn event(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use kahn_disk::Disk;
+    use kahn_journal::{Cluster, Holder, Member, Place};
+    use kahn_store::Store;
+    use kahn_vdif::Sideband;
+
     use super::*;
+    use crate::array::service::Machine;
+    use crate::array::{AntennaMap, Route};
+    use crate::replica::{decode, encode};
+
+    /// How many blocks are passed over as lost, after a long wait, for a job that has used blocks 100 to 130. The holder
+    /// has just started. Its disk has the `held` blocks, and knows of no release beyond `released`.
+    async fn passed_over(first_sealed: Block, held: Range<Block>, released: Block, has_history: bool) -> u64 {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path().join("store").to_str().unwrap()).await.unwrap();
+        let (array, address) = (Array::new(store.clone()), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let routes = [(7, Route { listeners: vec![address], group: None, senders: vec![] })].into();
+        let (sideband, lateness) = (Sideband::Upper, Duration::ZERO);
+        let map = AntennaMap { sample_rate: 500, sideband, lateness, routes, spares: vec![] };
+        let log = array.log().await.unwrap();
+        log.change(|_| Ok(Some(Change::Map(map.clone())))).await.unwrap();
+        let stations = [("a".into(), 7)].into();
+        let binding = Binding { start: 10, sample_rate: 500, length: None, token_bytes: 100, stations };
+        array.bind("night", binding).await.unwrap();
+        array.trim("night", |_| 3000).await.unwrap();
+        let epoch = Epoch {
+            id: 1,
+            holders: [Member { address, process: 0, disk: None }; 3],
+            start: 0,
+            first_sealed,
+            doubt: None,
+            began: first_sealed,
+            absent: vec![],
+            gives_up: false,
+        };
+        array.0.links.amend(7, |history| *history = vec![epoch.clone()]).await.unwrap();
+
+        // A label of the second kind is a seal.
+        let seal =
+            |block: Block| decode(&encode(&(7u16, block, 1u8, epoch.id, None::<u32>, released))).unwrap();
+        let found = held.map(|block| (seal(block), Place { segment: 0, offset: 0, length: 0 }));
+        let disk = Disk::open(&folder.path().join("disk"), "c", Some(1 << 30), |_, _| {}).unwrap();
+        let (machine, plan) = (Machine::new(address, array.clone(), disk), log.view().state.plan());
+        let holder = Arc::new(Holder::new(machine, address, 1 << 20, plan, found));
+        assert!(array.0.links.here.set((address, holder.clone())).is_ok());
+        if has_history {
+            holder.answer(Request::Amended { station: 7 }).await.unwrap();
+        }
+        array.log_gaps_as(Some(address), &Jobs::new(store), "night", true).await.unwrap();
+        let logged = &log.view().state.jobs["night"].logged;
+        (logged.to - logged.bytes.values().sum::<u64>()) / 100
+    }
+
+    #[tokio::test]
+    async fn blocks_are_not_lost_because_their_holder_has_yet_to_read_the_epochs() {
+        assert_eq!(passed_over(90, 90..140, 135, false).await, 0);
+        assert_eq!(passed_over(130, 130..140, 135, false).await, 0);
+    }
+
+    #[tokio::test]
+    async fn blocks_are_not_lost_because_no_disk_has_noted_their_release() {
+        assert_eq!(passed_over(90, 90..130, 100, true).await, 0);
+    }
+
+    #[tokio::test]
+    async fn just_the_used_blocks_that_no_disk_has_are_passed_over() {
+        assert_eq!(passed_over(90, 0..0, 0, true).await, 30);
+        assert_eq!(passed_over(90, 135..140, 140, true).await, 30);
+        assert_eq!(passed_over(90, 112..140, 140, true).await, 12);
+    }
 
     #[test]
     fn a_gap_that_was_logged_before_a_crash_is_not_logged_again() {
