@@ -7,3 +7,4 @@
 - **Test:** The tests in `crates/ingest/src/array/gaps.rs`, with a holder that has just started.
 - **Repeated:** Without the fix, the script's long trial failed 6 of 24 times on four busy cores, and 4 of 4 times with the holders' first read of the epochs delayed.
 - **Cost:** The disks keep a job's later blocks for as long as such a block is held and not known to be released. Each separate run of lost blocks in an epoch is now waited for by itself, for two minutes unless it is given up.
+- **Also seen:** Under heavy load `gap_bytes` can be more than the saved zeros, with or without this fix. A stopped stream can end after the last byte that the job reads, and gaps in between are counted if they are logged before it finishes. A `stop` that was paused now and then showed that once in six runs, with no power cut.
