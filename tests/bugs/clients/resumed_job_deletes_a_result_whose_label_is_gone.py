@@ -19,6 +19,7 @@ def is_lost(deletes_label):
         submit("monday")
         site.must("feed", "monday", "in", "--keep-open", input=b"monday \n")
         until(lambda: file.exists() and file.read_bytes())
+        until(lambda: site.status("monday")["state"] == "running")
         site.must("cancel", "monday")
         submit("tuesday")
         site.must("feed", "tuesday", "in", input=TUESDAY)

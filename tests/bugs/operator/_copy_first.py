@@ -1,6 +1,6 @@
 """A store is copied while a job with a `write_file` has yet to start, and the copy's worker runs first."""
 
-from _operators import Etcd, Site
+from _operators import Etcd, Site, until
 
 SKY = b"the sky!" * 1000
 
@@ -28,6 +28,8 @@ def trial(has_etcd):
         site.kahn(store, "feed", "night", "in", input=SKY)
         site.kahn(store, "wait", "night")
         assert file.read_bytes() == SKY
+        cause = lambda: site.status(copy, "night")["cause"] or ""
+        until(lambda: "another copy of the store" in cause(), 120, "the copy finds the original's label")
 
         file.unlink()
         (site.dir / ".night.dat.kahn").unlink()
