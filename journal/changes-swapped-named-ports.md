@@ -8,3 +8,5 @@ Found by an independent tester (a model).
 - **Test:** `a_new_build_may_not_swap_named_ports` in `crates/client/src/mending/tests.rs`.
 - **Cost:** 12 bytes for each channel. A build that only puts a new port first was mended rightly, and is now refused too, as the manual said.
 - **What is left:** The graph of a job from df82f81 has no names, and nothing else records them, so its first mend goes by numbers.
+
+Expected to fail, for what is left: `a_new_build_may_not_swap_named_ports_in_a_job_of_the_first_release`.

@@ -9,3 +9,5 @@
 - **On tmpfs** a sync cleans no page, so there the stamp counts for nothing. A process reads the file whole as it opens, keeps a checksum of each 64 KiB, and compares every read with those. A recording notes which bytes a firing has read.
   The tests are `tests/bugs/clients/input_on_tmpfs_changed_through_a_memmap_is_spliced.py` and `recording_on_tmpfs_changed_through_a_memmap_is_played.py`. The cost is that such a file is read three times.
   An overlay on a tmpfs does not say what is beneath it, and is taken for a disk.
+
+Expected to fail, for what is left: `clients/input_on_an_overlay_over_tmpfs_is_changed_unnoticed`.

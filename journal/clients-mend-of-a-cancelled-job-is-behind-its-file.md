@@ -13,3 +13,5 @@
 **Not chosen.** Always replaying first would refuse the mend of a job whose `write_file` itself fails, or whose old build is gone.
 
 **Limit**, from the code. A worker that is cut off, and still writes after the mend has looked, is not seen.
+
+Expected to fail, for what is left: `a_run_that_is_cut_off_writes_nothing_after_a_mend_has_looked`.

@@ -11,3 +11,5 @@
 **Test.** `clients/tap_that_is_added_again_fails_its_job`.
 
 **Limit.** A client that cannot see the file does not notice. The job then fails by name, unless the old tap differs only in zeros, which are overwritten.
+
+Expected to fail, for what is left: `clients/mend_that_cannot_see_a_removed_taps_file_gives_it_away`.

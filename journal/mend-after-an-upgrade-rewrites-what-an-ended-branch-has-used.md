@@ -13,3 +13,4 @@
 **What failed.** Taking 0 for unknown. A reader may end before its first token, and the simulator's mends were then refused.
 
 **Open.** A mend of such a job that has failed, or has only just been resumed, can still come before the stage has caught up. Nothing stored says when that is, and a refusal would be for good.
+Three scripts failed to show that: a mend just after the old worker was killed, and one of a resumed job before any worker, or before its second, was up. Each gave equal branches.

@@ -9,3 +9,5 @@
 - **Test:** `tests/bugs/operator/deletions_outrun_the_logs_copy.py` and `full_disk_with_etcd_frees_without_a_copy.py`.
 - **Cost:** 1 MiB in the store, or twice the log's size. A bucket that is past its quota by more than that keeps the last round of a job's garbage until the user makes room.
 - **Limit:** A store that takes no put even then can hold no witness of a `cancel`, `rm` or `export --free`. They warn, since refusing them would leave no way out.
+
+Expected to fail, for what is left: `operator/cancel_on_a_store_that_takes_no_write_is_undone`.

@@ -8,3 +8,5 @@
 - **Test:** `tests/bugs/operator/mend_after_an_upgrade_runs_a_states_old_function.py`, and `python/tests/test_first_format.py`.
 - **What lost:** Finding every whole function by name. Today's states have such functions too, from `exec` and dataclasses, and those must stay as they are.
 - **What is left:** A function keeps its old code if the mend that first restores it renames it, or changes it after 665b144 has saved it again.
+
+Expected to fail, for what is left: `test_a_function_that_the_first_mend_renames_does_not_keep_its_old_code`, `test_a_function_that_the_second_release_saved_again_does_not_keep_its_old_code`.

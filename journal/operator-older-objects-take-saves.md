@@ -13,3 +13,5 @@
 - **While etcd was slow,** the fault came back. A model saw it when the script ran on an overloaded machine. A put that had missed the mark waited 3 s for a full look, which needs etcd, and then passed if none had ended. So "nobody answered" was taken for "all is well".
   Now a put counts only once the newest mark that the process knows of, or a later one, has been seen. The script has a third trial, with etcd paused, which lost input before the fix.
   **Cost:** puts fail, and are tried again, while the store answers neither reads nor listings.
+
+Expected to fail, for what is left: `operator/bucket_swapped_for_one_put_loses_an_object`.

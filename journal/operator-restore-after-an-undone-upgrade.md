@@ -7,3 +7,5 @@
   Deleting copies that are ahead of etcd was dropped: after an unnoticed restore, those are the very ones that are needed.
 - **Test:** `tests/bugs/operator/restore_catches_up_with_an_upgrade_that_was_undone.py`.
 - **Limit:** A snapshot from the abandoned history itself is not known for one, since the earlier release has recorded nothing of where the two parted.
+
+Expected to fail, for what is left: `operator/snapshot_of_a_history_that_the_first_release_gave_up_is_taken`.

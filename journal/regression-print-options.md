@@ -7,3 +7,5 @@
 - **Test:** `tests/bugs/clients/print_options_of_a_script_stop_its_job.py`, `test_print_options_reach_each_way_of_making_text` and `test_print_options_are_no_part_of_a_stage_that_makes_no_text`.
 - **What is left:** The signs err towards sending. A stage whose only text is an error message, or a dataclass's `repr`, is still another job under other options, and needs a mend.
   Text that only an installed package makes has the default options, unless `open` sets them.
+
+Expected to fail, for what is left: `test_print_options_reach_text_that_a_package_makes`.

@@ -14,3 +14,5 @@
 - **Cost:** Such a state takes the room of its parts again, and 400 bytes. Each save sums up to 16 MiB of the arrays that they were cut from; with more, a mend leaves the state its copies.
 - **What is left:** If `open` never makes the shared attribute alike, the state keeps copies, as in earlier releases. Failing instead would stop every stage that only reads them.
   `test_a_part_of_an_attribute_that_open_never_makes_alike_is_still_shared` is expected to fail. It also keeps copies of a view whose base has been made read-only, and of a column of an indexed table.
+
+Expected to fail, for what is left: `test_a_view_of_a_read_only_array_is_still_shared`, `test_a_column_of_an_indexed_table_is_still_shared`.

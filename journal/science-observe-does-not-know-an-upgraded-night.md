@@ -6,3 +6,5 @@
 - **Fix:** `client/src/earlier.rs` takes the later stages out of the network, for resuming, mending and the reference alike. A status has `kinds`, and the reference uses their stand-ins.
 - **Tests:** `science/upgraded_night_cannot_be_mended` now also adds a tap, and `science/upgraded_night_has_no_reference` compares every sink with the reference's.
 - **Limits:** The reference works out how far shorter recordings are padded as today's build does, which can differ from df82f81 in a night's last block.
+
+Expected to fail, for what is left: `science/reference_pads_a_night_of_the_first_release_otherwise`.

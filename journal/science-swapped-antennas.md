@@ -13,3 +13,5 @@
 **Cost and limits.** Among four antennas the wrong pair is sometimes blamed too: the sound ones keep 76% of their weight. A fault that spoils over half of the antennas just as the power changes passes for [a change of the sky](science-fading-source.md). Strays stay in the beams.
 
 **Wrong guess.** A first test asked that swapped antennas always lose their weight. In some channels a swap is only a change of gain, which is rightly solved, so the test judges the baselines' true errors.
+
+Expected to fail, for what is left: `an_array_that_is_plugged_in_backwards_as_a_source_lights_up_loses_its_weight`, `a_gain_that_jumps_while_fits_are_ignored_is_within_its_stated_error`, `antennas_that_change_places_leave_the_beams`.

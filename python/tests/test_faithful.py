@@ -131,6 +131,16 @@ def test_print_options_reach_each_way_of_making_text(text):
     assert np.frombuffer(Instance(code).fire_apart([])[0][1]).tolist() == [6]
 
 
+@pytest.mark.xfail(reason="only the stage's own code is searched", raises=AssertionError, strict=True)
+def test_print_options_reach_text_that_a_package_makes():
+    from string import Formatter
+
+    stage = stage_of(lambda: [len(Formatter().convert_field(np.array([1 / 3]), "s"))])
+    with np.printoptions(precision=2):
+        code = pack(stage)[0]
+    assert np.frombuffer(Instance(code).fire_apart([])[0][1]).tolist() == [6]
+
+
 def test_print_options_are_no_part_of_a_stage_that_makes_no_text():
     stage = stage_of(lambda: np.arange(3.0) % 2)
     with np.printoptions(precision=2):

@@ -1,6 +1,7 @@
 """States as the first release saved them, in a plain cloudpickle, and then mended."""
 
 import collections
+import contextlib
 import runpy
 
 import cloudpickle
@@ -102,6 +103,32 @@ def test_what_eval_has_made_keeps_its_own_globals(mended):
         mended("[eval('lambda it: it * GAIN', globals() | dict(GAIN=7)), lambda it: it * GAIN][0]", 10, 0)
         == 7
     )
+
+
+def machine(file, text):
+    file.write_text(text)
+    return Instance(pack(runpy.run_path(str(file), run_name="__stage__")["Machine"]())[0])
+
+
+@pytest.mark.xfail(reason="nothing tells it from a function that is gone", raises=AssertionError, strict=True)
+def test_a_function_that_the_first_mend_renames_does_not_keep_its_old_code(tmp_path):
+    old = machine(tmp_path / "old.py", STAGE.format(step="scaled", gain=1, offset=0))
+    text = STAGE.format(step="scaled", gain=1, offset=5).replace("scaled", "shifted")
+    assert_old_code_is_not_run(machine(tmp_path / "new.py", text), (vars(old.state), 0, old.reads))
+
+
+@pytest.mark.xfail(reason="nothing tells it from one that `exec` made", raises=AssertionError, strict=True)
+def test_a_function_that_the_second_release_saved_again_does_not_keep_its_old_code(tmp_path):
+    old = machine(tmp_path / "old.py", STAGE.format(step="scaled", gain=1, offset=0))
+    new = machine(tmp_path / "new.py", STAGE.format(step="scaled", gain=1, offset=5))
+    assert_old_code_is_not_run(new, (vars(old.state), 0, old.reads, b"another"))
+
+
+def assert_old_code_is_not_run(new, saved):
+    """A refusal would do too."""
+    with contextlib.suppress(kahn.StageError):
+        new.restore(cloudpickle.dumps(saved))
+        assert np.frombuffer(new.fire_apart([])[0][1])[0] == 6
 
 
 def choosing(side):

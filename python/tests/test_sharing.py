@@ -127,3 +127,29 @@ def test_a_part_of_an_attribute_that_open_never_makes_alike_is_still_shared():
     old, new = (opened(lambda: [time.time(), [0]]) for _ in range(2))
     new.restore(saved_with(old, last))
     assert new.state.part is new.state.holder.held[-1]
+
+
+@pytest.mark.xfail(reason="no view is laid over locked memory", raises=AssertionError, strict=True)
+def test_a_view_of_a_read_only_array_is_still_shared():
+    def locked():
+        view = (base := np.zeros(4))[1:]
+        base.flags.writeable = False
+        return view
+
+    old, new = opened(locked), opened(locked)
+    new.restore(saved_with(old, tail))
+    change(new.state.part)
+    assert new.state.holder.held.tolist() == [0, 1, 1]
+
+
+@pytest.mark.xfail(reason="a table with an index copies its columns", raises=AssertionError, strict=True)
+def test_a_column_of_an_indexed_table_is_still_shared():
+    from astropy.table import Table
+
+    old, new, table = opened(list), opened(list), Table({"key": [1, 2], "total": [0, 0]})
+    table.add_index("key")
+    old.state.table, old.state.part = table, table["total"]
+    old.check_saved(saved := old.save())
+    new.restore(saved)
+    change(new.state.part)
+    assert new.state.table["total"].tolist() == [1, 1]

@@ -1,11 +1,13 @@
 //! The kinds for files and commands, each by itself.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use kahn_external::{Command, ReadLines, ReadRecords, WriteFile};
 use kahn_network::{ByteSize, Outcome, Trial};
-use kahn_process::Result;
+use kahn_process::engine::Scope;
+use kahn_process::{Declaration, Kind, Result};
 use tempfile::TempDir;
 
 fn file_of(bytes: impl AsRef<[u8]>) -> (TempDir, PathBuf) {
@@ -186,4 +188,49 @@ fn a_written_file_goes_on_from_a_state_of_the_first_format() -> Result<()> {
         assert_eq!((process.left_to_replay(), &*fs::read_to_string(path)?), (left, contents));
     }
     Ok(())
+}
+
+/// What a later run with `replace` and no label leaves of a file, if the first began so many seconds after its last change.
+fn left_by_later_run(contents: &str, seconds: f64) -> (Result<Outcome>, String) {
+    let (_directory, path) = file_of(contents);
+    let origin = fs::metadata(&path).unwrap().ctime() as f64 + seconds;
+    let mut kind = WriteFile::new(&path);
+    kind.replace = true;
+    let write = || Trial::new(kind).feed(WriteFile::IN, ["ab", "cd"]).run();
+    (Scope::default().with_origin(Some(origin)).enter(write), fs::read_to_string(path).unwrap())
+}
+
+#[test]
+fn a_later_run_replaces_only_a_file_that_is_older_than_the_first() {
+    for (contents, seconds) in [("old", 2.0), ("", -2.0), ("abc", -2.0)] {
+        let (outcome, left) = left_by_later_run(contents, seconds);
+        assert!(outcome.is_ok() && left == "abcd", "{outcome:?} {left}");
+    }
+    for (contents, remedy) in [("new", "move it away"), ("abX", "start the job again")] {
+        let (outcome, left) = left_by_later_run(contents, -2.0);
+        assert_refused(outcome, remedy);
+        assert_eq!(left, contents);
+    }
+}
+
+/// A known issue. The file is written a minute after the first run began, under a leader whose date is an hour ahead.
+#[test]
+#[should_panic(expected = "the file is deleted")]
+fn a_leaders_wrong_date_gives_no_second_deletion() {
+    assert!(left_by_later_run("new", 3600.0 - 60.0).1 == "new", "the file is deleted");
+}
+
+/// A known issue. An earlier release pinned only an identity, which samples a long file.
+#[test]
+#[should_panic(expected = "the change is read")]
+fn a_change_to_the_input_of_an_earlier_releases_job_is_refused() {
+    let mut bytes = vec![1; 8 << 20];
+    let (_directory, path) = file_of(&bytes);
+    let mut declaration = Declaration::default();
+    ReadRecords::new(&path, 64 << 10).declare(&mut declaration).unwrap();
+    let mut kind = ReadRecords::new(&path, 64 << 10);
+    kind.identity = Some(serde_json::from_value(declaration.pinned["identity"].clone()).unwrap());
+    bytes[75_000] = 2;
+    fs::write(&path, bytes).unwrap();
+    assert!(Trial::new(kind).run().is_err(), "the change is read");
 }

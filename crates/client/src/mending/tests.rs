@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use kahn_network::{Graph, Network};
-use kahn_process::Role;
 use kahn_process::engine::Batch;
 use kahn_process::prelude::*;
+use kahn_process::{Registry, Role};
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
-use kahn_protocol::ledger::{Change, Checkpoint, JobChange, JobOptions, RunChange};
+use kahn_protocol::ledger::{Change, Checkpoint, JobChange, JobOptions, RunChange, Submission};
 use kahn_protocol::mend::Packer;
 use serde_json::json;
 use tempfile::TempDir;
@@ -206,25 +206,46 @@ impl<const LEFT: usize> Kind for Pair<LEFT> {
     }
 }
 
-#[tokio::test]
-async fn a_new_build_may_not_swap_named_ports() -> Result<()> {
+fn two_pairs(tokens: u64) -> Network {
     let channels = [("c1", "p1.left"), ("c2", "p1.right"), ("p1.left", "p2.left"), ("p1.right", "p2.right")];
     let channels = channels.into_iter().chain([("p2.left", "s1"), ("p2.right", "s2")]);
     let channels = Vec::from_iter(channels.map(|(from, to)| json!({"from": from, "to": to})));
-    let network = |tokens: u64| {
-        let processes = json!({
-            "c1": {"kind": "count", "tokens": tokens}, "c2": {"kind": "count"}, "p1": {"kind": "pair"},
-            "p2": {"kind": "pair"}, "s1": {"kind": "sink"}, "s2": {"kind": "sink"},
-        });
-        Network::from_json(&json!({"name": "job", "processes": processes, "channels": channels}).to_string())
-    };
-    let (mut old, mut new) = (kahn_kinds::registry(), kahn_kinds::registry());
-    old.add::<Pair<0>>();
-    new.add::<Pair<1>>();
+    let processes = json!({
+        "c1": {"kind": "count", "tokens": tokens}, "c2": {"kind": "count"}, "p1": {"kind": "pair"},
+        "p2": {"kind": "pair"}, "s1": {"kind": "sink"}, "s2": {"kind": "sink"},
+    });
+    Network::from_json(&json!({"name": "job", "processes": processes, "channels": channels}).to_string())
+        .unwrap()
+}
+
+fn build_with_pair<const LEFT: usize>() -> Registry {
+    let mut registry = kahn_kinds::registry();
+    registry.add::<Pair<LEFT>>();
+    registry
+}
+
+#[tokio::test]
+async fn a_new_build_may_not_swap_named_ports() -> Result<()> {
+    let (old, new) = (build_with_pair::<0>(), build_with_pair::<1>());
     let directory = tempfile::tempdir()?;
     let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await?;
-    client.submit(&network(1)?, &network(1)?.resolve(&old)?, &old, JobOptions::default()).await?;
-    let why = client.mend(&network(2)?, &[], &new).await.expect_err("the ports are crossed").to_string();
+    client.submit(&two_pairs(1), &two_pairs(1).resolve(&old)?, &old, JobOptions::default()).await?;
+    let why = client.mend(&two_pairs(2), &[], &new).await.expect_err("the ports are crossed").to_string();
     assert!(why.contains("`p1`: its input 0 is now port 1"), "{why}");
-    client.mend(&network(2)?, &[], &old).await
+    client.mend(&two_pairs(2), &[], &old).await
+}
+
+/// A known issue. The first release stored neither a graph nor fingerprints.
+#[tokio::test]
+#[should_panic(expected = "the ports are crossed")]
+async fn a_new_build_may_not_swap_named_ports_in_a_job_of_the_first_release() {
+    let (old, network, directory) = (build_with_pair::<0>(), two_pairs(1), tempfile::tempdir().unwrap());
+    let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await.unwrap();
+    let (json, graph) = (network.to_json(), network.resolve(&old).unwrap());
+    let mut submission = Submission::new("jobs/job-0".into(), &network, json.as_ref(), &graph, &old);
+    submission.code.clear();
+    client.put((submission.network.object.clone(), json.into())).await.unwrap();
+    let change = Change::Submit("job".into(), submission, JobOptions::default());
+    client.commit(|_| Ok(Some(change.clone()))).await.unwrap();
+    client.mend(&two_pairs(2), &[], &build_with_pair::<1>()).await.expect_err("the ports are crossed");
 }

@@ -426,6 +426,61 @@ fn an_array_that_is_plugged_in_backwards_loses_its_weight() {
     assert!(wrong < 0.01);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the fault passes for interference")]
+fn an_array_that_is_plugged_in_backwards_as_a_source_lights_up_loses_its_weight() {
+    let wrong = |is_reversed: bool| {
+        let change = |sky: &mut Vec<ModelSource>, mut third: ModelSource| {
+            third.voltages.iter_mut().for_each(|it| *it *= 0.7);
+            sky.iter_mut().filter(|_| is_reversed).for_each(|it| it.voltages.reverse());
+            sky.push(third);
+        };
+        wrong_and_kept(8, change).0
+    };
+    assert!(wrong(false) < 0.01);
+    assert!(wrong(true) < 0.01, "the fault passes for interference");
+}
+
+/// Eight antennas that have been solved under two sources, and a third source that is not in their sky.
+fn solved_scene() -> (Scene, ModelSource) {
+    let mut random = Rng::with_seed(1);
+    let sources = vec![source(0.2, [0.1, 0.2]), source(0.08, [-0.4, 0.3]), source(0.1, [0.5, -0.3])];
+    let mut scene = Scene::new(&clusters(8, 1, 0.0, &mut random), sources, 16, random);
+    let third = scene.model.pop().unwrap();
+    let copy = |it: &ModelSource| ModelSource { voltages: it.voltages.clone(), smears: it.smears.clone() };
+    scene.told = Some(scene.model.iter().map(copy).collect());
+    (0..10).for_each(|_| _ = scene.integrate(1.0));
+    assert_eq!(scene.baselines().len(), 28);
+    (scene, third)
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the last error is stated")]
+fn a_gain_that_jumps_while_fits_are_ignored_is_within_its_stated_error() {
+    let is_within = |is_disturbed: bool| {
+        let (mut scene, third) = solved_scene();
+        scene.model.extend(is_disturbed.then_some(third));
+        scene.gains[0] *= Complex32::cis(0.18);
+        (0..6).for_each(|_| _ = scene.integrate(1.0));
+        scene.baselines().iter().all(|(flux, variance)| (flux - 1.0).norm_sqr() < 20.0 * variance)
+    };
+    assert!(is_within(false));
+    assert!(is_within(true), "the last error is stated");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "they stay in the beams")]
+fn antennas_that_change_places_leave_the_beams() {
+    let (mut scene, _) = solved_scene();
+    scene.model.iter_mut().for_each(|it| it.voltages.swap(0, 1));
+    (0..6).for_each(|_| _ = scene.integrate(1.0));
+    assert_eq!(scene.were_wrong[..2], [true; 2]);
+    assert!(scene.coming[1][..2].iter().all(|it| it.quality.beam_weight == 0), "they stay in the beams");
+}
+
 #[test]
 fn a_source_that_lights_up_is_no_antennas_fault() {
     assert!([6, 16].iter().all(|&antennas| wrong_and_kept(antennas, Vec::push).1 > 0.95));
