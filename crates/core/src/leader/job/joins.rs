@@ -303,7 +303,8 @@ impl Joins {
                     unread = Some(input);
                 }
             }
-            before.insert(id, place);
+            // Until it has passed its first place, whatever comes round again would renew its patience for ever.
+            let is_next = before.insert(id, place).is_none_or(|first| passed.contains(&first));
             let laps = self.loops.get(&id).filter(|_| has_arrived);
             let mut going_round = None;
             if let Some(laps) = laps {
@@ -319,7 +320,7 @@ impl Joins {
             } else {
                 self.least.remove(&place);
             }
-            if is_taking && self.passed_over.remove(&id) >= Some(PATIENCE) {
+            if is_next && is_taking && self.passed_over.remove(&id) >= Some(PATIENCE) {
                 self.marks.remove(&place);
                 self.arrived.remove(&place);
             }

@@ -7,6 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_protocol::directive::Standing;
 
+use super::loops::loops_of;
+
 pub(super) type Standings = BTreeMap<ProcessId, Standing>;
 
 /// Whether all that a process has read is written whenever it waits for a token.
@@ -27,6 +29,9 @@ impl Laps {
     /// The loops by their entries, given the order in which live input first reaches the processes.
     pub fn find(graph: &Graph, order: &[ProcessId]) -> BTreeMap<ProcessId, Self> {
         let mut to_come = BTreeSet::from_iter(order.iter().copied());
+        let loops = Vec::from_iter(loops_of(graph));
+        let by_member =
+            BTreeMap::from_iter(loops.iter().flat_map(|all| all.iter().map(move |&id| (id, all))));
         let is_of = |id, kinds: &[&str]| kinds.contains(&&*graph.process(id).kind);
         let entered_at = |&entry: &ProcessId| {
             let mut inputs = graph.process(entry).inputs.iter().copied();
@@ -34,7 +39,7 @@ impl Laps {
             // These end with their live input.
             let feedback = feedback.filter(|_| !is_of(entry, &["switch", "zip"]));
             let feedback = to_come.remove(&entry).then_some(feedback)??;
-            let members = &graph.downstream_of([entry]) & &graph.upstream_of([entry]);
+            let members = *by_member.get(&entry)?;
             let inputs = members.iter().flat_map(|&id| graph.process(id).inputs.iter().copied());
             let channels: BTreeSet<_> =
                 inputs.filter(|&input| members.contains(&graph.channel(input).writer)).collect();
@@ -93,4 +98,45 @@ fn counts(graph: &Graph, found: &Standings, channel: ChannelId) -> (u64, u64) {
     let channel = graph.channel(channel);
     let written = found[&channel.writer].written[channel.writer_port as usize];
     (written, found[&channel.reader].read[channel.reader_port as usize])
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fmt::Write;
+    use std::time::{Duration, Instant};
+
+    use kahn_network::{Format, Network};
+
+    use super::*;
+
+    /// The leader does nothing else meanwhile.
+    #[test]
+    fn very_many_loops_are_found_at_once() {
+        const LOOPS: usize = 10_000;
+        let mut processes = format!("in = {{ kind = 'count' }}\nentry_{LOOPS} = {{ kind = 'sink' }}\n");
+        let mut channels = "{ from = 'in', to = 'entry_0' },".to_string();
+        for n in 0..LOOPS {
+            for (name, kind) in [("entry", "gather"), ("split", "fork"), ("again", "slice")] {
+                writeln!(processes, "{name}_{n} = {{ kind = '{kind}' }}").unwrap();
+            }
+            for (from, to) in [
+                (format!("entry_{n}"), format!("split_{n}")),
+                (format!("split_{n}.0"), format!("entry_{}", n + 1)),
+                (format!("split_{n}.1"), format!("again_{n}")),
+                (format!("again_{n}"), format!("entry_{n}.1")),
+            ] {
+                writeln!(channels, "{{ from = '{from}', to = '{to}' }},").unwrap();
+            }
+        }
+        let network = format!("name = 'loops'\nchannels = [{channels}]\n[processes]\n{processes}");
+        let graph = Network::parse(&network, Format::Toml, &kahn_kinds::registry()).unwrap().1;
+        let ids = BTreeMap::from_iter(graph.processes.iter().map(|process| process.name.clone()).zip(0..));
+        let names = (0..LOOPS).flat_map(|n| ["entry", "split", "again"].map(|name| format!("{name}_{n}")));
+        let order = Vec::from_iter(names.map(|name| ids[&name]));
+
+        let start = Instant::now();
+        let loops = Laps::find(&graph, &order);
+        assert!(start.elapsed() < Duration::from_secs(5));
+        assert_eq!(loops.values().filter(|laps| laps.channels.len() == 3).count(), LOOPS);
+    }
 }

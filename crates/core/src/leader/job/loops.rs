@@ -39,15 +39,20 @@ struct Loop {
     looping: Option<ChannelId>,
 }
 
+/// The members of each loop.
+pub(super) fn loops_of(graph: &Graph) -> impl Iterator<Item = BTreeSet<ProcessId>> {
+    let edges = graph.channels.iter().map(|channel| (channel.writer, channel.reader));
+    let has_feedback =
+        |&id: &ProcessId| graph.process(id).inputs.iter().any(|&input| graph.channel(input).feedback);
+    let components = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges)).into_iter();
+    components
+        .map(|nodes| BTreeSet::from_iter(nodes.iter().map(|node| node.index() as ProcessId)))
+        .filter(move |members| members.iter().any(has_feedback))
+}
+
 impl Loops {
     pub fn new(graph: &Graph, now: Time) -> Self {
-        let edges = graph.channels.iter().map(|channel| (channel.writer, channel.reader));
-        let has_feedback =
-            |&id: &ProcessId| graph.process(id).inputs.iter().any(|&input| graph.channel(input).feedback);
-        let components = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges)).into_iter();
-        let each: Vec<_> = components
-            .map(|nodes| BTreeSet::from_iter(nodes.iter().map(|node| node.index() as ProcessId)))
-            .filter(|members| members.iter().any(has_feedback))
+        let each: Vec<_> = loops_of(graph)
             .map(|members| Loop { members, marks: BTreeMap::new(), laps: 0, since: now, looping: None })
             .collect();
         let members = each.iter().flat_map(|one| &one.members);
