@@ -142,3 +142,15 @@ def test_a_stopped_job_still_tells_how_much_it_was_fed(cluster):
     assert [job.fed_bytes(source) for source in ["input", "other"]] == [80, 80]
     with pytest.raises(kahn.BadInput, match="no live source `inpt`"):
         job.fed_bytes("inpt")
+
+
+def test_a_setting_may_be_a_numpy_number(empty):
+    network = kahn.Network("scaled")
+    network.chain(
+        network.add("numbers", "count", tokens=4), network.add("scale", "map"), network.add("out", "sink")
+    )
+    job = empty.submit(network)
+    job.set("scale", mul=np.int64(3))
+    with empty.local_workers(1):
+        job.wait()
+    assert job.read("out", "<u8").tolist() == [0, 3, 6, 9]

@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike, NDArray
 from .binary import Binary, PathLike
 from .errors import BadInput, JobStopped, KahnError
 from .feeder import Feeder
+from .network import plain_value
 from .status import Event, Status
 
 CHUNK_BYTES = 1 << 20
@@ -63,7 +64,8 @@ class Job:
 
     def set(self, processes: str, /, **values: object) -> None:
         """Changes the settings of a process, or of a stage such as `scale_*`. Returns once that is in the log."""
-        self._call("set", processes, *(f"{key}={json.dumps(value)}" for key, value in values.items()))
+        settings = (f"{key}={json.dumps(value, default=plain_value)}" for key, value in values.items())
+        self._call("set", processes, *settings)
 
     def steer(
         self,

@@ -143,7 +143,7 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
     if freed := later[: max(observation.first_unfreed_integration() - later.start, 0)]:
         print(
             f"note: whether integrations {freed[0]} to {freed[-1]} were calibrated is not known, since their "
-            "weights or gains have been freed",
+            "weights, gains or events in `rfi_log` have been freed",
             file=sys.stderr,
         )
         later = later[len(freed) :]

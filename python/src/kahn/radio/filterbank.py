@@ -1,6 +1,7 @@
 """Beams as SIGPROC filterbank files, which have the highest channel first."""
 
 import math
+import operator
 import struct
 import threading
 from collections.abc import Iterable
@@ -35,7 +36,7 @@ def write_filterbanks(
     With `stokes`, a file has four IFs: I, Q, U and V. A file has one direction, so where a beam is pointed
     elsewhere it goes on in `beam_N_from_VALUE.fil`.
     """
-    beams = range(len(observation.manifest.beams)) if beams is None else beams
+    beams = range(len(observation.manifest.beams)) if beams is None else map(operator.index, beams)
     chosen = {beam: observation.beam_values(beam, stokes=stokes)[start:stop] for beam in beams}
     for beam, values in chosen.items():
         if not values:

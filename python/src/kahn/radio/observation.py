@@ -17,7 +17,7 @@ from ..job import Job
 from ..network import Network
 from .changes import Process, Tap, changes_json
 from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
-from .rfi_log import were_flagged
+from .rfi_log import first_unfreed_block, were_flagged
 
 VISIBILITY = np.dtype("<c8")
 
@@ -245,7 +245,9 @@ class Observation:
 
     def first_unfreed_integration(self) -> int:
         """The first from which `calibrated` needs no output that has been freed."""
-        sinks, manifest, first = self.status.sinks, self.manifest, 0
+        sinks, manifest = self.status.sinks, self.manifest
+        block = first_unfreed_block(self.job, sinks["rfi_log"])
+        first = self.integrations if block is None else -(-block // manifest.integration_blocks)
         for station, members in enumerate(self._stations):
             size = len(members) * manifest.channels * manifest.integration_blocks
             for stage in "weights", self._summed:
@@ -290,7 +292,13 @@ class Observation:
 
     def pointings(self, beam: int) -> list[tuple[range, NDArray[np.float64]]]:
         """The stretches of a beam's values, each with its direction as it was at the start of the night."""
-        manifest, values = self.manifest, self.beam_values(beam)
+        values, directions = self.beam_values(beam), self.moves(beam)
+        ends = [*list(directions)[1:], len(values)]
+        return [(values[first:end], at) for (first, at), end in zip(directions.items(), ends, strict=True)]
+
+    def moves(self, beam: int) -> dict[int, NDArray[np.float64]]:
+        """The directions of `pointings`, each by the number of its first value, whether or not that is saved."""
+        manifest = self.manifest
         directions = {0: manifest.beams[beam]}
         for change in self.status.json.get("changes", ()):
             if not change["processes"].startswith("beamformer_"):
@@ -300,8 +308,7 @@ class Observation:
                 first = block * manifest.block_spectra // manifest.beam_spectra
                 if first in directions or not np.array_equal(direction, [*directions.values()][-1]):
                     directions[first] = direction
-        ends = [*list(directions)[1:], len(values)]
-        return [(values[first:end], at) for (first, at), end in zip(directions.items(), ends, strict=True)]
+        return directions
 
     def beam(self, beam: int, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
         """`[value][channel]`: a beam's power."""

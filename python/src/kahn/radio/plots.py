@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 from matplotlib.figure import Figure, SubFigure
 from matplotlib.patches import Circle
+from numpy.typing import NDArray
 
 from ..binary import PathLike
 from ..errors import BadInput
@@ -71,7 +72,7 @@ def _draw_sky(figure: SubFigure, observation: Observation, integration: int) -> 
     axes.add_patch(Circle((0, 0), 1, fill=False, color="grey"))
     for directions, marker, size, label in [
         (manifest.sources, "o", 20, "sky model"),
-        (manifest.beams, "+", 5, "beams"),
+        (_beams_at(observation, integration), "+", 5, "beams"),
     ]:
         east, north, up = astrometry.direction_at(manifest, directions, seconds).T
         axes.plot(east[up > 0], north[up > 0], marker, ms=size, mfc="none", color="deepskyblue", label=label)
@@ -80,6 +81,18 @@ def _draw_sky(figure: SubFigure, observation: Observation, integration: int) -> 
     axes.set(xlim=(1.02, -1.02), ylim=(-1.02, 1.02))
     axes.set(xlabel="direction cosine, east", ylabel="direction cosine, north")
     axes.set_title(f"Dirty image of integration {integration}, at {seconds:.1f} s")
+
+
+def _beams_at(observation: Observation, integration: int) -> NDArray[np.float64]:
+    """Where each beam was pointed in the middle of an integration."""
+    manifest, blocks = observation.manifest, observation.blocks_of(integration)
+    value = blocks[len(blocks) // 2] * manifest.block_spectra // manifest.beam_spectra
+    directions = manifest.beams.copy()
+    for beam in range(len(directions)):
+        for first, direction in observation.moves(beam).items():
+            if first <= value:
+                directions[beam] = direction
+    return directions
 
 
 def _draw_pulse(figure: SubFigure, observation: Observation, pulse: np.void) -> None:

@@ -2,6 +2,7 @@
 
 from bisect import bisect_left
 from contextlib import suppress
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +17,26 @@ LONGEST_EVENT_SECONDS = 10
 CHUNK_EVENTS = 1 << 16
 
 
+def _unfreed_rows(log: SinkStatus) -> range:
+    return range(-(-log.freed_bytes // RFI_EVENT.itemsize), log.saved_bytes // RFI_EVENT.itemsize)
+
+
+def _end_of(job: Job, row: int) -> int:
+    event = job.read_into("rfi_log", np.empty(1, RFI_EVENT), row * RFI_EVENT.itemsize)
+    return int(event["end_block"][0])
+
+
+def first_unfreed_block(job: Job, log: SinkStatus) -> int | None:
+    """One from which on no freed event tells of any block, if such a one is known. Events are in order of their ends."""
+    if not log.freed_bytes:
+        return 0
+    # A tail may have been freed further since.
+    with suppress(KahnError):
+        if rows := _unfreed_rows(log):
+            return _end_of(job, rows.start)
+    return None
+
+
 def were_flagged(job: Job, log: SinkStatus, manifest: Manifest, blocks: range) -> NDArray[np.bool_]:
     """`[integration][input][channel]`: whether all of its `blocks` are known to have been flagged or missing.
 
@@ -25,13 +46,8 @@ def were_flagged(job: Job, log: SinkStatus, manifest: Manifest, blocks: range) -
     ends = np.append(firsts[1:], blocks.stop)
     flagged = np.zeros((len(firsts), manifest.inputs, manifest.channels), np.int32)
     gaps, storms = np.zeros((2, len(firsts), manifest.inputs), np.int32)
-    rows = range(-(-log.freed_bytes // RFI_EVENT.itemsize), log.saved_bytes // RFI_EVENT.itemsize)
+    rows, end_of = _unfreed_rows(log), partial(_end_of, job)
     last_end = blocks.stop + LONGEST_EVENT_SECONDS / manifest.block_seconds
-
-    def end_of(row: int) -> int:
-        event = job.read_into("rfi_log", np.empty(1, RFI_EVENT), row * RFI_EVENT.itemsize)
-        return int(event["end_block"][0])
-
     # What cannot be read is not known.
     with suppress(KahnError):
         rows = rows[CHUNK_EVENTS * bisect_left(rows[CHUNK_EVENTS::CHUNK_EVENTS], blocks.start, key=end_of) :]
