@@ -8,6 +8,8 @@
 
 **Fix.** The power may have changed either way. Antennas are then blamed only if at least half stay, and their baselines leave on average at most twice their variance. A swap changes no power, and leaves the rest as they were.
 
+That let [swapped antennas regain their weight](science-swap-and-a-change-of-level.md), so the rule has changed again.
+
 **Tests.** `science/fading_source_flags_the_whole_array` and `a_source_that_fades_is_no_antennas_fault`.
 
 **Still open.** If one source brightens as much as another fades, eight antennas keep 10% of their weight (`science/sky_that_changes_at_a_steady_power_is_flagged`). The rule tells a new sky from an array that is plugged in backwards only by the power, and flagging is the safer mistake. When the main source falls by a third they keep 72%, where they kept 97% with no rule for strays; the cause of that was not found.

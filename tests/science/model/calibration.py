@@ -196,9 +196,12 @@ def doubt(
     weights: Real,
     is_fresh: NDArray[np.bool_],
     quality: NDArray[np.void],
+    is_blamed: NDArray[np.bool_],
 ) -> None:
     """Hindsight over the band, on one polarisation. Each is `[antenna][channel]`."""
     wholes = _divide((distances * weights).sum(axis=1), weights.sum(axis=1)).real[weights.any(axis=1)]
+    is_made = weights > 0
+    shares = _divide((is_made & ~is_blamed).sum(axis=1), is_made.sum(axis=1))[is_made.any(axis=1)]
     weights = weights * (doubts == 0)
     if (has := weights.any(axis=1)).any():
         totals = weights.sum(axis=1)
@@ -216,7 +219,8 @@ def doubt(
         )
         agree, is_kept = abs(np.subtract.outer(means, means)) ** 2 <= allowed, np.zeros(len(has), bool)
         sums = np.add.outer(means.real, means.real)
-        agree &= (sums - sums.clip(*sorted([wholes.mean(), np.median(wholes)]))) ** 2 <= allowed
+        mean = np.average(wholes, weights=shares) if shares.any() else np.median(wholes)
+        agree &= (sums - sums.clip(*sorted([mean, np.median(wholes)]))) ** 2 <= allowed
         may_stay = has & (abs(means) <= (5 * np.sqrt(noises)).clip(0.7))
         for antenna in np.argsort(abs(means - 1j * np.median(means[has].imag)), kind="stable"):
             is_right = agree[antenna, is_kept].all() if is_kept.any() else agree[antenna, antenna]

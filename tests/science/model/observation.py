@@ -151,8 +151,11 @@ def observe(
                 gains[integration, side, channel], qualities[integration, side, channel] = (
                     estimate.solutions()
                 )
+        is_blamed = (quality["weight"] == 0) | is_off & is_fresh | is_stray
         for side in sides:
-            calibration.doubt(doubts[side], distances[side], strengths[side], is_fresh[side], stated[side])
+            calibration.doubt(
+                *(it[side] for it in (doubts, distances, strengths, is_fresh, stated, is_blamed))
+            )
         summed[first : first + length] &= quality["weight"] == 1
         is_calibrated = calibration.is_solved(quality) & (doubts == 0) & ~(is_off & is_fresh | is_stray) | (
             not manifest["sources"]

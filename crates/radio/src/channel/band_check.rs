@@ -120,8 +120,8 @@ impl Mean {
     }
 }
 
-/// What the other antennas' amplitudes add to the sum of two checks. That is the mean check if all took part, and the
-/// median one if the channels have left the odd antennas out.
+/// What the other antennas' amplitudes add to the sum of two checks. That is the mean check if all took part that the
+/// channels have not blamed, and the median one if they have left the odd antennas out all the same.
 #[derive(Clone, Copy)]
 struct Level {
     least: f32,
@@ -129,13 +129,23 @@ struct Level {
 }
 
 impl Level {
-    /// From the means of all channels, since an antenna that is in doubt still moves the others' checks.
-    fn of(wholes: &[Option<Mean>]) -> Self {
-        let levels = || wholes.iter().flatten().map(|whole| whole.distance.re);
-        let (mean, median) =
-            (levels().sum::<f32>() / levels().count().max(1) as f32, median_distance(wholes).re);
+    /// From the means of all channels, since an antenna that is in doubt still moves the others' checks. But it
+    /// does not where its own channel has blamed it, so each counts by its [`unblamed_share`].
+    fn of(wholes: &[Option<Mean>], shares: impl Iterator<Item = f32>) -> Self {
+        let levels = wholes.iter().zip(shares).filter_map(|(whole, share)| Some((whole.as_ref()?, share)));
+        let (sum, total) = levels.fold((0.0, 0.0), |(sum, total), (whole, share)| {
+            (sum + share * whole.distance.re, total + share)
+        });
+        let median = median_distance(wholes).re;
+        let mean = if total > 0.0 { sum / total } else { median };
         Self { least: mean.min(median), most: mean.max(median) }
     }
+}
+
+/// Of the channels that have checked an input, those whose own fit has found no fault with it.
+fn unblamed_share(solutions: &Token<Solution>) -> f32 {
+    let checked = || solutions.iter().filter(|it| it.check.is_made());
+    checked().filter(|it| it.was_wrong == 0).count() as f32 / checked().count().max(1) as f32
 }
 
 /// One antenna's jump moves the others' checks too, and all alike.
@@ -218,7 +228,7 @@ impl Doubts {
         let verdicts = Vec::from_iter((0..polarisations).map(|own| {
             let [means, wholes] = [&means, &wholes]
                 .map(|all| Vec::from_iter(all[own..].iter().step_by(polarisations).copied()));
-            rule(&means, Level::of(&wholes))
+            rule(&means, Level::of(&wholes, inputs[own..].iter().step_by(polarisations).map(unblamed_share)))
         }));
         for (input, (solutions, doubts)) in
             inputs.iter_mut().zip(self.steps.make_mut().chunks_mut(channels)).enumerate()

@@ -74,8 +74,9 @@ impl Calibration {
             let is_spoilt = spoilt.is_some();
             let strays = match spoilt.filter(|_| !is_fourth) {
                 Some(misfit) => {
-                    let changed = self.estimates.added_power(&own).abs() > least_power(misfit, presence);
-                    strays(sums, applied, self.estimates.usual_misfit(), changed)
+                    let added = self.estimates.added_power(&own);
+                    let level = (added.abs() > least_power(misfit, presence)).then(|| 1.0 / (1.0 - added));
+                    strays(sums, applied, self.estimates.usual_misfit(), level)
                 }
                 None => vec![false; own.len()],
             };

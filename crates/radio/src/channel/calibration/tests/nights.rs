@@ -127,7 +127,11 @@ fn nights_in_band(
 /// Adds the gain table's doubts to the channels' own.
 fn judge_band(band: &mut [Scene], doubts: &mut Doubts) {
     let of_antenna = |at: usize| {
-        let solution = |scene: &Scene| Solution { check: scene.checks[at], ..scene.coming[1][at] };
+        let solution = |scene: &Scene| Solution {
+            check: scene.checks[at],
+            was_wrong: scene.were_wrong[at].into(),
+            ..scene.coming[1][at]
+        };
         Token::from_slice(&Vec::from_iter(band.iter().map(solution)))
     };
     let mut inputs = Vec::from_iter((0..band[0].gains.len()).map(of_antenna));
@@ -229,4 +233,26 @@ fn a_step_of_amplitudes_costs_only_the_baselines_that_it_spoils() {
     for (outcome, least_kept) in outcomes {
         assert!(outcome.ratio < 1.2 && outcome.wrong < 0.003 && outcome.kept > least_kept, "{outcome:?}");
     }
+}
+
+/// The first two antennas change places as the fainter source falls to `left` of its amplitude.
+fn swapped_in_a_fade(antennas: usize, left: f32) -> (f32, f32) {
+    wrong_and_kept(antennas, |sky, _| {
+        sky[1].voltages.iter_mut().for_each(|it| *it *= left);
+        sky.iter_mut().for_each(|it| it.voltages.swap(0, 1));
+    })
+}
+
+#[test]
+fn antennas_that_change_places_as_a_source_fades_lose_their_weight() {
+    let outcomes = [6, 8, 16].map(|antennas| swapped_in_a_fade(antennas, 0.6));
+    assert!(outcomes.iter().all(|&(wrong, kept)| wrong < 0.005 && kept > 0.85), "{outcomes:?}");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "are wrong and have weight")]
+fn two_of_four_antennas_that_change_places_as_a_source_vanishes_lose_their_weight() {
+    let (wrong, _) = swapped_in_a_fade(4, 0.0);
+    assert!(wrong < 0.01, "{wrong} of the baselines are wrong and have weight");
 }
