@@ -12,6 +12,7 @@
 - **Cost of that:** One or two reads of an empty object for each put, of which the put waits for one, and a read of etcd every 2 s. A swap there and back within half a second and one put is not seen.
 - **While etcd was slow,** the fault came back. A model saw it when the script ran on an overloaded machine. A put that had missed the mark waited 3 s for a full look, which needs etcd, and then passed if none had ended. So "nobody answered" was taken for "all is well".
   Now a put counts only once the newest mark that the process knows of, or a later one, has been seen. The script has a third trial, with etcd paused, which lost input before the fix.
+  A first fix let the listing alone vouch, which took a stray mark for the newest; the proxy's script showed that on a busy machine. The full look is made too. A stray mark still passes if etcd falls silent at that very moment.
   **Cost:** puts fail, and are tried again, while the store answers neither reads nor listings.
 
 Expected to fail, for what is left: `operator/bucket_swapped_for_one_put_loses_an_object`.

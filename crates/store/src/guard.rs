@@ -104,11 +104,12 @@ impl Guard {
     /// Fails unless the objects are seen to be the newest. A look that does not end in time vouches for nothing.
     async fn vouch(self: &Arc<Self>, marks: &Marks) -> Result<()> {
         let start = Instant::now();
-        let found = marks.find_newest().await;
-        if found.is_err() {
-            self.await_look(start).await?;
+        if marks.is_newest_there().await {
+            return Ok(());
         }
-        found
+        let listed = marks.list_newest().await;
+        // Only etcd can tell whether a later mark has strayed into older objects.
+        self.await_look(start).await.and(listed)
     }
 
     async fn await_look(self: &Arc<Self>, asked_at: Instant) -> Result<()> {

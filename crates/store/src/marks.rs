@@ -175,11 +175,8 @@ impl Marks {
         }
     }
 
-    /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call, and does without etcd.
-    pub async fn find_newest(&self) -> Result<()> {
-        if self.is_newest_there().await {
-            return Ok(());
-        }
+    /// Fails unless the objects list the newest mark that is known here, or a later one. It does without etcd.
+    pub async fn list_newest(&self) -> Result<()> {
         let least = self.known().newest;
         match self.objects.list("").await?.iter().any(|name| count_of(name) >= Some(least)) {
             true => Ok(()),
@@ -187,8 +184,8 @@ impl Marks {
         }
     }
 
-    /// False proves nothing.
-    async fn is_newest_there(&self) -> bool {
+    /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call. False proves nothing.
+    pub async fn is_newest_there(&self) -> bool {
         let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
         for _ in 0..LOOKS {
             if must_ask {
