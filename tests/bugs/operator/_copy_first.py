@@ -12,8 +12,7 @@ def trial(has_etcd):
             etcd = Etcd(site).start()
             site.kahn(store, "init", "--etcd", etcd.url)
         processes = {"in": {"kind": "live", "size": 8}, "out": {"kind": "write_file", "path": str(file)}}
-        network = site.network("night", processes, [("in", "out")])
-        site.kahn(store, "submit", network)
+        site.kahn(store, "submit", site.network("night", processes, [("in", "out")]))
         site.run("cp", "-a", store, copy)
         if has_etcd:
             etcd.save()
@@ -35,8 +34,5 @@ def trial(has_etcd):
         (site.dir / ".night.dat.kahn").unlink()
         site.kahn(copy, "init", "--restored")
         site.workers(copy, 1, "--allow-programs")
-        # If the copy's job was tried again while the original's label stood, it has rightly failed.
-        if "another copy of the store" in site.kahn(copy, "wait", "night", check=False).said:
-            site.kahn(copy, "submit", network)
         site.kahn(copy, "wait", "night")
         assert file.read_bytes() == bytes(8)

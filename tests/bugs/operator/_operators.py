@@ -194,7 +194,11 @@ class Minio:
             except OSError:
                 return False
 
-        until(is_up, 40, "MinIO starts")
+        try:
+            until(is_up, 40, "MinIO starts")
+        except TimeoutError as error:
+            error.add_note(f"exit {self.child.poll()}: {self.child.log.read_text()[-2000:]}")
+            raise
         self.site.env["AWS_ENDPOINT_URL"] = self.url
         return self
 
