@@ -312,12 +312,12 @@ impl Members {
         &mut self,
         io: &mut Io,
         heartbeat: Heartbeat,
-        is_unfit: impl Fn(WorkerId) -> bool,
+        is_unfit: impl Fn(&Profile) -> bool,
     ) {
         // A spare has a core to lead with. Every worker dials a new standby, so it changes only for a better.
         let others = self.iter().filter(|(link, _)| *link != Link::Own);
         let best = others.min_by_key(|&(link, Member { profile, status, runs, .. })| {
-            let is_unfit = status.is_leaving || is_unfit(profile.contact.id);
+            let is_unfit = status.is_leaving || is_unfit(profile);
             (
                 is_unfit,
                 !runs.is_empty(),

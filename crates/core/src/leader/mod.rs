@@ -290,7 +290,10 @@ impl Leader {
             self.members.drop_parts(io, |id| id.run > ledger.last_run || is_needed(id));
             let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);
             let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
-            self.members.send_heartbeats(io, heartbeat, |id| self.health.is_cut_off(id));
+            let needed = self.jobs.values().map(Job::memory_lacked_to_lead).max().unwrap_or(0);
+            self.members.send_heartbeats(io, heartbeat, |worker| {
+                self.health.is_cut_off(worker.contact.id) || worker.memory < needed
+            });
         }
         self.with_jobs(io, |_, _| true, Job::advance);
         self.answer_departures(io);

@@ -336,6 +336,9 @@ impl Worker {
         let last = self.last_to_fetch;
         for is_later in [true, false] {
             for (&id, run) in self.runs.iter_mut().filter(|(id, _)| (**id > last) == is_later) {
+                if run.restore_light(io, id, &mut self.parts) {
+                    self.last_to_fetch = id;
+                }
                 let Phase::Restoring(restore) = &mut run.phase else { continue };
                 if restore.fetch(io, id, &self.budget, &mut self.requests) {
                     self.last_to_fetch = id;
@@ -375,7 +378,7 @@ impl Worker {
         }
         self.fetch_in_turn(io);
         for (&id, run) in &mut self.runs {
-            run.advance_light(io, id, &mut self.parts);
+            run.advance_light(io, &mut self.parts);
             if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);
             }
@@ -480,20 +483,26 @@ impl Run {
         self.uploads.add_output(output);
     }
 
-    fn advance_light(&mut self, io: &mut Io, id: RunId, parts: &mut Parts) {
-        if let Phase::RestoringLight(restoring) = &mut self.phase {
-            match restoring.advance(io, id, parts) {
-                Ok(false) => {}
-                Ok(true) => {
+    /// Returns whether it has given its shards any piece of a light checkpoint.
+    fn restore_light(&mut self, io: &mut Io, id: RunId, parts: &mut Parts) -> bool {
+        let Phase::RestoringLight(restoring) = &mut self.phase else { return false };
+        match restoring.advance(io, id, parts) {
+            Ok(has_given) => {
+                if restoring.is_delivered() {
                     self.restored_output = std::mem::take(&mut restoring.outputs);
                     self.arm(io, id);
                 }
-                Err(error) => {
-                    self.phase = Phase::Lost;
-                    self.outbox.push(News::LightLost(format!("{error:#}")));
-                }
+                has_given
+            }
+            Err(error) => {
+                self.phase = Phase::Lost;
+                self.outbox.push(News::LightLost(format!("{error:#}")));
+                false
             }
         }
+    }
+
+    fn advance_light(&mut self, io: &mut Io, parts: &mut Parts) {
         while let Some(news) = self.light.advance(io, parts) {
             self.outbox.push(news);
         }

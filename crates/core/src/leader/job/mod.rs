@@ -204,6 +204,11 @@ impl Job {
         )
     }
 
+    /// What a leader needs for it, if this one has less. Otherwise 0.
+    pub fn memory_lacked_to_lead(&self) -> u64 {
+        if let Some(&Wait::LeaderTooSmall(needed)) = self.lifecycle.waits_for() { needed } else { 0 }
+    }
+
     /// Whether another leader would carry on with it just as well.
     pub fn is_at_rest(&self, job: &ledger::Job) -> bool {
         match self.state {

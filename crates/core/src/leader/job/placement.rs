@@ -499,6 +499,13 @@ impl Placement {
         let slots =
             self.last.as_ref().and_then(|last| slots_after(last, self.graph(), pieces, &workers, &hosts));
         let planned = planner.plan(slots.as_deref()).or_else(|unfit| {
+            // The checkpoint was committed because it fits where it was taken. Placing it anew may find no such layout.
+            let same = self.last.as_ref().and_then(|last| same_slots(last, &workers));
+            let has_threads = |slot: &Slot| slot.thread < hosts[slot.worker as usize].threads;
+            let same = same.filter(|same| Some(same) != slots.as_ref() && same.iter().all(has_threads));
+            same.and_then(|same| planner.plan(Some(&same)).ok()).ok_or(unfit)
+        });
+        let planned = planned.or_else(|unfit| {
             let idle = |(_, member): &(Link, &Member)| {
                 if member.profile.listening.stations.is_empty() { member.profile.set_aside } else { 0 }
             };
@@ -527,7 +534,14 @@ impl Placement {
                 alone => {
                     let why = alone.and_then(Result::err).map_or(why, |Unfit(why)| why);
                     let memory = chosen.iter().map(|(_, member)| member.profile.memory);
-                    let has_had_disks = job.most_workers > 0 && planner.needs_disks(memory);
+                    // After a mend it may not fit with any disks, and then it has none to wait for.
+                    let ample = |host: &Host| Host { disk: u64::MAX, shared_disk: None, ..host.clone() };
+                    let ample = Vec::from_iter(hosts.iter().map(ample));
+                    let has_had_disks = job.most_workers > 0
+                        && planner.needs_disks(memory)
+                        && (job.mends == 0
+                            || is_shared
+                            || Planner { hosts: &ample, ..planner }.plan(None).is_ok());
                     match has_had_disks || has_had_more(scope, &workers) {
                         true => wait(Wait::TooFewWorkers(chosen.len(), why)),
                         false => Err(Refusal::Unfit(why)),
@@ -633,9 +647,7 @@ impl Placement {
         let members: Chosen =
             layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
         let (workers, hosts) = (contacts(&members), self.hosts(scope, &members));
-        let places = kept(layout, &workers).into_iter().zip(&layout.slots);
-        let slots: Option<Vec<_>> =
-            places.map(|(worker, slot)| Some(Slot { worker: worker? as u32, ..*slot })).collect();
+        let slots = same_slots(layout, &workers);
         // A restore waits for what other jobs hold, and a job that doesn't fit with no tokens gains nothing by a refusal.
         let fits = |pieces| {
             Self::plan_alone(
@@ -753,6 +765,12 @@ fn slots_after(
         reservations_if_grown(graph, pieces).chain([reservations(graph, true)]).find_map(both)?;
     let may_stay = bottleneck(graph, &staying, hosts) <= STAYING_ALLOWANCE * bottleneck(graph, &fresh, hosts);
     Some(if may_stay { staying } else { fresh })
+}
+
+/// The last run's slots among these workers, if each of its processes still has its worker or a newcomer in its place.
+fn same_slots(last: &Layout, workers: &[Contact]) -> Option<Vec<Slot>> {
+    let places = kept(last, workers).into_iter().zip(&last.slots);
+    places.map(|(worker, slot)| Some(Slot { worker: worker? as u32, ..*slot })).collect()
 }
 
 /// By process: the index of its last worker among these, or of the newcomer that has that one's place.

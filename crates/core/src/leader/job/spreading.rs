@@ -98,7 +98,15 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
     };
     let (size, from) = ends.iter().filter_map(size).min()?;
     let others = Placement::candidates(scope, false).into_iter().map(|(_, member)| member);
-    let others = others.filter(|member| member.contact() != present.workers[from as usize]);
+    let (_, own) = scope.members.find(present.workers[from as usize].id)?;
+    // A spare would take over just what lies here, so it must offer more than this worker does.
+    let is_like_spare = |member: &Member| {
+        !present.workers.contains(&member.contact())
+            && own.other_runs(scope.run).next().is_none()
+            && member.profile.memory <= own.profile.memory
+            && member.disk <= own.disk
+    };
+    let others = others.filter(|member| member.contact() != own.contact() && !is_like_spare(member));
     let room = |member: &&Member| member.status.room + member.status.disk_room;
     // A like worker's empty disk would only fill up as this one has.
     let is_larger =

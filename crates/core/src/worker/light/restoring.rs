@@ -46,7 +46,7 @@ impl Restoring {
         }
     }
 
-    /// Gives the shards as many pieces as there is room for. Returns whether they have all.
+    /// Gives the shards as many pieces as there is room for. Returns whether it has given any.
     pub fn advance(&mut self, io: &mut Io, run: RunId, parts: &mut Parts) -> Result<bool> {
         for (mut source, call, mut failed) in std::mem::take(&mut self.awaited) {
             let contents = match call.map(|call| parts.poll(io, call)) {
@@ -75,14 +75,20 @@ impl Restoring {
                 self.awaited.push((source, Some(call), failed));
             }
         }
+        let mut has_given = false;
         while let Some((contents, next)) = self.arrived.pop_if(|_| parts.budget().may_fetch()) {
             let rest = &contents.fragments[next..];
             if let Some(last) = rest.iter().position(|fragment| fragment.ends.is_some()) {
                 self.deliver(io, run, parts.budget(), &rest[..=last])?;
                 self.arrived.push((contents, next + last + 1));
+                has_given = true;
             }
         }
-        Ok(self.awaited.is_empty() && self.arrived.is_empty())
+        Ok(has_given)
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.awaited.is_empty() && self.arrived.is_empty()
     }
 
     fn deliver(&mut self, io: &mut Io, run: RunId, budget: &Arc<Budget>, item: &[Fragment]) -> Result<()> {
