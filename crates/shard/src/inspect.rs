@@ -59,8 +59,8 @@ pub struct QueueView<'a> {
     pub reserved: u64,
     /// Whether its tokens must wait for a checkpoint to save them.
     pub is_being_saved: bool,
-    /// Whether its reader closed it after taking all of a live stream. The queue itself no longer shows that.
-    pub was_used_up: bool,
+    /// Where its head was when it was closed. The queue itself no longer shows that.
+    pub closed_at: u64,
 }
 
 impl Shard {
@@ -95,7 +95,7 @@ impl Shard {
             awaits_disk: self.spills.is_busy(index),
             footprint: end.footprint,
             is_being_saved: self.snapshots.holds_tokens(index, queue),
-            was_used_up: end.was_used_up(),
+            closed_at: end.closed_at,
             reserved: self.capacity.reserved(&self.channels, index),
         })
     }

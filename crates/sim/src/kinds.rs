@@ -19,7 +19,7 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
     add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Tail Fork Deal Switch Gather Select Merge);
     let fork = *registry.get("fork").expect("it has just been added");
     registry.add_entry(kahn_process::KindEntry { name: "users_fork", runs_other_code: true, ..fork });
-    registry.add::<Timed<Churn>>().mark_built_in().add::<Outside>().trust_all();
+    registry.add::<Timed<Churn>>().add::<Timed<LiveFork>>().mark_built_in().add::<Outside>().trust_all();
     Arc::new(registry)
 });
 
@@ -275,5 +275,34 @@ impl Kind for Churn {
 
     fn is_cheap_to_save(&self, state: &u64) -> bool {
         !state.is_multiple_of(8)
+    }
+}
+
+/// A live source that writes each word to all of its outputs, as a user's may.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct LiveFork {}
+
+impl LiveFork {
+    const OUT: Out = Out::new(0, "out");
+}
+
+impl Kind for LiveFork {
+    const NAME: &str = "live_fork";
+    type State = ();
+    type Input = Token;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.live(8);
+        declare.output_row(Self::OUT, declare.connected.outputs, Size::AtMost(8));
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
+        reads.read(kahn_process::FED)
+    }
+
+    fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
+        (0..writes.output_count()).for_each(|port| writes.write(Self::OUT.nth(port), token.clone()));
+        Ok(())
     }
 }

@@ -113,10 +113,6 @@ impl End {
         self.footprint.sizes.largest < 1 << 10
     }
 
-    pub fn was_used_up(&self) -> bool {
-        self.taken == Some(u64::MAX)
-    }
-
     pub fn is_channel(&self) -> bool {
         !matches!(self.far, Far::Store(_) | Far::Journal(_))
     }

@@ -32,7 +32,7 @@ pub struct Process {
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct End {
-    head: u64,
+    pub head: u64,
     pub pushed: u64,
     wanted: u64,
     weight: u64,

@@ -190,3 +190,19 @@ fn a_sink_that_is_starved_for_good_gets_the_last_quarter_of_the_memory() {
 fn pipelines_of_two_tokens_a_second_take_turns() {
     fit_in_turn(4, 45, Some(2));
 }
+
+/// Seven branches of a fork hold more than two workers can, and the spare is no larger than they are.
+#[test]
+fn a_backlog_is_not_moved_to_a_spare_that_is_just_as_small() {
+    let (mut draft, memory) = (Draft::new(vec![]), 700 << 10);
+    let (late, fork) = draft.delay(json!({ "tokens": 4463, "size": 72 }), 4436);
+    let held = (0..3).fold(format!("{fork}.1"), |held, _| draft.add("add", json!({}), &[held]));
+    let mut workload = draft.finish(&[vec![late, held], ports(&fork, 2..9)].concat(), 1, MICROSECOND, 2);
+    workload.paces.iter_mut().for_each(|pace| pace.needed = 4463);
+    let mut scenario = super::scenario(3, (memory, memory), vec![workload], &[]);
+    scenario.machines.iter_mut().for_each(|machine| machine.staging = 20_000);
+    for seed in 0..4 {
+        let tally = simulate(seed, &scenario);
+        assert!(tally.count("moves to spread a backlog") <= 2, "{tally}");
+    }
+}

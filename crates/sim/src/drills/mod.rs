@@ -3,10 +3,13 @@
 mod delays;
 mod detection;
 mod growth;
+mod input;
 mod mends;
+mod misjudged;
 mod own_sinks;
 mod recovery;
 mod rescues;
+mod standing;
 mod stops;
 
 use kahn_network::Network;
@@ -110,6 +113,13 @@ fn scenario(machines: u32, (memory, disk): (u64, u64), workloads: Vec<Workload>,
 
 fn simulate(seed: u64, scenario: &Scenario) -> Tally {
     World::new(scenario, fastrand::Rng::with_seed(seed), std::env::var_os("TRACE").is_some()).run().tally
+}
+
+/// Panics if any of some seeds breaks a promise with these words. Only a known issue is tried so, since what else the
+/// seeds break goes unnoticed.
+fn assert_none_breaks(words: &str, seeds: u64, drill: impl Fn(u64) -> Tally) {
+    let errors = (0..seeds).filter_map(|seed| kahn_process::engine::guarded(|| Ok(drill(seed))).err());
+    errors.map(|error| format!("{error:#}")).for_each(|error| assert!(!error.contains(words), "{error}"));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use kahn_protocol::time::{MILLISECOND, SECOND};
 
-use super::{Pipelines, after, drill};
+use super::{Pipelines, after, assert_none_breaks, drill};
 use crate::Tally;
 use crate::faults::{Fault, Occasion, Trap};
 use crate::scenario::AMPLE_MEMORY;
@@ -86,4 +86,41 @@ fn a_restore_does_not_wait_for_the_whole_of_another() {
     let mut scenario = super::scenario(1, (AMPLE_MEMORY, 0), workloads, &[after(20, Fault::CrashAll, 1)]);
     (scenario.machines[0].staging, scenario.store_time) = (1, 100 * MILLISECOND);
     super::simulate(1, &scenario);
+}
+
+/// The same, for a job that is restored from a light checkpoint, and so fetches nothing from the store.
+#[test]
+fn a_light_restore_does_not_wait_for_the_whole_of_another() {
+    let small = Pipelines { tokens_a_second: 1, ..Pipelines::light(2, 25) };
+    let large = Pipelines { count: 100, tokens_a_second: 1, ..Pipelines::light(1, 25) };
+    let restored = |seed| {
+        let workloads = vec![large.workload(0), small.workload(1)];
+        let mut scenario = super::scenario(2, (AMPLE_MEMORY, 0), workloads, &[after(20, Fault::Crash, 1)]);
+        scenario.machines.iter_mut().for_each(|machine| machine.staging = 1);
+        super::simulate(seed, &super::Scenario { store_time: 100 * MILLISECOND, ..scenario })
+    };
+    let tally = (0..6).map(restored).fold(Tally::default(), Tally::merge);
+    assert!(tally.count("restores of light checkpoints") > 0, "{tally}");
+}
+
+/// Only one worker could hold the graph, and it has less than twice the memory of the others.
+#[test]
+fn a_leader_that_is_too_small_gives_way_to_one_that_is_not() {
+    for seed in 0..12 {
+        let job = Pipelines { count: 100, ring: None, ..Pipelines::light(1, 1) };
+        let mut scenario = super::scenario(3, (1050 << 10, 0), vec![job.workload(0)], &[]);
+        scenario.machines[0].memory = 2000 << 10;
+        assert_eq!(super::simulate(seed, &scenario).count("jobs finished"), 1);
+    }
+}
+
+/// A known issue: the leader acts on a missing checkpoint only once it has the graph, and does not look again.
+#[test]
+#[should_panic(expected = "lost for nothing: its checkpoint cannot be read")]
+fn a_checkpoint_that_is_back_before_a_slow_graph_is_used() {
+    let lose = Trap { delay: 249 * MILLISECOND, ..after(5, Fault::LostCheckpoint, 1) };
+    let traps = [lose, after(0, Fault::SlowKeys, 1)];
+    assert_none_breaks("lost for nothing: its checkpoint cannot be read", 600, |seed| {
+        drill(seed, 2, AMPLE_MEMORY, &[Pipelines::light(1, 8)], &traps)
+    });
 }

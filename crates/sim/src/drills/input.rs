@@ -1,0 +1,39 @@
+//! Live input that a job frees at its end.
+
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use serde_json::json;
+
+use super::{after, assert_none_breaks, run};
+use crate::backlogs::Draft;
+use crate::faults::Fault;
+use crate::networks::Feed;
+use crate::scenario::AMPLE_MEMORY;
+
+#[test]
+fn a_source_with_two_outputs_is_freed_as_far_as_both_were_read() {
+    for (seed, take, is_short) in (0..10).flat_map(|seed| [(seed, 3, 1), (seed, 20, 0)]) {
+        let mut draft = Draft::new((0..5).map(|id| Some((id % 2).to_string())).collect());
+        let live = draft.add("live_fork", json!({}), &[]);
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 80], arrivals: vec![(MILLISECOND, 80)] });
+        draft.add("sink", json!({}), &[format!("{live}.0")]);
+        let some = draft.add("slice", json!({ "take": take }), &[format!("{live}.1")]);
+        let tally = run(seed, 2, AMPLE_MEMORY, vec![draft.finish(&[some], 1, MICROSECOND, 2)], &[]);
+        assert_eq!(tally.count("live sources that are freed short of their end"), is_short, "{tally}");
+    }
+}
+
+/// A known issue: the reader's thread stands still until the leader has given up the last survey.
+#[test]
+#[should_panic(expected = "but kept from")]
+fn input_is_freed_though_a_thread_hangs_at_the_jobs_end() {
+    assert_none_breaks("but kept from", 40, |seed| {
+        let mut draft = Draft::new(["1", "1", "1", "0", "0"].map(|group| Some(group.into())).into());
+        let live = draft.add("live", json!({ "size": 8 }), &[]);
+        let arrivals = vec![(MILLISECOND, 32), (100 * SECOND, 40)];
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 40], arrivals });
+        let reader = draft.add("add", json!({}), &[live]);
+        let clock = draft.add("count", json!({ "tokens": 2, "rate": 1 }), &[]);
+        let workload = draft.finish(&[clock, reader], 1, MICROSECOND, 2);
+        run(seed, 2, AMPLE_MEMORY, vec![workload], &[after(0, Fault::Freeze, 20)])
+    });
+}
