@@ -5,7 +5,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use kahn_protocol::ledger::{EventKind, JobState, RunChange};
-use kahn_protocol::limits::{LEADER_ABSENCE, STALL, START_OVERDUE};
+use kahn_protocol::limits::{LEADER_ABSENCE, ORPHAN_TIMEOUT, STALL, START_OVERDUE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Time, milliseconds};
 
@@ -13,6 +13,7 @@ use crate::election::Loss;
 use crate::leader::scope::Scope;
 
 const NEW_LEADER: &str = "a new leader took over";
+const STORE_IS_SILENT: &str = "the store doesn't answer for its network or checkpoint";
 
 /// Why a job that has not stopped is not running.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +70,7 @@ impl Wait {
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Store { .. } => write!(f, "the store doesn't answer for its network or checkpoint"),
+            Self::Store { .. } => f.write_str(STORE_IS_SILENT),
             Self::LeaderLacksKinds { .. } => {
                 write!(f, "the leading worker's build lacks some of the job's kinds, or has other versions")
             }
@@ -163,11 +164,17 @@ pub(super) struct Lifecycle {
     outage: Option<Outage>,
     /// The job has been submitted again while it ran, and its workers are on their way into the log once more.
     is_recounting: bool,
+    /// When it last logged a new wait.
+    wait_changed_at: Time,
+    /// The last leader waited for the store too, and since then the job has neither run nor gone back to another checkpoint.
+    has_inherited_store_wait: bool,
 }
 
 impl Lifecycle {
     /// `silence` is for how long the last leader had gone unheard, which unlike its date can be trusted.
     pub fn new(scope: &Scope, silence: Option<Time>) -> Self {
+        let has_inherited_store_wait = scope.job.cause.as_deref() == Some(STORE_IS_SILENT);
+        let fresh = Self { has_inherited_store_wait, ..Self::default() };
         let by_date = scope.job.paused_at.map(|at| ((scope.io.unix - at) * 1e9) as Time);
         let (reason, cause, length) = match scope.job.state {
             JobState::Running => (Reason::Takeover, NEW_LEADER.into(), silence.or(by_date)),
@@ -175,11 +182,11 @@ impl Lifecycle {
                 (Reason::Takeover, scope.job.cause.clone().unwrap_or(NEW_LEADER.into()), silence.max(by_date))
             }
             _ if by_date.is_some() => (Reason::Resubmission, "it was submitted again".into(), by_date),
-            _ => return Self::default(),
+            _ => return fresh,
         };
         let outage =
             Outage { reason, cause, lost: BTreeSet::new(), length: (length.unwrap_or(0), scope.io.now) };
-        Self { outage: Some(outage), ..Self::default() }
+        Self { outage: Some(outage), ..fresh }
     }
 
     pub fn waits_for(&self) -> Option<&Wait> {
@@ -187,14 +194,21 @@ impl Lifecycle {
     }
 
     /// Logs a wait, unless the log has it.
-    pub fn wait(&mut self, scope: &mut Scope, wait: Wait) {
+    pub fn wait(&mut self, scope: &mut Scope, mut wait: Wait) {
         let cause = wait.to_string();
         if self.waits_for().is_none_or(|known| !known.is_like(&wait)) {
+            self.wait_changed_at = scope.io.now;
             scope.commit(RunChange::Hold(cause.clone()));
             // What holds a run up has had an event of its own, which names a process.
             if !matches!(wait, Wait::HeldUp(_) | Wait::Starting) {
                 scope.record_stall(vec![], cause);
             }
+        }
+        // Its own server may be alone in denying an object. So the first leader gives way before it believes that,
+        // and the next one stays until it does.
+        if let Wait::Store { is_hopeless } = &mut wait {
+            *is_hopeless |=
+                !self.has_inherited_store_wait && scope.io.now >= self.wait_changed_at + ORPHAN_TIMEOUT;
         }
         self.wait = Some((wait, self.wait.as_ref().map_or(scope.io.now, |(_, since)| *since)));
     }
@@ -220,6 +234,7 @@ impl Lifecycle {
 
     /// The next run has been begun.
     pub fn interrupt(&mut self, scope: &mut Scope, interruption: Interruption) {
+        self.has_inherited_store_wait &= !matches!(interruption, Interruption::Failure(_));
         let (reason, cause, lost) = match interruption {
             Interruption::Lost(lost) => {
                 let (first, loss) = lost.first().expect("some worker is lost");
@@ -257,6 +272,7 @@ impl Lifecycle {
 
     /// Logs that the job runs on these workers, and the end of whatever kept it from that.
     pub fn note_running(&mut self, scope: &mut Scope, workers: &[Contact]) {
+        self.has_inherited_store_wait = false;
         let now = scope.io.now;
         let origin = scope.job.origin.unwrap_or(scope.io.unix);
         let memory = super::placement::memory_of(scope, workers);
