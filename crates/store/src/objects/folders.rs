@@ -49,9 +49,10 @@ impl Objects {
                 keys.take(KEYS_PER_DELETE * BULK_DELETES_AT_ONCE).try_collect::<Vec<_>>()
             };
             let keys = patience.retry(|| self.call(place, LISTING, pages)).await?;
-            let Some(furthest) = keys.iter().max() else { return Ok(()) };
-            last = furthest.clone();
             self.delete_keys(&keys, place, patience).await?;
+            // Some tools keep a folder as a key that ends in a slash. Its path lacks that, so it is listed again.
+            let Some(furthest) = keys.into_iter().max().filter(|key| *key > last) else { return Ok(()) };
+            last = furthest;
         }
     }
 
