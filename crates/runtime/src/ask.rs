@@ -1,19 +1,24 @@
 //! A client's questions to the leader.
 
 use std::collections::BTreeMap;
-use std::io::ErrorKind;
+use std::convert::Infallible;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use kahn_protocol::control::{Answer, Control, Overview, Question, Why};
+use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_store::Store;
+use kahn_transport::{Credentials, Stream};
 
 use crate::links;
 use crate::wire::{self, Greeting};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const REDIAL_PATIENCE: Duration = Duration::from_secs(30);
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 
 /// The worker that was asked is not there or doesn't lead. The log may soon name another.
 #[derive(Debug, thiserror::Error)]
@@ -53,15 +58,49 @@ pub async fn going(store: &Store, leader: Contact) -> Result<BTreeMap<SocketAddr
 
 /// Has a worker hand its work over, and waits until it has exited.
 pub async fn drain(store: &Store, worker: Contact) -> Result<()> {
-    let exchange = async {
-        let mut stream = wire::connect(worker, &store.credentials(), Greeting::Control).await?;
-        links::write(&mut stream, &Control::Drain).await?;
-        match links::read(&mut stream).await {
-            Err(error) if error.kind() == ErrorKind::TimedOut => Err(error),
-            _ => Ok(()),
+    let outcome = see_off(worker, &store.credentials()).await;
+    outcome.with_context(|| format!("the worker at {} cannot be reached", worker.address))
+}
+
+/// The link ends when the worker exits, but a firewall may end it too, so the worker is dialled again.
+async fn see_off(worker: Contact, credentials: &Credentials) -> io::Result<()> {
+    let dial = || wire::connect(worker, credentials, Greeting::Control);
+    let mut stream = dial().await?;
+    loop {
+        let Err(ending) = order_drain(&mut stream).await;
+        if ending.kind() == ErrorKind::TimedOut {
+            return Err(ending);
         }
-    };
-    exchange.await.with_context(|| format!("the worker at {} cannot be reached", worker.address))
+        let deadline = Instant::now() + REDIAL_PATIENCE;
+        stream = loop {
+            let attempt = async { io::Result::Ok((dial().await?, is_there(worker, credentials).await?)) };
+            match attempt.await {
+                Ok((stream, true)) => break stream,
+                // Another has been started in its place, and is to stay.
+                Ok((_, false)) => return Ok(()),
+                Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Ok(()),
+                // It closed the link, and its address may have gone with it, as a container's does.
+                Err(_) if ending.kind() == ErrorKind::UnexpectedEof => return Ok(()),
+                Err(error) if Instant::now() >= deadline => return Err(error),
+                Err(_) => tokio::time::sleep(REDIAL_PAUSE).await,
+            }
+        };
+    }
+}
+
+/// Returns how the link has ended.
+async fn order_drain(stream: &mut Stream) -> io::Result<Infallible> {
+    links::write(stream, &Control::Drain).await?;
+    loop {
+        links::read(stream).await?;
+    }
+}
+
+/// Whether this very worker answers at its address. Greeted by another's id, a worker gives its own and hangs up.
+async fn is_there(worker: Contact, credentials: &Credentials) -> io::Result<bool> {
+    let greeting = Greeting::Shards { from: worker.id, to: !worker.id, patience: PATIENCE };
+    let mut stream = wire::connect(worker, credentials, greeting).await?;
+    Ok(wire::read::<WorkerId>(&mut stream).await? == worker.id)
 }
 
 async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answer> {
