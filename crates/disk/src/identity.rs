@@ -37,17 +37,25 @@ fn write(path: &Path, name: &str, text: &str) -> Result<()> {
     Ok(path.ancestors().flat_map(File::open).take(2).try_for_each(|directory| directory.sync_all())?)
 }
 
-/// Refuses a disk that holds data of a store with none of these names, unless that `has_moved` from its location,
-/// which is its first name.
-pub fn check_store(path: &Path, names: &[String], has_moved: impl Fn(&str) -> bool) -> Result<()> {
+/// Refuses a disk that holds data, unless the store whose names it has noted `is_own`. The first is a location.
+/// An earlier release noted none, and such a disk is not for a store that `is_copy`.
+pub fn check_store(path: &Path, is_copy: bool, is_own: impl Fn(&[String]) -> bool) -> Result<()> {
     let file = path.join(STORE);
-    if !file.try_exists()? || is_unused(path)? {
+    if !file.try_exists()? {
+        ensure!(
+            !is_copy || !path.join(LABEL).try_exists()? || is_unused(path)?,
+            "this store is a copy, and the disk may be the original's; if this store has taken that one's place, run \
+             `kahn init --restored`"
+        );
         return Ok(());
     }
-    let known = fs::read_to_string(&file)?;
-    let location = known.lines().next().unwrap_or_default();
+    if is_unused(path)? {
+        return Ok(());
+    }
+    let known = Vec::from_iter(fs::read_to_string(&file)?.lines().map(str::to_owned));
+    let location = known.first().map_or("", String::as_str);
     ensure!(
-        known.lines().any(|known| names.iter().any(|name| name == known)) || has_moved(location),
+        is_own(&known),
         "it is a disk of another cluster, whose store is {location}; if this store has taken that one's place, delete {}",
         file.display()
     );

@@ -13,6 +13,7 @@ use kahn_core::io::{Action, Input};
 use kahn_core::{Node, NodeConfig};
 use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
 use kahn_process::Registry;
+use kahn_process::engine::JobRun;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::WorkerView;
 use kahn_protocol::plan::{Contact, largest_where};
@@ -123,7 +124,12 @@ pub fn check_disk(directory: &Path, store: &Store) -> Result<()> {
             .is_ok_and(|path| names.iter().any(|name| path == Path::new(name)));
         Path::new(location).is_absolute() && (is_gone || leads_here)
     };
-    kahn_disk::check_store(directory, &names, has_moved)
+    let run_in = |names: &[String]| JobRun { store: names.to_vec(), ..JobRun::default() };
+    let is_own = |known: &[String]| {
+        run_in(&names).is_in_store_of(&run_in(known))
+            || known.first().is_some_and(|location| names.first() == Some(location) || has_moved(location))
+    };
+    kahn_disk::check_store(directory, store.is_copy(), is_own)
         .with_context(|| format!("{} cannot be this worker's disk", directory.display()))
 }
 

@@ -305,6 +305,11 @@ impl Store {
         self.0.origin.get().is_some_and(|origin| origin.inherited.contains(folder))
     }
 
+    /// Whether it came with jobs as a copy of another store, and has not been put in that one's place.
+    pub fn is_copy(&self) -> bool {
+        self.0.origin.get().is_some_and(|origin| !origin.inherited.is_empty() && !origin.is_restored)
+    }
+
     /// Whether `kahn init --restored` has put this very store in the original's place.
     pub fn is_restored(&self) -> bool {
         self.0.origin.get().is_some_and(|origin| origin.is_restored)
