@@ -92,6 +92,8 @@ fn steps(
         passed_at: u64,
         /// Where its times last stepped back, and to which slot.
         stepped_back: Option<(u64, i64)>,
+        /// The last step forward among frames that are late. It counts only if a step back undoes it.
+        late_step: Option<Step>,
         steps: Vec<Step>,
     }
     let (mut tracks, mut from, mut around) = (BTreeMap::new(), 0, frames.headers());
@@ -103,15 +105,18 @@ fn steps(
             highest: slot - 1,
             passed_at: 0,
             stepped_back: None,
+            late_step: None,
             steps: Vec::new(),
         });
-        let Track { last, lowest, highest, passed_at, stepped_back, steps } = track;
+        let Track { last, lowest, highest, passed_at, stepped_back, late_step, steps } = track;
         let (previous, before) = std::mem::replace(last, (slot, frame));
         // Junk and invalid frames may stand for frames.
         let replaced = thread.frames_in(frame.offset.saturating_sub(before.end()));
         let size = if slot > *highest {
             (slot - *highest - 1 - replaced).max(0)
         } else if slot > previous {
+            let size = slot - previous - 1 - replaced;
+            *late_step = if size > 0 { Some(Step { offset: frame.offset, slot, size }) } else { *late_step };
             fill(steps, slot);
             continue;
         } else {
@@ -139,7 +144,7 @@ fn steps(
             if !has_stepped && *passed_at > frame.offset + thread.bytes_for(2 * REORDER_FRAMES) {
                 // Those before it were early, and the times go on from here.
                 steps.pop_if(|step| step.size > 0 && step.slot > slot);
-                (*highest, *passed_at) = (slot, 0);
+                (*highest, *passed_at, *late_step) = (slot, 0, None);
                 continue;
             } else if !has_stepped {
                 fill(steps, slot);
@@ -148,6 +153,7 @@ fn steps(
             -back
         };
         *highest = slot;
+        steps.extend(late_step.take().filter(|step| step.size == -size && wanted(step)));
         *stepped_back = if size < 0 { Some((frame.offset, slot)) } else { *stepped_back };
         steps
             .extend(Some(Step { offset: frame.offset, slot, size }).filter(|step| size != 0 && wanted(step)));
