@@ -9,6 +9,7 @@ import os
 import random
 import subprocess
 import sys
+import time
 import types
 
 import numpy as np
@@ -217,6 +218,37 @@ def test_a_start_may_draw_from_a_global_generator_only_if_it_seeds_it(module, se
     else:
         with pytest.raises(kahn.StageError, match="global random generator"):
             tried(Weigh())
+
+
+@pytest.mark.parametrize("module", [random, np.random])
+@pytest.mark.parametrize("form", [float, np.atleast_1d, lambda drawn: {"weights": [np.full(3, drawn)]}])
+def test_a_start_may_not_keep_an_unseeded_draw_on_self(module, form):
+    class Weigh(kahn.Stage):
+        out = kahn.Out(np.float64, shape=1)
+
+        def start(self, state):
+            self.weight = form(module.random())
+
+        def fire(self, state):
+            self.out.write(1)
+
+    module.seed(42)
+    with pytest.raises(kahn.StageError, match="global random generator"):
+        tried(Weigh())
+
+
+def test_a_draw_with_no_effect_is_not_blamed_for_what_differs_anyway():
+    class Weigh(kahn.Stage):
+        out = kahn.Out(np.float64, shape=1)
+
+        def start(self, state):
+            np.random.random()
+            self.weights, self.began = np.ones(1), time.monotonic_ns()
+
+        def fire(self, state):
+            self.out.write(self.weights)
+
+    assert tried(Weigh()) == [1]
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -67,6 +67,12 @@ class Scratch:
         return None
 
 
+def checksums(code: Code) -> set[tuple[str, object]]:
+    """Of all that is outside the state, arrays too, each with its name."""
+    sums = {(name, _Digest(code, value).sum) for (name, _), value in values_of(code)}
+    return {*sums, *((name, (at, zlib.crc32(it.tobytes()))) for (name, at), it in _samples(code).items())}
+
+
 def _samples(code: Code) -> dict[tuple[str, int], Array]:
     named: dict[str, list[Array]] = collections.defaultdict(list)
     for (name, _), value in values_of(code):

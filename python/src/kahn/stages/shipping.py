@@ -29,6 +29,7 @@ from . import environment, nans, settings
 from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
+from .outside import checksums
 from .reflection import reflected, texts_of
 from .sets import Ordered, is_hashed_alike
 from .stage import Stage
@@ -75,18 +76,41 @@ def _started(code: str) -> Instance:
     """A `start` that seeds a global generator before it draws leaves that the same each time, and any other doesn't.
     Some libraries draw with no effect on their result, so the states decide: many, since two may agree by chance."""
 
-    def generators() -> bytes:
-        return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
-
-    before, instance = generators(), Instance(code)
-    if (after := generators()) != before:
+    before, instance = _generators(), Instance(code)
+    if (after := _generators()) != before:
         Instance(code)
-        if generators() != after and any(Instance(code).save() != instance.save() for _ in range(TWINS)):
+        if _generators() != after and _follows_draws(code, instance, before):
             raise instance.mistake(
                 "`start` draws from a global random generator, which workers have not seeded; "
                 "seed it in `start`, or make one there, as in `np.random.default_rng(42)`"
             )
     return instance
+
+
+def _generators() -> bytes:
+    return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
+
+
+def _follows_draws(code: str, first: Instance, generators: bytes) -> bool:
+    """Whether other draws than those of `first`, which began with `generators`, leave anything else behind."""
+    saved, outside, differing = first.save(), checksums(first.code), set[str]()
+
+    def differences(twin: Instance) -> set[str]:
+        return {name for name, _ in outside ^ checksums(twin.code)}
+
+    for _ in range(TWINS):
+        if (twin := Instance(code)).save() != saved:
+            return True
+        differing |= differences(twin)
+    # What differs after the same draws too, as scratch space may, does not come from them.
+    for _ in range(TWINS):
+        if not differing:
+            break
+        pythons, numpys = pickle.loads(generators)
+        random.setstate(pythons)
+        np.random.set_state(numpys)
+        differing -= differences(Instance(code))
+    return bool(differing)
 
 
 def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:
