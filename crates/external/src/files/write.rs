@@ -165,7 +165,7 @@ impl WriteFile {
                  if not, move it away"
             );
         }
-        let replaces = is_new && self.replace && !self.may_have_replaced();
+        let replaces = is_new && self.replace && !self.may_have_replaced(progress)?;
         if replaces {
             self.replace_file(progress)?;
         }
@@ -187,10 +187,19 @@ impl WriteFile {
     }
 
     /// Whether the file has changed since an earlier run could delete it. No label may be left to say whose it is.
-    fn may_have_replaced(&self) -> bool {
-        let changed_at = |file: fs::Metadata| file.ctime() as f64 + file.ctime_nsec() as f64 / 1e9;
-        self.origin
-            .is_some_and(|origin| fs::metadata(&self.path).is_ok_and(|file| changed_at(file) >= origin))
+    fn may_have_replaced(&self, progress: &Progress) -> Result<bool> {
+        let Some((origin, file)) = self.origin.zip(fs::metadata(&self.path).ok()) else { return Ok(false) };
+        let is_later = |seconds: i64, nanoseconds: i64| seconds as f64 + nanoseconds as f64 / 1e9 >= origin;
+        let has_changed = is_later(file.ctime(), file.ctime_nsec());
+        // Older bytes are not this job's, and a new mode cannot be told from a move to this place.
+        ensure!(
+            !has_changed
+                || is_later(file.mtime(), file.mtime_nsec())
+                || progress.written > 0
+                || file.len() == 0,
+            "it has been put here, or given another mode or owner, since the job first started; move it away"
+        );
+        Ok(has_changed)
     }
 
     /// Keeps only what has proved equal. The file is not truncated, since a process that was thought dead may still be writing there.

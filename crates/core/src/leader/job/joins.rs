@@ -274,7 +274,7 @@ impl Joins {
 
     fn follow(&mut self, graph: &Graph, found: &Standings, is_first: bool) -> Course {
         let (mut before, mut passed, mut course) = (BTreeMap::new(), BTreeSet::new(), Course::default());
-        let mut drained = BTreeSet::new();
+        let (mut drained, mut read_through) = (BTreeSet::new(), BTreeSet::new());
         for (place, &id) in self.order.iter().enumerate() {
             let (old, own, process) = (&self.last[&id], &found[&id], graph.process(id));
             let (mut has_arrived, mut has_come_back) = (!process.inputs.is_empty(), true);
@@ -303,8 +303,8 @@ impl Joins {
                     unread = Some(input);
                 }
             }
-            // Until it has passed its first place, whatever comes round again would renew its patience for ever.
-            let is_next = before.insert(id, place).is_none_or(|first| passed.contains(&first));
+            // Until it has read through its first place, whatever comes round again would renew its patience for ever.
+            let is_next = before.insert(id, place).is_none_or(|first| read_through.contains(&first));
             let laps = self.loops.get(&id).filter(|_| has_arrived);
             let mut going_round = None;
             if let Some(laps) = laps {
@@ -349,6 +349,7 @@ impl Joins {
                     .entry(place)
                     .or_insert_with(|| own.written.iter().map(|&all| all.min(most)).collect());
                 passed.insert(place);
+                read_through.extend(has_arrived.then_some(place));
             } else {
                 course.short.insert(id);
                 if !has_arrived {

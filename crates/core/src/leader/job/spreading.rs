@@ -104,7 +104,8 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
         !present.workers.contains(&member.contact())
             && own.other_runs(scope.run).next().is_none()
             && member.profile.memory <= own.profile.memory
-            && member.disk <= own.disk
+            // A worker that has spilled offers a little less than its empty twin.
+            && member.disk <= own.disk.saturating_add(own.disk / 8)
     };
     let others = others.filter(|member| member.contact() != own.contact() && !is_like_spare(member));
     let room = |member: &&Member| member.status.room + member.status.disk_room;
