@@ -8,7 +8,7 @@ import re
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -22,7 +22,7 @@ RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-CORES_EACH = 2
+CORES_EACH, CORES_EACH_TIMED = 2, 8
 LONGEST_SECONDS = 1000
 
 
@@ -32,7 +32,7 @@ def listed(file):
 
 
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/[a-z]*.py"))
-OPEN, LONG = listed("open.txt"), listed("long.txt")
+OPEN, LONG, TIMED = map(listed, ["open.txt", "long.txt", "timed.txt"])
 
 
 def run(name):
@@ -70,12 +70,23 @@ def needs_missing_history(name):
     return shallow.strip() == b"true" and re.search(r'"OLD"|"82c55b8"', (HERE / f"{name}.py").read_text())
 
 
+def pool_with(cores_each):
+    return ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // cores_each, 1))
+
+
 @pytest.fixture(scope="module")
 def outcomes(request):
     items = [item for item in request.session.items if item.originalname == "test_script"]
     names = [item.callspec.params["name"] for item in items]
-    with ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // CORES_EACH, 1)) as pool:
-        yield {name: pool.submit(run, name) for name in sorted(names, key=lambda name: name not in LONG)}
+    names.sort(key=lambda name: name not in LONG)
+    with pool_with(CORES_EACH) as pool, pool_with(CORES_EACH_TIMED) as last_pool:
+        first = {name: pool.submit(run, name) for name in names if name not in TIMED}
+
+        def run_last(name):
+            wait(first.values())
+            return run(name)
+
+        yield first | {name: last_pool.submit(run_last, name) for name in names if name in TIMED}
 
 
 @pytest.mark.parametrize("name", SCRIPTS)
@@ -92,4 +103,4 @@ def test_script(name, outcomes):
 
 
 def test_the_lists_name_only_scripts():
-    assert set(OPEN + LONG) <= set(SCRIPTS)
+    assert set(OPEN + LONG + TIMED) <= set(SCRIPTS)
