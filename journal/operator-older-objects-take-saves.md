@@ -12,7 +12,10 @@
 - **Cost of that:** One or two reads of an empty object for each put, of which the put waits for one, and a read of etcd every 2 s. A swap there and back within half a second and one put is not seen.
 - **While etcd was slow,** the fault came back. A model saw it when the script ran on an overloaded machine. A put that had missed the mark waited 3 s for a full look, which needs etcd, and then passed if none had ended. So "nobody answered" was taken for "all is well".
   Now a put counts only once the newest mark that the process knows of, or a later one, has been seen. The script has a third trial, with etcd paused, which lost input before the fix.
-  A first fix let the listing alone vouch, which took a stray mark for the newest; the proxy's script showed that on a busy machine. The full look is made too. A stray mark still passes if etcd falls silent at that very moment.
-  **Cost:** puts fail, and are tried again, while the store answers neither reads nor listings.
+  A first fix let the listing alone vouch, which took a stray mark for the newest; the proxy's script showed that on a busy machine. The full look is made too.
+  The third trial still lost output in one run of six. The first guess was a put that the newest drive vouched for once it was back, so a listing that lacks the mark now stops all puts until a full look passes. Then 4 of 14 runs failed.
+  The second guess was a stray mark, so a later mark now counts only if no earlier one is listed beside it. Then 1 in 6 failed again. Both rules are kept, though neither was seen to matter.
+  The objects' times then suggested that the listing hung on the older drive, and was answered by the newest. After a miss that etcd does not explain, it must now answer within 3 s. While etcd is silent, a swap there and back within about two seconds is not seen.
+  **Cost:** puts fail, and are tried again, while the store answers neither reads nor listings. With 3 s added to every S3 call of one process, the longest pause in saving went from 10 to 18 s to 21 to 30 s, in single runs.
 
 Expected to fail, for what is left: `operator/bucket_swapped_for_one_put_loses_an_object`.

@@ -38,6 +38,11 @@ def trial(damage):
                 tries.append(export(f"fresh{attempt}", "--offset", offset[1]))
             elif "without --offset first" in tries[-1].said:
                 tries.append(export("archive"))
+        # If the chapter was closed amid a round of the fork, the sinks have lost different bytes, and one offset can't do.
+        if any("may skip only what is lost" in it.said for it in tries):
+            for sink in sinks:
+                if offset := re.search(r"--offset (\d+)", export("archive", "--sink", sink).said):
+                    export(f"fresh_{sink}", "--sink", sink, "--offset", offset[1])
         print(f"damage: {damage}; of {before} bytes of objects, {held()} are left")
         for it in tries:
             print(f"  exit {it.returncode}: {it.said[:220]}")
