@@ -11,11 +11,11 @@
   A swap in the midst of a mark's own step gave the older objects that mark, and they then passed for good. The mark before must now be there too.
 - **Cost of that:** One or two reads of an empty object for each put, of which the put waits for one, and a read of etcd every 2 s. A swap there and back within half a second and one put is not seen.
 - **While etcd was slow,** the fault came back. A model saw it when the script ran on an overloaded machine. A put that had missed the mark waited 3 s for a full look, which needs etcd, and then passed if none had ended. So "nobody answered" was taken for "all is well".
-  Now a put counts only once the newest mark that the process knows of, or a later one, has been seen. The script has a third trial, with etcd paused, which lost input before the fix.
+  Now a put counts only once the newest mark that the process knows of, or a later one, has been seen. With etcd paused, `operator/older_objects_take_a_save_while_etcd_is_silent` lost acknowledged input before that.
   A first fix let the listing alone vouch, which took a stray mark for the newest; the proxy's script showed that on a busy machine. The full look is made too.
-  The third trial still lost output in one run of six. The first guess was a put that the newest drive vouched for once it was back, so a listing that lacks the mark now stops all puts until a full look passes. Then 4 of 14 runs failed.
-  The second guess was a stray mark, so a later mark now counts only if no earlier one is listed beside it. Then 1 in 6 failed again. Both rules are kept, though neither was seen to matter.
-  The objects' times then suggested that the listing hung on the older drive, and was answered by the newest. After a miss that etcd does not explain, it must now answer within 3 s. While etcd is silent, a swap there and back within about two seconds is not seen.
+  **Open:** it still loses one object of output in about one run of six, so it is expected to fail. Three more fixes were tried, and taken out again, since each still failed 8 to 29% of runs:
+  stopping all puts once a listing lacks the mark; letting a later mark count only with no earlier one beside it; and giving the listing 3 s after a miss.
+  The lost object is the first that the worker puts to the older drive. The guess that is left is that the read of the mark hangs there, and is answered by the newest. A bound on that read would fail every put on a slow store.
   **Cost:** puts fail, and are tried again, while the store answers neither reads nor listings. With 3 s added to every S3 call of one process, the longest pause in saving went from 10 to 18 s to 21 to 30 s, in single runs.
 
 Expected to fail, for what is left: `operator/bucket_swapped_for_one_put_loses_an_object`.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::marks::{Marks, Newest};
+use crate::marks::Marks;
 use crate::{Error, Result};
 
 /// Between marks, which cost the store a few calls each. A restore of etcd takes longer, so a process that has
@@ -104,13 +104,11 @@ impl Guard {
     /// Fails unless the objects are seen to be the newest. A look that does not end in time vouches for nothing.
     async fn vouch(self: &Arc<Self>, marks: &Marks) -> Result<()> {
         let start = Instant::now();
-        let patience = match marks.read_newest().await {
-            Newest::There => return Ok(()),
-            Newest::Overtaken => Duration::MAX,
-            // A listing that hangs on older objects could be answered by the newest, once they are back.
-            Newest::Missing => LOOKING_TIME,
-        };
-        let listed = marks.list_newest(patience).await;
+        if marks.is_newest_there().await {
+            return Ok(());
+        }
+        let listed = marks.list_newest().await;
+        // Only etcd can tell whether a later mark has strayed into older objects.
         self.await_look(start).await.and(listed)
     }
 

@@ -61,14 +61,6 @@ struct Known {
     sight: Sight,
 }
 
-pub enum Newest {
-    There,
-    /// Each mark that was missed had a successor in etcd by then.
-    Overtaken,
-    /// It proves nothing, since etcd may have been silent.
-    Missing,
-}
-
 /// etcd's count, and how many appends it had taken.
 type Sight = (u64, u64);
 
@@ -183,24 +175,17 @@ impl Marks {
         }
     }
 
-    /// Fails unless the objects list the newest mark that is known here, or only later ones. It does without etcd.
-    pub async fn list_newest(&self, patience: Duration) -> Result<()> {
+    /// Fails unless the objects list the newest mark that is known here, or a later one. It does without etcd.
+    pub async fn list_newest(&self) -> Result<()> {
         let least = self.known().newest;
-        let late = |_| Error::unavailable(self.objects.place(""), "the newest mark has not shown in time");
-        let names = timeout(patience, self.objects.list("")).await.map_err(late)??;
-        let counts = Vec::from_iter(names.iter().filter_map(|name| count_of(name)));
-        // Earlier marks go when it does. Beside one of those, a later mark has strayed into older objects.
-        if !counts.contains(&least) && counts.iter().min() < Some(&least) {
-            // No put is made from now on until a full look has passed, since the newest may be back before one is vouched for.
-            let (mut known, now) = (self.known(), Instant::now());
-            known.last_behind_at = Some(now);
-            known.behind_since.get_or_insert(now);
+        match self.objects.list("").await?.iter().any(|name| count_of(name) >= Some(least)) {
+            true => Ok(()),
+            false => Err(Error::unavailable(self.objects.place(""), OLDER)),
         }
-        self.recall()
     }
 
-    /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call.
-    pub async fn read_newest(&self) -> Newest {
+    /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call. False proves nothing.
+    pub async fn is_newest_there(&self) -> bool {
         let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
         for _ in 0..LOOKS {
             if must_ask {
@@ -209,14 +194,14 @@ impl Marks {
             }
             let newest = self.known().newest;
             if missed == Some(newest) {
-                return Newest::Missing;
+                break;
             } else if self.has(newest).await {
                 self.known().seen_at = Some(Instant::now());
-                return Newest::There;
+                return true;
             }
             (must_ask, missed) = (true, Some(newest));
         }
-        Newest::Overtaken
+        false
     }
 
     pub fn was_newest_just_seen(&self) -> bool {
