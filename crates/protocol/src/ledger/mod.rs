@@ -31,7 +31,7 @@ pub use self::tails::{FOLLOWING_SECONDS, Keep, Tail};
 use crate::plan::Contact;
 
 /// The version of the format of records, snapshots and chapters.
-pub const LEDGER_VERSION: u32 = 6;
+pub const LEDGER_VERSION: u32 = 7;
 
 const MOST_EMPTIED: usize = 32;
 
