@@ -149,7 +149,7 @@ at 2. A light checkpoint took 3.3 to 9.9 s here, with parts of 9 to 24 MB, so a 
 
 ### A second cluster
 
-The same shape, and slower: the bare program made 1.70. [Performance](../docs/performance.md#the-full-array) has the finished runs. This
+The same shape, and slower: the bare program made 1.70. [Another page](measurements/one-core-machines.md) has the finished runs. This
 time the release (82c55b8) ran beside the new build, at 0.66 against 0.71. So packing, gathering and slack bought little here, though the store's load fell.
 
 | guess | test | result |
