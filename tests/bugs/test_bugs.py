@@ -1,6 +1,6 @@
 """Runs the script of each bug that has been shown, side by side. KAHN names the binary.
 
-A script ends with `RIGHT` and exit 0, or `WRONG` and exit 1. Those in `open.txt` are expected to say `WRONG`.
+A script ends with `RIGHT` and exit 0, or `WRONG` and exit 1. Those in `open.txt` must say `WRONG`.
 """
 
 import os
@@ -8,10 +8,11 @@ import re
 import subprocess
 import sys
 import tempfile
-from concurrent.futures import ThreadPoolExecutor, wait
+from functools import partial
 from pathlib import Path
 
 import pytest
+from side_by_side import Plan, measure
 
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
@@ -22,7 +23,7 @@ RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-CORES_EACH, CORES_EACH_TIMED = 2, 8
+CORES_EACH, CORES_EACH_TIMED = 0.34, 8
 LONGEST_SECONDS = 1000
 
 
@@ -31,7 +32,7 @@ def listed(file):
     return [line for line in lines if line]
 
 
-SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("*/[a-z]*.py"))
+SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("[a-z]*/[a-z]*.py"))
 OPEN, LONG, TIMED = map(listed, ["open.txt", "long.txt", "timed.txt"])
 
 
@@ -53,16 +54,7 @@ def run(name):
             }
         )
         line = [*ISOLATE, *START, sys.executable, f"{name}.py"]
-        return subprocess.run(
-            line,
-            cwd=HERE,
-            env=environment,
-            timeout=LONGEST_SECONDS,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            errors="replace",
-        )
+        return measure(line, HERE, environment, LONGEST_SECONDS)
 
 
 def needs_missing_history(name):
@@ -70,37 +62,23 @@ def needs_missing_history(name):
     return shallow.strip() == b"true" and re.search(r'"OLD"|"82c55b8"', (HERE / f"{name}.py").read_text())
 
 
-def pool_with(cores_each):
-    return ThreadPoolExecutor(max(len(os.sched_getaffinity(0)) // cores_each, 1))
+def planned(name):
+    cores = CORES_EACH_TIMED if name in TIMED else CORES_EACH
+    plan = Plan(partial(run, name), cores, LONGEST_SECONDS * (name in LONG), is_apart=name in TIMED)
+    return pytest.param(name, marks=pytest.mark.program(plan=plan))
 
 
-@pytest.fixture(scope="module")
-def outcomes(request):
-    items = [item for item in request.session.items if item.originalname == "test_script"]
-    names = [item.callspec.params["name"] for item in items]
-    names.sort(key=lambda name: name not in LONG)
-    with pool_with(CORES_EACH) as pool, pool_with(CORES_EACH_TIMED) as last_pool:
-        first = {name: pool.submit(run, name) for name in names if name not in TIMED}
-
-        def run_last(name):
-            wait(first.values())
-            return run(name)
-
-        yield first | {name: last_pool.submit(run_last, name) for name in names if name in TIMED}
-
-
-@pytest.mark.parametrize("name", SCRIPTS)
-def test_script(name, outcomes):
-    done = outcomes[name].result()
-    print(done.stdout, done.stderr)
-    if done.returncode and needs_missing_history(name):
+@pytest.mark.parametrize("name", [planned(name) for name in SCRIPTS])
+def test_script(name, outcome):
+    if outcome.returncode and needs_missing_history(name):
         pytest.xfail("it builds an earlier release, which a shallow clone lacks")
     # One that crashes, or whose control fails, shows nothing.
-    if name in OPEN and done.returncode == 1 and re.search("^WRONG", done.stdout, re.MULTILINE):
+    if name in OPEN and outcome.returncode == 1 and re.search("^WRONG", outcome.stdout, re.MULTILINE):
         pytest.xfail("open")
-    assert done.returncode == 0
-    assert done.stdout.splitlines()[-1].startswith("RIGHT")
+    assert outcome.returncode == 0
+    assert outcome.stdout.splitlines()[-1].startswith("RIGHT")
+    assert name not in OPEN, "it says RIGHT: if the bug is fixed, take it out of open.txt"
 
 
 def test_the_lists_name_only_scripts():
-    assert set(OPEN + LONG + TIMED) <= set(SCRIPTS)
+    assert set(OPEN + TIMED) <= set(SCRIPTS)

@@ -1,12 +1,16 @@
 """Short runs of check.py. KAHN names the binary; etcd and minio come from PATH or from .ci/services."""
 
+import math
 import os
+import shutil
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+import tempfile
+from functools import partial
 from pathlib import Path
 
 import pytest
+from side_by_side import Plan, measure
 
 from historian.hosts import ISOLATE
 from historian.trials import TRIALS
@@ -32,11 +36,11 @@ NEED_LOOP_DEVICES = {
 }
 # These keep the machine or its disk busy. The others mostly wait for the clock, so a few of them run at once.
 ALONE = {"four_minio_on_disks", "wide_deadlocks_end_in_time", "wide_job_survives_faults"}
-CORES_EACH, MOST_AT_ONCE = 2, 4
+CORES_EACH = 2
 
 
-def check(name, folder):
-    """Returns what check.py said, and its exit code."""
+def check(name):
+    """Runs check.py, and keeps its record if it fails."""
     probe = subprocess.run([*ISOLATE, "true"], check=False, capture_output=True, text=True)
     if probe.returncode:
         pytest.skip(f"namespaces can't be made here: {probe.stderr}")
@@ -48,29 +52,24 @@ def check(name, folder):
         "KAHN": os.environ.get("KAHN", HERE / "../../target/release/kahn"),
         "PATH": f"{os.environ['PATH']}:{SERVICES.resolve()}/programs/bin",
     }
+    folder = tempfile.mkdtemp(prefix=f"history-{name}-")
     words = ["trial", folder, name]
     if name in RUNS:
         words = ["local", folder, *RUNS[name].split(), "--seconds", "40", "--rate", "200", "--workers", "4"]
     line = [sys.executable, HERE / "check.py", *words]
-    return subprocess.run(line, env=environment, check=False, timeout=300, capture_output=True, text=True)
+    outcome = measure(line, Path.cwd(), environment, 300)
+    if outcome.returncode == 0:
+        shutil.rmtree(folder, ignore_errors=True)
+    return outcome
 
 
-@pytest.fixture(scope="module")
-def checked(request, tmp_path_factory):
-    """The outcome of each check that was chosen, by name."""
-    names = [item.callspec.params["name"] for item in request.session.items if item.module is request.module]
-    at_once = min(max(len(os.sched_getaffinity(0)) // CORES_EACH, 1), MOST_AT_ONCE)
-    outcomes = {}
-    for alone in False, True:
-        with ThreadPoolExecutor(1 if alone else at_once) as pool:
-            for name in names:
-                if (name in ALONE) == alone:
-                    outcomes[name] = pool.submit(check, name, tmp_path_factory.mktemp(name))
-    return outcomes
+def planned(name):
+    plan = Plan(partial(check, name), math.inf if name in ALONE else CORES_EACH, is_apart=name in ALONE)
+    return pytest.param(name, marks=pytest.mark.program(plan=plan))
 
 
-@pytest.mark.parametrize("name", [*RUNS, *TRIALS])
-def test_promises_hold(name, checked):
-    done = checked[name].result()
-    print(done.stdout, done.stderr)
-    assert done.returncode == 0, f"see the verdicts, and the record in {done.args[3]}"
+@pytest.mark.parametrize("name", [planned(name) for name in [*RUNS, *TRIALS]])
+def test_promises_hold(name, outcome):
+    assert outcome.returncode == 0, (
+        f"see the verdicts, and the record in {tempfile.gettempdir()}/history-{name}-*"
+    )

@@ -23,8 +23,8 @@ def kahn() -> Path:
 
 @pytest.fixture(scope="session")
 def recording_tool() -> Path:
-    """The `recording` example of kahn-recordings, freshly built."""
-    build = ["cargo", "build", "-p", "kahn-recordings", "--example", "recording", "--message-format=json"]
+    """The `recording` example of kahn-recordings, freshly built, with the features that `cargo test --workspace` gives it."""
+    build = ["cargo", "build", "--workspace", "--example", "recording", "--message-format=json"]
     messages = subprocess.run(build, cwd=REPOSITORY, check=True, stdout=subprocess.PIPE).stdout.splitlines()
     (path,) = filter(None, (json.loads(message).get("executable") for message in messages))
     return Path(path)

@@ -1,24 +1,28 @@
 """Builds a user's own binary against the repository at $KAHN_SOURCE (default: this one), or against a release in its history.
 
-A build takes minutes. If $KAHN_BUILDS names a folder, they are kept there for the next time. Run by itself, this
-file builds what they all need there, which takes the network."""
+A first build takes minutes, so they are kept in $KAHN_BUILDS (default: target/own-builds). Run by itself, this file builds
+what all the scripts need, which takes the network. For that, it runs each script that imports `build` or `binaries` as far
+as its first call of one. So a script asks for all its binaries at once, and before it starts anything."""
 
 import fcntl
+import hashlib
 import os
+import re
 import shutil
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from types import SimpleNamespace
 
 SOURCE = Path(os.environ.get("KAHN_SOURCE") or Path(__file__).resolve().parents[3]).resolve()
+BUILDS = Path(os.environ.get("KAHN_BUILDS", SOURCE / "target/own-builds")).resolve()
 MANIFEST = """
 [package]
 name = "own"
 edition = "2024"
 
 [dependencies]
-kahn = {{ path = "{source}/crates/kahn" }}
+kahn = {{ path = "{source}/crates/kahn", default-features = {radio} }}
 schemars = "1"
 serde = {{ version = "1", features = ["derive"] }}
 
@@ -29,14 +33,10 @@ debug = false
 """
 
 
-def builds_of(site):
-    return Path(os.environ.get("KAHN_BUILDS", site.dir))
-
-
-def source_of(builds, release):
+def source_of(release):
     if not release:
         return SOURCE
-    folder = builds / f"source-{release}"
+    folder = BUILDS / f"source-{release}"
     if not folder.exists():
         files = subprocess.run(["git", "archive", release], cwd=SOURCE, capture_output=True, check=True)
         folder.mkdir(parents=True)
@@ -44,37 +44,59 @@ def source_of(builds, release):
     return folder
 
 
+def binaries(*mains, radio=True):
+    """Each is the text of a src/main.rs, or that and a release."""
+    pairs = [(main, None) if isinstance(main, str) else main for main in mains]
+    paths = [str(compiled(*pair, radio)) for pair in pairs]
+    if "KAHN_BUILD_ONLY" in os.environ:
+        sys.exit()
+    return paths
+
+
 def build(site, name, main, release=None):
-    """`main` is the text of src/main.rs."""
-    builds = builds_of(site)
-    crate = builds / f"crate-{release or 'now'}"
-    (crate / "src").mkdir(parents=True, exist_ok=True)
+    """One binary, in the site's folder."""
+    return shutil.copy(*binaries((main, release)), site.dir / name)
+
+
+def compiled(main, release=None, radio=True):
+    crate = BUILDS / f"crate-{release or 'now'}"
+    binary = (
+        BUILDS / "binaries" / hashlib.sha256(f"{release} {radio} {main}".encode()).hexdigest()[:16] / "own"
+    )
+    for folder in crate / "src", binary.parent:
+        folder.mkdir(parents=True, exist_ok=True)
     with open(crate / "turn", "w") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
-        return shutil.copy(compiled(crate, source_of(builds, release), main), site.dir / name)
+        source = source_of(release)
+        changed = max(path.stat().st_mtime for path in [*source.glob("Cargo.*"), *source.glob("crates/**/*")])
+        if not binary.exists() or binary.stat().st_mtime < changed:
+            (crate / "src/main.rs").write_text(main)
+            (crate / "Cargo.toml").write_text(MANIFEST.format(source=source, radio=str(radio).lower()))
+            shutil.copy(source / "Cargo.lock", crate)
+            subprocess.run(["cargo", "build", "--quiet", "--target-dir", "target"], cwd=crate, check=True)
+            subprocess.run(["strip", "-o", binary, crate / "target/debug/own"], check=True)
+    return binary
 
 
-def compiled(crate, source, main):
-    (crate / "src/main.rs").write_text(main)
-    (crate / "Cargo.toml").write_text(MANIFEST.format(source=source))
-    shutil.copy(source / "Cargo.lock", crate)
-    subprocess.run(["cargo", "build", "--quiet", "--target-dir", "target"], cwd=crate, check=True)
-    return crate / "target/debug/own"
-
-
-def build_release(builds, release):
+def build_release(release):
     """The binary of a release is then in `source-RELEASE/target/quick`."""
     line = ["cargo", "build", "--quiet", "--profile", "quick", "--bin", "kahn", "--target-dir", "target"]
-    subprocess.run(line, cwd=source_of(builds, release), check=True)
+    subprocess.run(line, cwd=source_of(release), check=True)
+
+
+def build_for_scripts():
+    for script in Path(__file__).resolve().parents[1].glob("[a-z]*/[a-z]*.py"):
+        if re.search(r"own_kinds import .*\b(build|binaries)\b", script.read_text()):
+            # One that fails here fails again as a test.
+            subprocess.run([sys.executable, script], env=os.environ | {"KAHN": "", "KAHN_BUILD_ONLY": "1"})
 
 
 if __name__ == "__main__":
-    site = SimpleNamespace(dir=Path(os.environ["KAHN_BUILDS"]))
     shallow = subprocess.check_output(["git", "rev-parse", "--is-shallow-repository"], cwd=SOURCE)
     with ThreadPoolExecutor() as pool:
-        builds = [pool.submit(build, site, "now", "fn main() {}")]
+        builds = [pool.submit(build_for_scripts), pool.submit(compiled, "fn main() {}")]
         if shallow.strip() == b"false":
-            builds.append(pool.submit(build, site, "earlier", "fn main() {}", "82c55b8"))
-            builds.append(pool.submit(build_release, site.dir, "df82f81"))
+            builds.append(pool.submit(compiled, "fn main() {}", "82c55b8"))
+            builds.append(pool.submit(build_release, "df82f81"))
     for done in builds:
         done.result()

@@ -5,7 +5,7 @@ Right: the job ends with the right output, or the new build is refused. It build
 import struct
 
 from _operators import Site, until, verdict
-from _own_kinds import build
+from _own_kinds import binaries
 
 TOKENS = 2000
 MAIN = """
@@ -87,9 +87,9 @@ def trial(site, store, old, new):
 
 
 with Site() as site:
-    usual, roomier, turned, narrow = (
-        build(site, f"sort-{first}-{largest}", MAIN.replace("FIRST", first).replace("LARGEST", largest))
-        for first, largest in [("0", "16"), ("0", "24"), ("1", "16"), ("0", "8")]
+    declared = [("0", "16"), ("0", "24"), ("1", "16"), ("0", "8")]
+    usual, roomier, turned, narrow = binaries(
+        *(MAIN.replace("FIRST", first).replace("LARGEST", largest) for first, largest in declared)
     )
     assert not trial(site, "control", usual, roomier)
     wrong = [trial(site, "order", usual, turned), trial(site, "size", narrow, usual)]

@@ -6,7 +6,7 @@ import itertools
 import struct
 
 from _operators import Site, until, verdict
-from _own_kinds import build
+from _own_kinds import binaries
 
 RECORDS, FIRST = 4000, 1000
 MAIN = """
@@ -66,10 +66,7 @@ def trial(site, store, old, new):
 
 
 with Site() as site:
-    one, same, two = (
-        build(site, name, MAIN.replace("NUMBER", number))
-        for name, number in [("one", "1"), ("same", "2 - 1"), ("two", "2")]
-    )
+    one, same, two = binaries(*(MAIN.replace("NUMBER", number) for number in ["1", "2 - 1", "2"]))
     assert not trial(site, "control", one, same)
     wrong = [trial(site, "larger", one, two), trial(site, "smaller", two, one)]
 verdict("; ".join(filter(None, wrong)), "every acknowledged record was saved once")

@@ -6,7 +6,7 @@ import itertools
 import struct
 
 from _operators import Site, until, verdict
-from _own_kinds import build
+from _own_kinds import binaries
 
 TOKENS = 2000
 MAIN = """
@@ -92,7 +92,7 @@ def trial(site, store, old, new):
 
 with Site() as site:
     ports = {"old": '["even", "odd"]', "last": '["even", "odd", "all"]', "first": '["all", "even", "odd"]'}
-    old, last, first = (build(site, name, MAIN.replace("PORTS", text)) for name, text in ports.items())
+    old, last, first = binaries(*(MAIN.replace("PORTS", text) for text in ports.values()))
     assert not trial(site, "control", old, last)
     wrong = trial(site, "store", old, first)
 verdict(wrong, "each reader kept its own port's tokens")

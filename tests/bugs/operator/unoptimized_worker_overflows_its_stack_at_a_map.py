@@ -4,17 +4,17 @@ Right: they stay up, and save a live night."""
 import sys
 import time
 from pathlib import Path
-from types import SimpleNamespace
 
-from _own_kinds import build
+from _own_kinds import binaries
 
 sys.path.append(str(Path(__file__).parents[1] / "live"))
 import _live
 
 MAIN = "fn main() -> std::process::ExitCode { kahn::main(kahn::registry()) }"
 
+(unoptimized,) = binaries(MAIN)
 with _live.Cluster(3, etcd=True, start=False) as cluster:
-    _live.KAHN = build(SimpleNamespace(dir=cluster.folder), "unoptimized", MAIN)
+    _live.KAHN = unoptimized
     cluster.start(0, 1, 2)
     cluster.await_workers(3)
     cluster.antennas(cluster.map({0: [0, 1, 2]}))

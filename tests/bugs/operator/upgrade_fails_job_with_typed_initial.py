@@ -5,7 +5,7 @@ It builds two binaries."""
 import struct
 
 from _operators import Site, until, verdict
-from _own_kinds import SOURCE, build
+from _own_kinds import SOURCE, binaries
 
 RELEASE, TOKENS = "82c55b8", 2000
 
@@ -42,7 +42,7 @@ def trial(site, store, old, new, first):
 
 with Site() as site:
     main = (SOURCE / "examples/smooth/src/main.rs").read_text()
-    old, new = build(site, "old", main, RELEASE), build(site, "new", main)
+    old, new = binaries((main, RELEASE), main)
     assert not trial(site, "control", old, new, 0.0)
     wrong = trial(site, "store", old, new, 1.0)
 verdict(wrong, "the job went on after the upgrade")

@@ -5,7 +5,7 @@ Right: both jobs finish with a true copy of their file. It builds two binaries."
 import time
 
 from _operators import Site, until, verdict
-from _own_kinds import build, builds_of, source_of
+from _own_kinds import binaries, source_of
 
 RELEASE = "82c55b8"
 TEXT = b"".join(b"line %d\r\n" % number for number in range(300_000))
@@ -43,8 +43,8 @@ def trial(site, store, old, new, with_plain):
 
 with Site() as site:
     (site.dir / "server.log").write_bytes(TEXT)
-    main = (source_of(builds_of(site), RELEASE) / "examples/logs/src/main.rs").read_text()
-    old, new = build(site, "old", main, RELEASE), build(site, "new", main)
+    main = (source_of(RELEASE) / "examples/logs/src/main.rs").read_text()
+    old, new = binaries((main, RELEASE), main)
     assert not trial(site, "control", old, new, False)
     wrong = trial(site, "store", old, new, True)
 verdict(wrong, "both jobs went on with their own kinds")

@@ -6,7 +6,7 @@ import json
 import struct
 
 from _operators import Site, until, verdict
-from _own_kinds import build
+from _own_kinds import binaries
 
 TOKENS = 3000
 MAIN = """
@@ -76,7 +76,7 @@ def trial(site, store, binary, how):
 
 
 with Site() as site:
-    assert not trial(site, "control", build(site, "apart", MAIN.replace("NAME_OF_KIND", "add_real")), "drain")
-    own = build(site, "namesake", MAIN.replace("NAME_OF_KIND", "add"))
+    apart, own = binaries(*(MAIN.replace("NAME_OF_KIND", name) for name in ["add_real", "add"]))
+    assert not trial(site, "control", apart, "drain")
     wrong = [trial(site, how, own, how) for how in ("drain", "kill")]
 verdict("; ".join(filter(None, wrong)), "only built-in code ran the job")

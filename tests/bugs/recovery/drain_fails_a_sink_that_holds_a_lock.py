@@ -1,33 +1,17 @@
 """A user's sink holds a lock on its file, as an embedded database does, and takes 100 ms for each row. Its worker is drained, with
 no fault. The new run starts the sink before the old one has let go. Right: the job moves and goes on, as it does in the control,
-where the worker is frozen and later killed.
+where the worker is frozen and later killed. It builds a binary."""
 
-It builds a user's binary against $KAHN_SOURCE (default: this repository), which takes minutes. $KAHN_BUILDS names a folder to keep it in."""
-
-import os
-import shutil
 import signal
-import subprocess
-import tempfile
+import sys
 from pathlib import Path
 
 import _history
 from _moves import *
 
-SOURCE = Path(os.environ.get("KAHN_SOURCE") or Path(__file__).resolve().parents[3]).resolve()
-MANIFEST = f"""
-[package]
-name = "locking"
-version = "0.1.0"
-edition = "2024"
+sys.path.append(str(Path(__file__).parents[1] / "operator"))
+from _own_kinds import binaries
 
-[dependencies]
-kahn = {{ path = "{SOURCE}/crates/kahn", default-features = false }}
-schemars = "1"
-serde = {{ version = "1", features = ["derive"] }}
-
-[workspace]
-"""
 MAIN = """
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -91,15 +75,6 @@ fn main() -> std::process::ExitCode {
 """
 
 
-def build(crate):
-    (crate / "src").mkdir(parents=True, exist_ok=True)
-    (crate / "src/main.rs").write_text(MAIN)
-    (crate / "Cargo.toml").write_text(MANIFEST)
-    shutil.copy(SOURCE / "Cargo.lock", crate)
-    subprocess.run(["cargo", "build", "--quiet", "--target-dir", "target"], cwd=crate, check=True)
-    return str(crate / "target/debug/locking")
-
-
 def trial(how):
     with Cluster() as cluster:
         for _ in range(3):
@@ -125,8 +100,7 @@ def trial(how):
         return table.stat().st_size > size
 
 
-with tempfile.TemporaryDirectory() as scratch:
-    _history.KAHN = build(Path(os.environ.get("KAHN_BUILDS", scratch), "lock"))
-    assert trial("frozen"), "the control fails too"
-    is_well = all(trial("drained") for _ in range(4))
+(_history.KAHN,) = binaries(MAIN, radio=False)
+assert trial("frozen"), "the control fails too"
+is_well = all(trial("drained") for _ in range(4))
 verdict(not is_well and "a drain failed the job, since two of its runs had the sink open", "the job moved")
