@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kahn_network::{ChannelSpec, Graph, GraphChannel, GraphProcess, Network, ProcessSpec};
 use kahn_process::Registry;
-use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission};
+use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission, changed_kinds};
 
-use crate::earlier::{is_earlier_form, spell_as};
 use crate::{Client, bad_input};
 
 impl Client {
@@ -94,19 +95,14 @@ impl Client {
         // It changes no output, and the job keeps its own.
         new.lockstep = old.lockstep;
         spell_as(&old, &mut new, registry);
-        let is_earlier = is_earlier_form(&old, &job.submission.kinds, &new);
-        let own_graph = is_earlier.then(|| job.submission.resolve(&old, registry)).transpose()?;
-        let graph = own_graph.as_ref().unwrap_or(graph);
         // Earlier builds stored paths as they were given.
-        let conflict = if old != new && old != *as_given && !is_earlier {
+        let conflict = if old != new && old != *as_given {
             Some(format!("a different network: {}", difference(&old, &new)))
         } else {
-            let mut kinds = submission.kinds.iter().filter(|_| !job.state.is_final());
-            let changed = kinds.find(|&(kind, version)| {
-                job.submission.kinds.get(kind).is_some_and(|own| own != version)
-                    && job.submission.stand_in(kind, registry).is_none()
-            });
-            changed.map(|(kind, _)| format!("another version of the kind `{kind}`"))
+            let changed = changed_kinds(&job.submission.kinds, |kind| submission.kinds.get(kind).copied());
+            changed
+                .filter(|_| !job.state.is_final())
+                .map(|it| format!("another version of its kinds: this build has {it}"))
         };
         if let Some(conflict) = conflict {
             return Err(bad_input(format!(
@@ -249,6 +245,19 @@ fn difference(old: &Network, new: &Network) -> String {
         (Some((name, change)), _) => format!("process `{name}` {change}"),
         (_, Some((from, change))) => format!("the channel from `{from}` {change}"),
         _ => "the default capacity has changed".into(),
+    }
+}
+
+/// Gives each process that is unchanged the very parameters that it was stored with.
+pub(crate) fn spell_as(old: &Network, new: &mut Network, registry: &Registry) {
+    let stored: HashMap<_, _> = old.processes.iter().map(|it| ((&it.name, &it.kind), &it.params)).collect();
+    for process in &mut new.processes {
+        if let Some(&params) = stored.get(&(&process.name, &process.kind))
+            && *params != process.params
+            && registry.is_alike(&process.kind, params, &process.params)
+        {
+            process.params = params.clone();
+        }
     }
 }
 

@@ -16,7 +16,6 @@ use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version};
 use tokio::time::timeout;
 
-use crate::earlier::in_form_of;
 use crate::{Client, bad_input};
 
 const READS_AT_ONCE: usize = 64;
@@ -50,9 +49,8 @@ impl Client {
         let kept = earlier.processes.iter().filter(|process| !is_afresh(&process.name));
         let mut network = network.with_file_sums(kept, registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
-        let network = in_form_of(&earlier, &job.submission.kinds, &network).unwrap_or(network);
         let (old, json) = (&job.submission, Bytes::from(network.to_json()));
-        let graph = old.with_stand_ins(&network, registry).resolve(registry).map_err(bad_input)?;
+        let graph = network.resolve(registry).map_err(bad_input)?;
         let folder = format!("{}/mends/{:016x}", old.folder, fastrand::u64(..));
         let mut new = Submission::new(folder, &network, &json, &graph, registry);
         if (old.network.crc, &old.kinds, &old.code) == (new.network.crc, &new.kinds, &new.code)
@@ -78,7 +76,6 @@ impl Client {
 
     async fn graph(&self, job: &Job, registry: &Registry) -> Result<Graph> {
         if let Some(mut graph) = self.stored_graph(job).await? {
-            job.submission.use_stand_ins(&mut graph, registry);
             // Earlier releases stored no types.
             if graph.channels.iter().all(|channel| channel.element.is_none())
                 && let Ok(again) = job.submission.resolve(&self.network(job).await?, registry)

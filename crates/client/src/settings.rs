@@ -21,7 +21,7 @@ impl Client {
             return Err(bad_input(format!("job `{name}` was submitted by a kahn without `set`")));
         }
         let network = self.network(self.job(name)?).await?;
-        let graph = submission.with_stand_ins(&network, registry).resolve(registry).map_err(bad_input)?;
+        let graph = network.resolve(registry).map_err(bad_input)?;
         let first = std::sync::atomic::AtomicUsize::new(0);
         self.change_job(name, |job| {
             if job.state.is_final() {

@@ -9,7 +9,7 @@ fn main() -> Result<()> {
     let registry = kahn_kinds::registry();
     let arguments: Vec<String> = std::env::args().skip(1).collect();
     match arguments.iter().map(String::as_str).collect::<Vec<_>>()[..] {
-        ["kinds"] => registry.current().for_each(|entry| println!("{}", catalog::describe(entry))),
+        ["kinds"] => registry.iter().for_each(|entry| println!("{}", catalog::describe(entry))),
         ["schema"] => println!("{:#}", catalog::json_schema(&registry)),
         ["json", file] => println!("{}", Network::load(file, &registry)?.to_json()),
         ["dot", file] => {

@@ -12,7 +12,7 @@ use crate::resolve::ports::Side;
 pub fn json_schema(registry: &Registry) -> Value {
     let mut generator = schema_generator();
     let (mut plain_rules, mut template_rules, mut kinds) = (Vec::new(), Vec::new(), Vec::new());
-    for entry in registry.current() {
+    for entry in registry.iter() {
         let mut schema = (entry.schema)(&mut generator).to_value();
         kinds.push(
             json!({ "const": entry.name, "description": schema["description"].as_str().unwrap_or("") }),
@@ -48,11 +48,11 @@ pub fn json_schema(registry: &Registry) -> Value {
 
 /// Every kind's name and the first paragraph of its documentation, one to a line.
 pub fn summary(registry: &Registry) -> String {
-    let width = registry.current().map(|entry| entry.name.len()).max().unwrap_or(0);
+    let width = registry.iter().map(|entry| entry.name.len()).max().unwrap_or(0);
     let line = |entry: &KindEntry| {
         format!("{:width$}  {}\n", entry.name, paragraphs(&inline_schema(entry)).next().unwrap_or_default())
     };
-    registry.current().map(line).collect()
+    registry.iter().map(line).collect()
 }
 
 /// One kind's documentation, ports and parameters.

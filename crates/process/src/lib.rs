@@ -43,7 +43,6 @@ mod buffer;
 mod codec;
 mod damage;
 mod declaration;
-pub mod earlier;
 pub mod engine;
 mod file_sum;
 mod fingerprint;

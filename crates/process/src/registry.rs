@@ -230,11 +230,6 @@ impl Registry {
         self.kinds.get(name)
     }
 
-    /// Every kind that is for new networks, in order of name.
-    pub fn current(&self) -> impl Iterator<Item = &KindEntry> {
-        self.iter().filter(|kind| !crate::earlier::stands_in(kind.name))
-    }
-
     /// Every kind, in order of name.
     pub fn iter(&self) -> impl Iterator<Item = &KindEntry> {
         self.kinds.values()

@@ -32,7 +32,6 @@ mod yardstick;
 pub use antenna::rfi_filter::Flagging;
 pub use band::{Band, Sideband};
 use kahn_dsp::{Ci8, Isa};
-use kahn_process::earlier::Earlier;
 use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
 pub use observation::{
@@ -68,16 +67,6 @@ pub fn register(registry: &mut Registry) {
         .add::<search::sifter::Sifter>()
         .add::<Instrument>()
         .add_view::<Instrument>();
-    registry
-        .add::<Earlier<antenna::earlier::Aligner1>>()
-        .add::<Earlier<antenna::earlier::Channelizer2>>()
-        .add::<Earlier<antenna::earlier::RfiFilter2>>()
-        .add::<antenna::earlier::WeightMask1>()
-        .add::<Earlier<channel::earlier::GainTable2>>()
-        .add::<Earlier<channel::earlier::GainTable3>>()
-        .add::<Earlier<channel::earlier::Solver2>>()
-        .add::<Earlier<channel::earlier::Solver4>>()
-        .add::<Earlier<search::sifter::Sifter2>>();
     yardstick::register(registry);
 }
 

@@ -29,7 +29,6 @@ pub mod vdif;
 mod writer;
 
 pub use faults::Faults;
-use kahn_process::earlier::{Earlier, Version};
 use kahn_process::{Environment, Kind, Registry};
 use kahn_vdif::packing;
 pub use kahn_vdif::{Maker, REAL_MARGIN, SAMPLE_RATE, Sample, Sideband, real_to_complex};
@@ -44,5 +43,4 @@ pub const BLOCK_SAMPLES: usize = 262_144;
 /// Adds the `recording` kind. It opens a worker's files, so only a worker that allows programs has it.
 pub fn register(registry: &mut Registry) {
     registry.add::<Recording>().add_environment(Environment::plain(Recording::NAME));
-    registry.add::<Earlier<recording::Second>>().add_environment(Environment::plain(recording::Second::NAME));
 }

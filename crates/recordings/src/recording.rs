@@ -8,15 +8,13 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use kahn_process::Damage;
-use kahn_process::earlier::Version;
 use kahn_process::prelude::*;
 use kahn_process::{FileGuard, FileSum, Params};
 use serde_json::Value;
 
 use crate::reader::{BUFFER_BYTES, attempt};
 use crate::reads::{self, Spans};
-use crate::vdif::Cursor;
-use crate::{BLOCK_SAMPLES, Faults, Player, Position, Progress, Reader, Sample, Selection};
+use crate::{BLOCK_SAMPLES, Faults, Player, Progress, Reader, Sample, Selection};
 
 const SAMPLES: Out<Sample> = Out::new(0, "samples");
 
@@ -297,26 +295,5 @@ impl Kind for Recording {
 
     fn is_cheap_to_save(&self, state: &Playing) -> bool {
         self.checkpoint_blocks.is_none_or(|blocks| state.blocks() % blocks == 0)
-    }
-}
-
-/// Version 2, whose cursor knew of no mistimed frames. It played an undamaged file as this one does.
-pub(crate) struct Second;
-
-/// A position's sample, its cursor's four numbers, and its faults.
-type SecondPosition = (u64, (u64, u64, i64, u64), Faults);
-
-impl Version for Second {
-    type Kind = Recording;
-    const NAME: &str = "recording@2";
-    const DIFFERS: bool = false;
-    type Stored = ((u64, SecondPosition, Vec<i8>), Option<u32>, u64);
-    type Rest = ();
-
-    fn convert(((played, position, margins), checksum, reported): Self::Stored) -> (Playing, ()) {
-        let (sample, (offset, last_end, next_slot, misplaced_end), faults) = position;
-        let cursor = Cursor { offset, last_end, next_slot, misplaced_end, ..Cursor::default() };
-        let progress = Progress { played, position: Position { sample, cursor, faults }, margins };
-        (Playing { progress, checksum, reported }, ())
     }
 }

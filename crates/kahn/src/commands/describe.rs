@@ -46,7 +46,7 @@ impl Kinds {
     pub fn run(self, registry: &Registry) -> Result<()> {
         let Some(name) = self.kind else { return print(catalog::summary(registry)) };
         let entry = registry.get(&name).ok_or_else(|| {
-            let hint = did_you_mean(&name, registry.current().map(|entry| entry.name));
+            let hint = did_you_mean(&name, registry.iter().map(|entry| entry.name));
             bad_input(format!("there is no kind `{name}`; {hint}"))
         })?;
         print(catalog::describe(entry))

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use kahn_client::{Durability, SinkFiles, as_run_with, bad_input};
+use kahn_client::ledger::changed_kinds;
+use kahn_client::{Durability, SinkFiles, bad_input};
 use kahn_network::{NamedFiles, Network, reference};
 use kahn_process::{Registry, Role};
 
@@ -66,7 +67,12 @@ pub fn export_meaning(
     (stops, status): (&BTreeMap<String, u64>, &Logged),
     directory: &Path,
 ) -> Result<Exit> {
-    let graph = &as_run_with(network, &status.kinds, registry).resolve(registry).map_err(bad_input)?;
+    if let Some(changed) = changed_kinds(&status.kinds, |kind| Some(registry.get(kind)?.version)) {
+        return Err(bad_input(format!(
+            "this build cannot repeat that job, since it has {changed}\nuse the build that ran it"
+        )));
+    }
+    let graph = &network.resolve(registry).map_err(bad_input)?;
     let logged = (stops, &status.changes[..]);
     let mut live = graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }));
     if let Some(name) = live.find(|source| !feeds.contains_key(&source.name)).map(|source| &source.name) {

@@ -51,12 +51,13 @@ impl Stop {
         self.end_silent_streams(&client, &shortfalls).await?;
         loop {
             let job = client.job(name)?;
-            // No worker of this release has an earlier version of a kind, unless another stands in for it.
+            // No worker of this release has an earlier version of a kind.
             let is_outdated = job.state != JobState::Running
-                && job.submission.kinds.iter().any(|(kind, &old)| {
-                    registry.get(kind).is_some_and(|it| it.version > old)
-                        && job.submission.stand_in(kind, registry).is_none()
-                });
+                && job
+                    .submission
+                    .kinds
+                    .iter()
+                    .any(|(kind, &old)| registry.get(kind).is_some_and(|it| it.version > old));
             let can_run = !job.state.has_stopped() && !is_outdated && client.has_leader().await?;
             let status = client.status(name)?;
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {

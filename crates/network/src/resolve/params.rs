@@ -42,7 +42,7 @@ impl<'a> Declarer<'a> {
         connected: PortCounts,
     ) -> Result<Declaration, Mistake> {
         let Some(entry) = self.registry.get(kind) else {
-            let fix = did_you_mean(kind, self.registry.current().map(|entry| entry.name));
+            let fix = did_you_mean(kind, self.registry.iter().map(|entry| entry.name));
             return Err((Some("kind".into()), format!("unknown kind `{kind}`; {fix}")));
         };
         let shape = self.shapes.entry(entry.name).or_insert_with(|| Shape::of_kind(entry));

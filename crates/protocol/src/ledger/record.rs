@@ -1,6 +1,5 @@
 //! The records of the log.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -9,7 +8,7 @@ use bytes::Bytes;
 use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::{Graph, Network, ProcessId};
 use kahn_process::engine::Ending;
-use kahn_process::{KindEntry, Registry, Role, earlier};
+use kahn_process::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
 pub use super::job::given_up::{Dependence, GivenUp, GivenUpChange, Stretches, extract};
@@ -225,6 +224,18 @@ pub struct Submission {
     pub leftovers: BTreeMap<String, super::Leftovers>,
 }
 
+/// Names those of a job's kinds of which a build has another version, if there are any.
+pub fn changed_kinds(
+    kinds: &BTreeMap<String, u32>,
+    version_of: impl Fn(&str) -> Option<u32>,
+) -> Option<String> {
+    let changed = Vec::from_iter(kinds.iter().filter_map(|(kind, version)| {
+        let own = version_of(kind).filter(|own| own != version)?;
+        Some(format!("version {own} of the kind `{kind}`, not {version}"))
+    }));
+    (!changed.is_empty()).then(|| changed.join(", and "))
+}
+
 impl Submission {
     /// Describes a network whose canonical form, `json`, is or will be the object `FOLDER/network`.
     pub fn new(folder: String, network: &Network, json: &[u8], graph: &Graph, registry: &Registry) -> Self {
@@ -233,16 +244,12 @@ impl Submission {
             wanted.map(|(id, process)| (id, process.name.clone())).collect()
         };
         let kinds = graph.processes.iter().filter_map(|process| registry.get(&process.kind));
-        let kinds: BTreeMap<_, _> = kinds.map(|kind| (kind.name, kind)).collect();
-        let version = |kind: &&KindEntry| {
-            let (name, version) = earlier::stood_in_for(kind.name).unwrap_or((kind.name, kind.version));
-            (name.to_owned(), version)
-        };
+        let kinds: BTreeMap<_, _> = kinds.map(|kind| (kind.name, kind.version)).collect();
         Self {
             network: Extent::whole(format!("{folder}/network"), json),
             graph: None,
             folder,
-            kinds: kinds.values().map(version).collect(),
+            kinds: kinds.into_iter().map(|(name, version)| (name.to_owned(), version)).collect(),
             code: graph.processes.iter().flat_map(|it| registry.code_for(&it.kind, &it.params)).collect(),
             sinks: having(|role| role == Role::Sink),
             tails: graph
@@ -268,42 +275,11 @@ impl Submission {
 
     /// Works out the graph of its network again, by the rules under which it was submitted.
     pub fn resolve(&self, network: &Network, registry: &Registry) -> Result<Graph> {
-        let network = self.with_stand_ins(network, registry);
         Ok(if self.graph.is_some() {
             network.resolve(registry)
         } else {
             network.resolve_first_format(registry)
         }?)
-    }
-
-    /// The kind that stands in for one of its own in this build, if that has a later version.
-    pub fn stand_in<'a>(&self, kind: &str, registry: &'a Registry) -> Option<&'a KindEntry> {
-        earlier::stand_in(kind, *self.kinds.get(kind)?, registry)
-    }
-
-    /// A network with those kinds.
-    pub fn with_stand_ins<'a>(&self, network: &'a Network, registry: &Registry) -> Cow<'a, Network> {
-        let mut network = Cow::Borrowed(network);
-        for (kind, own) in self.kinds.keys().filter_map(|kind| Some((kind, self.stand_in(kind, registry)?))) {
-            let old = network.to_mut().processes.iter_mut().filter(|process| process.kind == *kind);
-            old.for_each(|process| process.kind = own.name.into());
-        }
-        network
-    }
-
-    /// Gives its stored graph those kinds, and room for their states.
-    pub fn use_stand_ins(&self, graph: &mut Graph, registry: &Registry) {
-        for process in &mut graph.processes {
-            let Some(kind) = self.stand_in(&process.kind, registry) else { continue };
-            process.kind = kind.name.into();
-            // A source's declaration may read its file, which a leader must not wait for.
-            if !process.inputs.is_empty()
-                && let Ok(declared) = (kind.declare)(&process.params, process.port_counts())
-            {
-                process.state_bytes = process.state_bytes.max(declared.state_bytes as u64);
-                process.scratch_bytes = process.scratch_bytes.max(declared.scratch_bytes as u64);
-            }
-        }
     }
 
     /// What keeps a build from running it, given the build's version of each kind and its fingerprints.
@@ -312,11 +288,10 @@ impl Submission {
         version_of: impl Fn(&str) -> Option<u32>,
         code: &BTreeMap<String, u64>,
     ) -> Option<String> {
-        let of_kinds = self.kinds.iter().find_map(|(kind, &version)| match version_of(kind) {
-            None => Some(format!("lacks the kind `{kind}`")),
-            Some(own) if own == version || version_of(&earlier::name(kind, version)).is_some() => None,
-            Some(own) => Some(format!("has version {own} of the kind `{kind}`, not {version}")),
-        });
+        let of_kinds = match self.kinds.keys().find(|kind| version_of(kind).is_none()) {
+            Some(kind) => Some(format!("lacks the kind `{kind}`")),
+            None => changed_kinds(&self.kinds, version_of).map(|changed| format!("has {changed}")),
+        };
         self.unmet_need(code)
             .map(|need| format!("lacks {need}"))
             .or(of_kinds)

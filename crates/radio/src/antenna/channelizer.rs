@@ -49,46 +49,6 @@ fn has_gap(samples: &[Ci8]) -> bool {
     })
 }
 
-impl Channelizer {
-    /// `is_gap` is told the samples, and whether they are the night's first.
-    pub(crate) fn split(
-        &self,
-        History(history): &mut History,
-        mut raw: Token<Sample>,
-        writes: &mut Writes,
-        least_offset: Option<i64>,
-        is_gap: impl Fn(&[Ci8], bool) -> bool,
-    ) -> Result<()> {
-        let (length, kept) = (self.band.block_samples(), history_samples(self.band.channels));
-        let is_first = history.is_empty();
-        if is_first {
-            *history = Token::zeroed(kept);
-        }
-        ensure!(raw.len() <= length, "read {} samples, but a block has {length}", raw.len());
-        if raw.len() < length {
-            // A live feed may stop part of the way through a block.
-            let short = std::mem::replace(&mut raw, Token::zeroed(length));
-            raw.make_mut()[..short.len()].copy_from_slice(&short);
-        }
-        if self.band.sideband == Sideband::Lower {
-            raw.make_mut().iter_mut().for_each(Sample::mirror);
-        }
-        let samples: &[Ci8] = cast_slice(&raw);
-        let mut voltages = spares::take(length);
-        let out = cast_slice_mut(voltages.make_mut());
-        channelize(selected_isa()?, cast_slice(history), samples, out);
-        super::offset::remove(out, least_offset);
-        if is_gap(samples, is_first) {
-            bytemuck::fill_zeroes(out);
-        } else if is_saturated(samples) {
-            bytemuck::fill_zeroes(&mut out[ALIASED_CHANNEL * SPECTRA..][..SPECTRA]);
-        }
-        history.make_mut().copy_from_slice(&raw[length - kept..]);
-        writes.write(VOLTAGES, voltages);
-        Ok(())
-    }
-}
-
 impl Kind for Channelizer {
     const NAME: &str = "channelizer";
     const VERSION: u32 = 3;
@@ -109,11 +69,40 @@ impl Kind for Channelizer {
         reads.read(RAW)
     }
 
-    fn fire(&mut self, history: &mut History, raw: Token<Sample>, writes: &mut Writes) -> Result<()> {
-        self.split(history, raw, writes, None, |samples, is_first| {
-            // The zeros with which a cable's delay starts the night are no gap, unless they are a whole run.
-            has_gap(&samples[if is_first { RUN - LEAST_GAP } else { 0 }..])
-        })
+    fn fire(
+        &mut self,
+        History(history): &mut History,
+        mut raw: Token<Sample>,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        let (length, kept) = (self.band.block_samples(), history_samples(self.band.channels));
+        let is_first = history.is_empty();
+        if is_first {
+            *history = Token::zeroed(kept);
+        }
+        ensure!(raw.len() <= length, "read {} samples, but a block has {length}", raw.len());
+        if raw.len() < length {
+            // A live feed may stop part of the way through a block.
+            let short = std::mem::replace(&mut raw, Token::zeroed(length));
+            raw.make_mut()[..short.len()].copy_from_slice(&short);
+        }
+        if self.band.sideband == Sideband::Lower {
+            raw.make_mut().iter_mut().for_each(Sample::mirror);
+        }
+        let samples: &[Ci8] = cast_slice(&raw);
+        let mut voltages = spares::take(length);
+        let out = cast_slice_mut(voltages.make_mut());
+        channelize(selected_isa()?, cast_slice(history), samples, out);
+        super::offset::remove(out);
+        // The zeros with which a cable's delay starts the night are no gap, unless they are a whole run.
+        if has_gap(&samples[if is_first { RUN - LEAST_GAP } else { 0 }..]) {
+            bytemuck::fill_zeroes(out);
+        } else if is_saturated(samples) {
+            bytemuck::fill_zeroes(&mut out[ALIASED_CHANNEL * SPECTRA..][..SPECTRA]);
+        }
+        history.make_mut().copy_from_slice(&raw[length - kept..]);
+        writes.write(VOLTAGES, voltages);
+        Ok(())
     }
 }
 

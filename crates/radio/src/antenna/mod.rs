@@ -4,7 +4,6 @@ pub mod aligner;
 pub mod block_counter;
 pub mod calibrator;
 pub mod channelizer;
-pub mod earlier;
 pub mod gate;
 pub mod generator;
 mod offset;

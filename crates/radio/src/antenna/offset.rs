@@ -6,9 +6,8 @@ use kahn_dsp::{CHANNELS, Ci16, SPECTRA};
 /// The most power of an offset, over the noise of one of 256 channels. More is interference, which is left to be flagged.
 const STRONGEST: i64 = 2;
 
-/// Takes a block's voltages as `[channel][spectrum]`. An offset stays unless it has over `least` times the variance of a
-/// channel's mean.
-pub fn remove(voltages: &mut [Ci16], least: Option<i64>) {
+/// Takes a block's voltages as `[channel][spectrum]`.
+pub fn remove(voltages: &mut [Ci16]) {
     const COUNT: i64 = SPECTRA as i64;
     let channels = voltages.len() / SPECTRA;
     let strongest = STRONGEST * channels.div_ceil(CHANNELS) as i64;
@@ -21,7 +20,7 @@ pub fn remove(voltages: &mut [Ci16], least: Option<i64>) {
         }
         let steady = (re * re + im * im) / COUNT;
         let noise = power - steady;
-        if least.is_none_or(|least| steady * COUNT > least * noise) && steady <= strongest * noise {
+        if steady <= strongest * noise {
             let [re, im] = [re, im].map(|sum| (sum + COUNT / 2).div_euclid(COUNT) as i16);
             for voltage in row {
                 *voltage = Ci16 { re: voltage.re.saturating_sub(re), im: voltage.im.saturating_sub(im) };
@@ -38,7 +37,7 @@ mod tests {
     fn left_of(offset: i16) -> i16 {
         let noisy = |index: usize| [-100, 100].map(|noise| Ci16 { re: offset + noise, im: noise })[index % 2];
         let mut voltages = Vec::from_iter((0..CHANNELS * SPECTRA).map(noisy));
-        remove(&mut voltages, None);
+        remove(&mut voltages);
         voltages[CHANNELS / 2 * SPECTRA].re + 100
     }
 

@@ -88,7 +88,6 @@ impl RfiFilter {
         voltages: &[Voltage],
         levels: &[f32],
         kurtoses: &[f64],
-        finds_trains: bool,
     ) -> Vec<u8> {
         let limit = self.flagging.loudest * self.quiet_level(remembered, levels);
         let is_bad = |(&level, kurtosis)| u8::from(!CLEAN_KURTOSIS.contains(kurtosis) || level > limit);
@@ -96,44 +95,8 @@ impl RfiFilter {
         let may_be_pulse =
             |&channel: &usize| flags[channel] == 1 && kurtoses[channel] >= *CLEAN_KURTOSIS.start();
         let suspects: Vec<_> = (0..flags.len()).filter(may_be_pulse).collect();
-        sweeps::swept(cast_slice(voltages), &suspects, finds_trains).for_each(|channel| flags[channel] = 0);
+        sweeps::swept(cast_slice(voltages), &suspects).for_each(|channel| flags[channel] = 0);
         flags
-    }
-
-    pub(crate) fn filter(
-        &self,
-        level: &mut Option<f32>,
-        (voltages, given): <Self as Kind>::Input,
-        writes: &mut Writes,
-        finds_trains: bool,
-    ) -> Result<()> {
-        check_length("voltages", &voltages, self.band.block_samples())?;
-        given.iter().try_for_each(|flags| check_length("flags", flags, self.band.channels))?;
-        let sums = power_sums(selected_isa()?, cast_slice(&voltages));
-        let (mut levels, mut kurtoses): (Vec<_>, Vec<_>) =
-            sums.iter().map(|sums| (sums.power, sums.kurtosis())).unzip();
-        for &channel in &self.flagging.masked {
-            (levels[usize::from(channel)], kurtoses[usize::from(channel)]) = (0.0, 1.0);
-        }
-        if sums[ALIASED_CHANNEL].power == 0.0 {
-            // A gap or a saturated block, whose statistics mean nothing.
-            levels.iter_mut().filter(|level| **level > 0.0).for_each(|level| *level = f32::INFINITY);
-            writes.write(FLAGS, Token::from_slice(&[]));
-            writes.write(PASSED, voltages);
-            writes.write(LEVELS, Token::from_slice(&levels));
-            return Ok(());
-        }
-        let flags = match given {
-            Some(given) => {
-                given.iter().zip(&levels).map(|(&flag, &level)| u8::from(flag != 0 && level > 0.0)).collect()
-            }
-            None => self.judge(level, &voltages, &levels, &kurtoses, finds_trains),
-        };
-        levels.iter_mut().zip(&flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
-        writes.write(FLAGS, Token::from_slice(&flags));
-        writes.write(PASSED, voltages);
-        writes.write(LEVELS, Token::from_slice(&levels));
-        Ok(())
     }
 }
 
@@ -165,7 +128,38 @@ impl Kind for RfiFilter {
         Ok((reads.read(VOLTAGES)?, (reads.input_count() > 1).then(|| reads.read(GIVEN)).transpose()?))
     }
 
-    fn fire(&mut self, level: &mut Option<f32>, input: Self::Input, writes: &mut Writes) -> Result<()> {
-        self.filter(level, input, writes, true)
+    fn fire(
+        &mut self,
+        level: &mut Option<f32>,
+        (voltages, given): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        check_length("voltages", &voltages, self.band.block_samples())?;
+        given.iter().try_for_each(|flags| check_length("flags", flags, self.band.channels))?;
+        let sums = power_sums(selected_isa()?, cast_slice(&voltages));
+        let (mut levels, mut kurtoses): (Vec<_>, Vec<_>) =
+            sums.iter().map(|sums| (sums.power, sums.kurtosis())).unzip();
+        for &channel in &self.flagging.masked {
+            (levels[usize::from(channel)], kurtoses[usize::from(channel)]) = (0.0, 1.0);
+        }
+        if sums[ALIASED_CHANNEL].power == 0.0 {
+            // A gap or a saturated block, whose statistics mean nothing.
+            levels.iter_mut().filter(|level| **level > 0.0).for_each(|level| *level = f32::INFINITY);
+            writes.write(FLAGS, Token::from_slice(&[]));
+            writes.write(PASSED, voltages);
+            writes.write(LEVELS, Token::from_slice(&levels));
+            return Ok(());
+        }
+        let flags = match given {
+            Some(given) => {
+                given.iter().zip(&levels).map(|(&flag, &level)| u8::from(flag != 0 && level > 0.0)).collect()
+            }
+            None => self.judge(level, &voltages, &levels, &kurtoses),
+        };
+        levels.iter_mut().zip(&flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
+        writes.write(FLAGS, Token::from_slice(&flags));
+        writes.write(PASSED, voltages);
+        writes.write(LEVELS, Token::from_slice(&levels));
+        Ok(())
     }
 }

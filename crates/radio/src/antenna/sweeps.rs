@@ -27,17 +27,13 @@ const LEAST_ADVANTAGE: f64 = 0.25;
 /// The length to which a channel's profile is scaled.
 const UNIT: f64 = 1024.0;
 
-/// Those of the `flagged` channels, which ascend, that a sweep runs through, or if it `finds_trains`, several.
-pub fn swept<'a>(
-    voltages: &'a [Ci16],
-    flagged: &'a [usize],
-    finds_trains: bool,
-) -> impl Iterator<Item = usize> + 'a {
+/// Those of the `flagged` channels, which ascend, that a sweep runs through, or a train of them.
+pub fn swept<'a>(voltages: &'a [Ci16], flagged: &'a [usize]) -> impl Iterator<Item = usize> + 'a {
     let runs = flagged.chunk_by(|lower, higher| higher - lower <= LONGEST_STEP);
     let is_swept = move |run: &&[usize]| {
         let bursts =
             Vec::from_iter(run.iter().map(|&channel| bursts(&voltages[channel * SPECTRA..][..SPECTRA])));
-        is_sweep(run, &bursts) || finds_trains && is_train(run, &bursts)
+        is_sweep(run, &bursts) || is_train(run, &bursts)
     };
     runs.filter(|run| run.len() >= FEWEST_CHANNELS).filter(is_swept).flatten().copied()
 }
@@ -130,7 +126,7 @@ mod tests {
             let voltage = |_| Ci16 { re: random.i16(-size..size), im: random.i16(-size..size) };
             voltages.extend((0..SPECTRA_PER_POWER).map(voltage));
         }
-        swept(&voltages, &Vec::from_iter(0..256), true).count()
+        swept(&voltages, &Vec::from_iter(0..256)).count()
     }
 
     #[test]

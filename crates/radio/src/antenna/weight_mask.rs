@@ -47,7 +47,7 @@ pub struct Masking {
 
 impl WeightMask {
     /// What a mask leaves of the token of weights with this number.
-    pub(super) fn masked(&self, mut row: Token, mask: &[u8], number: u64) -> Result<Token> {
+    fn masked(&self, mut row: Token, mask: &[u8], number: u64) -> Result<Token> {
         let kept = mask.chunks(self.band.channels).nth(number as usize % self.antennas);
         let kept = kept.context("the mask has too few antennas")?;
         row.make_mut().iter_mut().zip(kept).for_each(|(weight, kept)| *weight &= kept);

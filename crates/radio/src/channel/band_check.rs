@@ -13,8 +13,6 @@ use crate::elements::Quality;
 use crate::median;
 use crate::units::SOLUTION_DELAY;
 
-pub mod third;
-
 /// A check's distance from 1 is kept in these steps of its standard error, and that error in these steps of an octave.
 const STEPS: f32 = 8.0;
 
@@ -51,14 +49,10 @@ impl Check {
             let steps = (STEPS * libm::log2f(variance.sqrt() / UNIT)).round() as i32;
             steps.clamp(-FINER, CODES - FINER - 1).rem_euclid(CODES) as u8 + 1
         };
-        Self::coded(ratio.map(|(ratio, variance)| (ratio, code(variance))), was_fitted, Self::error)
-    }
-
-    fn coded(ratio: Option<(Complex32, u8)>, was_fitted: bool, error: fn(Self) -> f32) -> Self {
         let mut check = Self { code: was_fitted.into(), ..Self::NONE };
-        if let Some((ratio, code)) = ratio {
-            check.code += 2 * code;
-            let distance = (ratio - 1.0) * (STEPS / error(check));
+        if let Some((ratio, variance)) = ratio {
+            check.code += 2 * code(variance);
+            let distance = (ratio - 1.0) * (STEPS / check.error());
             check.distance = [distance.re, distance.im].map(|steps| steps.round() as i8);
         }
         check
@@ -90,10 +84,10 @@ struct Mean {
 }
 
 impl Mean {
-    fn of(checks: impl Iterator<Item = Check>, stated: f32, error: fn(Check) -> f32) -> Option<Self> {
+    fn of(checks: impl Iterator<Item = Check>, stated: f32) -> Option<Self> {
         let (mut sum, mut weights) = (Complex32::ZERO, 0.0);
         for check in checks.filter(|check| check.is_made()) {
-            let ([re, im], error) = (check.distance, error(check));
+            let ([re, im], error) = (check.distance, check.error());
             sum += Complex32::new(re.into(), im.into()) / (STEPS * error);
             weights += 1.0 / (error * error);
         }
@@ -195,16 +189,6 @@ impl Doubts {
 
     /// Marks the solutions of an integration, `[input][channel]`, whose applied gains are in doubt.
     pub fn judge(&mut self, inputs: &mut [Token<Solution>], polarisations: usize) {
-        self.judge_by(inputs, polarisations, Check::error, disagreeing);
-    }
-
-    fn judge_by(
-        &mut self,
-        inputs: &mut [Token<Solution>],
-        polarisations: usize,
-        error: fn(Check) -> f32,
-        rule: fn(&[Option<Mean>], Level) -> Vec<bool>,
-    ) {
         let channels = inputs[0].len();
         if self.steps.is_empty() {
             self.steps = Token::zeroed(inputs.len() * channels);
@@ -219,7 +203,7 @@ impl Doubts {
             .map(|((own, steps), &stated)| {
                 let checks = || own.iter().map(|solution| solution.check);
                 let trusted = checks().zip(steps).filter(|(_, doubt)| **doubt == 0).map(|(check, _)| check);
-                (Mean::of(trusted, stated, error), Mean::of(checks(), stated, error))
+                (Mean::of(trusted, stated), Mean::of(checks(), stated))
             })
             .unzip();
         if self.stated.len() > SOLUTION_DELAY as usize {
@@ -228,7 +212,10 @@ impl Doubts {
         let verdicts = Vec::from_iter((0..polarisations).map(|own| {
             let [means, wholes] = [&means, &wholes]
                 .map(|all| Vec::from_iter(all[own..].iter().step_by(polarisations).copied()));
-            rule(&means, Level::of(&wholes, inputs[own..].iter().step_by(polarisations).map(unblamed_share)))
+            disagreeing(
+                &means,
+                Level::of(&wholes, inputs[own..].iter().step_by(polarisations).map(unblamed_share)),
+            )
         }));
         for (input, (solutions, doubts)) in
             inputs.iter_mut().zip(self.steps.make_mut().chunks_mut(channels)).enumerate()
@@ -238,7 +225,7 @@ impl Doubts {
                 if has_jumped && *doubt == 0 && solution.check.is_made() {
                     // A fit of hardly more than this integration needs no second: the next check will tell.
                     *doubt =
-                        DOUBT - u8::from(solution.check.was_fitted() && error(solution.check) < TOLERANCE);
+                        DOUBT - u8::from(solution.check.was_fitted() && solution.check.error() < TOLERANCE);
                 }
                 if *doubt > 0 && solution.was_wrong == 0 {
                     solution.was_wrong = Solution::IN_DOUBT;

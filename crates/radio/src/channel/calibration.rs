@@ -4,7 +4,7 @@ use kahn_dsp::SPECTRA;
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
-use super::band_check::{Check, third};
+use super::band_check::Check;
 use super::estimates::{Estimates, is_usable};
 use super::hindsight::{doubtful_gains, wrong_gains};
 use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
@@ -27,7 +27,7 @@ const LONGEST_POOL: f32 = 300.0;
 
 /// The integrations since the last ripe fit, summed.
 #[derive(Serialize, Deserialize)]
-pub struct Pool {
+struct Pool {
     sums: Sums,
     /// The gains that the sums are divided by.
     applied: Token<Cf32>,
@@ -44,9 +44,9 @@ pub struct Integration<'a> {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Calibration<E = Estimates> {
-    pub estimates: E,
-    pub pool: Option<Pool>,
+pub struct Calibration {
+    pub estimates: Estimates,
+    pool: Option<Pool>,
 }
 
 impl Calibration {
@@ -64,15 +64,13 @@ impl Calibration {
         if let Some(pool) = &mut self.pool {
             pool.seconds += seconds;
         }
-        // Version 4 of the solver had no doubts, and other checks.
-        let is_fourth = self.estimates.lags.is_some();
         let (wrong, responses) = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
-            let doubtful = if is_fourth { vec![false; own.len()] } else { doubtful_gains(applied, &own) };
+            let doubtful = doubtful_gains(applied, &own);
             let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
             let spoilt = median(&mut misfits).filter(|&misfit| misfit > SPOILT);
             let is_spoilt = spoilt.is_some();
-            let strays = match spoilt.filter(|_| !is_fourth) {
+            let strays = match spoilt {
                 Some(misfit) => {
                     let added = self.estimates.added_power(&own);
                     let level = (added.abs() > least_power(misfit, presence)).then(|| 1.0 / (1.0 - added));
@@ -114,8 +112,7 @@ impl Calibration {
             |((response, applied), is_fresh)| {
                 let stated = applied.quality.error * applied.quality.error;
                 let response = response.filter(|_| applied.quality.is_solved());
-                let check = if is_fourth { third::check } else { Check::new };
-                check(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
+                Check::new(response.map(|(ratio, variance)| (ratio, variance + stated)), is_fresh)
             },
         );
         let [is_wrong, is_off, is_stray] = wrong;

@@ -12,9 +12,6 @@ use crate::elements::Quality;
 use crate::median;
 use crate::units::{MOST_POWER, SOLUTION_DELAY};
 
-pub mod fourth;
-pub mod second;
-
 /// A gain is good once its relative variance is this low: an error of 10%.
 pub const GOOD: f32 = Quality::GOOD_ERROR * Quality::GOOD_ERROR;
 
@@ -161,9 +158,6 @@ pub struct Estimates {
     doubt: f32,
     /// Those of an integration.
     seconds: f32,
-    /// Set while it works as version 4 of the solver did.
-    #[serde(skip)]
-    pub lags: Option<fourth::Lags>,
 }
 
 impl Estimates {
@@ -215,13 +209,10 @@ impl Estimates {
             let turn = phase_of(usable().map(|(old, fit)| old.gain * fit.gain.conj()).sum());
             turn.or(phase_of(usable().map(|(_, fit)| fit.gain.conj()).sum())).unwrap_or(Complex32::ONE)
         });
-        for (antenna, (estimate, fit)) in self.antennas.make_mut().iter_mut().zip(&mut fits).enumerate() {
+        for (estimate, fit) in self.antennas.make_mut().iter_mut().zip(&mut fits) {
             if let Some(fit) = fit.as_mut().filter(|fit| fit.variance.is_finite()) {
                 fit.gain *= turn;
-                match &mut self.lags {
-                    None => estimate.take_in(fit, seconds),
-                    Some(lags) => lags.take_in(antenna, estimate, fit, seconds),
-                }
+                estimate.take_in(fit, seconds);
             }
         }
         true
@@ -314,15 +305,11 @@ impl Estimates {
     pub fn solutions(&self) -> Vec<Solution> {
         let is_calibrated = self.antennas.iter().any(Estimate::was_good);
         let known = self.antennas.iter().filter(|estimate| estimate.is_known());
-        let shared = if self.lags.is_some() { fourth::shared_excess } else { Excess::shared };
-        let excess = shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
+        let excess = Excess::shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
-        let solution = |(antenna, estimate): (usize, &Estimate)| {
+        let solution = |estimate: &Estimate| {
             let (gain, of_drift) = self.coming(estimate);
-            let bias = match &self.lags {
-                None => estimate.excess.bias(excess) + of_drift,
-                Some(lags) => lags.bias(antenna, estimate, excess),
-            };
+            let bias = estimate.excess.bias(excess) + of_drift;
             let variance = estimate.variance_now(0.0) + bias * estimate.gain.norm_sqr();
             let distance = (estimate.gain - 1.0).norm_sqr();
             if !estimate.is_known() {
@@ -347,7 +334,7 @@ impl Estimates {
                 }
             }
         };
-        self.antennas.iter().enumerate().map(solution).collect()
+        self.antennas.iter().map(solution).collect()
     }
 }
 
@@ -391,17 +378,6 @@ mod tests {
             Estimates::choose_phase(&mut [&mut estimates]);
         }
         estimates.solutions()
-    }
-
-    #[test]
-    fn the_fourth_version_keeps_nothing_that_its_stored_states_lack() {
-        let mut estimates = Estimates { lags: Some(fourth::Lags::default()), ..Estimates::default() };
-        for _ in 0..3 {
-            let fits = fits(|_, fit| Some(Fit { excess: Excess { growth: 0.01, ..fit.excess }, ..fit }));
-            estimates.pass(fits.iter().map(Option::is_some), 10.0);
-            estimates.take_in(fits, 10.0);
-        }
-        assert!(estimates.antennas.iter().all(|it| it.is_known() && it.excess.growth == 0.0));
     }
 
     fn assert_unchanged(solutions: &[Solution]) {

@@ -56,22 +56,9 @@ impl Kind for GainTable {
     }
 
     fn fire(&mut self, doubts: &mut Doubts, solutions: Self::Input, writes: &mut Writes) -> Result<()> {
-        self.tabulate(&solutions, writes, |inputs| doubts.judge(inputs, self.band.polarisations));
-        Ok(())
-    }
-}
-
-impl GainTable {
-    /// Fires, once `judge` has marked the solutions.
-    pub(super) fn tabulate(
-        &self,
-        solutions: &[Token<Solution>],
-        writes: &mut Writes,
-        judge: impl FnOnce(&mut [Token<Solution>]),
-    ) {
         let mut antennas: Vec<_> =
-            (0..self.antennas).map(|antenna| gathered(solutions, antenna, 1)).collect();
-        judge(&mut antennas);
+            (0..self.antennas).map(|antenna| gathered(&solutions, antenna, 1)).collect();
+        doubts.judge(&mut antennas, self.band.polarisations);
         let all = antennas.iter().flat_map(|solutions| solutions.iter());
         let (gains, qualities): (Vec<_>, Vec<_>) =
             all.map(|solution| (Cf32(solution.gain), solution.quality)).unzip();
@@ -80,5 +67,6 @@ impl GainTable {
         for (antenna, solutions) in antennas.into_iter().enumerate() {
             writes.write(STATIONS.nth(antenna / STATION_ANTENNAS), solutions);
         }
+        Ok(())
     }
 }

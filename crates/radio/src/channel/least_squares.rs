@@ -18,8 +18,6 @@ use super::sky_model::{ModelSource, shared_flux};
 use super::ties::{self, Tie, Ties};
 use crate::units::BLOCK_FLUX;
 
-pub mod second;
-
 /// Enough for a large array. In a small one the gains may swing, so later rounds go only half of the way.
 const FULL_ROUNDS: usize = 8;
 

@@ -6,7 +6,6 @@ mod calibration;
 pub mod correlator;
 mod cross_phase;
 mod drift;
-pub mod earlier;
 mod estimates;
 mod excess;
 pub mod gain_table;

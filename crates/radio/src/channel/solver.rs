@@ -49,13 +49,13 @@ pub const BEAM_WEIGHTS: Out<u16> = Out::new(1, "beam_weights");
 pub const VISIBILITIES: Out<Cf32> = Out::new(2, "visibilities");
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Solving<C = Calibration> {
-    pub(super) count: u64,
+pub struct Solving {
+    count: u64,
     /// For each polarisation.
-    pub(super) calibrations: [C; 2],
-    pub(super) cross_phase: CrossPhase,
+    calibrations: [Calibration; 2],
+    cross_phase: CrossPhase,
     /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations.
-    pub(super) latest: VecDeque<Token<Solution>>,
+    latest: VecDeque<Token<Solution>>,
 }
 
 impl Solver {
@@ -68,57 +68,19 @@ impl Solver {
         antennas <= SMALL_ARRAY || self.field.catalogue().sources.iter().any(is_faint)
     }
 
-    /// Fires, with each polarisation's solutions from `update`.
-    pub(super) fn solve(
-        &self,
-        state: &mut Solving,
-        (mut measured, presence): <Self as Kind>::Input,
-        writes: &mut Writes,
-        update: impl FnOnce(&mut Solving, &[Integration]) -> Vec<Vec<Solution>>,
-    ) -> Result<()> {
-        let presence: Vec<_> = presence.chunks(Presence::words(self.integration)).map(Presence).collect();
-        let (first, span) = (state.count * self.integration, Presence::span(&presence));
-        let blocks = first + span.start..first + span.end;
-        let model =
-            sky_model(self.band, self.channel, &self.field.catalogue(), &self.layout.positions(), blocks);
-        let applied = match state.count >= SOLUTION_DELAY {
-            true => state.latest.pop_front().context("the applied gains are lost")?,
-            false => Token::repeat_with(presence.len(), || Solution::NONE.in_channel(self.channel)),
-        };
-        let (count, seconds) =
-            (self.band.polarisations, (self.integration as f64 * self.band.block_seconds()) as f32);
-        let parts = Vec::from_iter((0..count).map(|polarisation| {
-            let own: Vec<_> = (polarisation..applied.len()).step_by(count).collect();
-            let (presence, applied): (Vec<_>, Vec<_>) =
-                own.iter().map(|&input| (presence[input], applied[input])).unzip();
-            (baselines_among(cast_slice(&measured), &own), presence, applied)
-        }));
-        let polarisations = parts.iter().map(|(measured, presence, applied)| Integration {
-            measured,
-            presence,
-            model: &model,
-            applied,
-            seconds,
-        });
-        let solved = update(state, &Vec::from_iter(polarisations));
-        drop(parts);
-        let solutions = Vec::from_iter(
-            (0..applied.len()).map(|input| solved[input % count][input / count].in_channel(self.channel)),
-        );
-        for (input, (applied, solution)) in applied.iter().zip(&solutions).enumerate() {
-            if applied.quality.weight == 0 || solution.was_wrong == 1 {
-                zero_baselines(measured.make_mut(), input, solutions.len());
-            }
+    /// Each polarisation's solutions.
+    fn solve(&self, state: &mut Solving, polarisations: &[Integration]) -> Vec<Vec<Solution>> {
+        let own = state.calibrations.iter_mut().zip(polarisations);
+        let wrong = Vec::from_iter(own.map(|(own, integration)| own.update(integration, self.may_pool())));
+        let mut estimates =
+            Vec::from_iter(state.calibrations[..wrong.len()].iter_mut().map(|own| &mut own.estimates));
+        if let [x, y] = &mut estimates[..] {
+            state.cross_phase.hold(x, y);
         }
-        writes.write(VISIBILITIES, measured);
-
-        let weights: Vec<_> = solutions.iter().map(|solution| solution.quality.beam_weight).collect();
-        let solutions = Token::from_slice(&solutions);
-        writes.write(SOLUTIONS, solutions.clone());
-        writes.write(BEAM_WEIGHTS, Token::from_slice(&weights));
-        state.latest.push_back(solutions);
-        state.count += 1;
-        Ok(())
+        Estimates::choose_phase(&mut estimates);
+        let judged = |(solution, (was_wrong, check))| Solution { was_wrong, check, ..solution };
+        let all = estimates.iter().zip(wrong);
+        all.map(|(own, wrong)| own.solutions().into_iter().zip(wrong).map(judged).collect()).collect()
     }
 }
 
@@ -162,21 +124,55 @@ impl Kind for Solver {
         Ok((reads.read(MEASURED)?, reads.read(PRESENCE)?))
     }
 
-    fn fire(&mut self, state: &mut Solving, input: Self::Input, writes: &mut Writes) -> Result<()> {
-        self.solve(state, input, writes, |state, polarisations| {
-            let own = state.calibrations.iter_mut().zip(polarisations);
-            let wrong =
-                Vec::from_iter(own.map(|(own, integration)| own.update(integration, self.may_pool())));
-            let mut estimates =
-                Vec::from_iter(state.calibrations[..wrong.len()].iter_mut().map(|own| &mut own.estimates));
-            if let [x, y] = &mut estimates[..] {
-                state.cross_phase.hold(x, y);
+    fn fire(
+        &mut self,
+        state: &mut Solving,
+        (mut measured, presence): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
+        let presence: Vec<_> = presence.chunks(Presence::words(self.integration)).map(Presence).collect();
+        let (first, span) = (state.count * self.integration, Presence::span(&presence));
+        let blocks = first + span.start..first + span.end;
+        let model =
+            sky_model(self.band, self.channel, &self.field.catalogue(), &self.layout.positions(), blocks);
+        let applied = match state.count >= SOLUTION_DELAY {
+            true => state.latest.pop_front().context("the applied gains are lost")?,
+            false => Token::repeat_with(presence.len(), || Solution::NONE.in_channel(self.channel)),
+        };
+        let (count, seconds) =
+            (self.band.polarisations, (self.integration as f64 * self.band.block_seconds()) as f32);
+        let parts = Vec::from_iter((0..count).map(|polarisation| {
+            let own: Vec<_> = (polarisation..applied.len()).step_by(count).collect();
+            let (presence, applied): (Vec<_>, Vec<_>) =
+                own.iter().map(|&input| (presence[input], applied[input])).unzip();
+            (baselines_among(cast_slice(&measured), &own), presence, applied)
+        }));
+        let polarisations = parts.iter().map(|(measured, presence, applied)| Integration {
+            measured,
+            presence,
+            model: &model,
+            applied,
+            seconds,
+        });
+        let solved = self.solve(state, &Vec::from_iter(polarisations));
+        drop(parts);
+        let solutions = Vec::from_iter(
+            (0..applied.len()).map(|input| solved[input % count][input / count].in_channel(self.channel)),
+        );
+        for (input, (applied, solution)) in applied.iter().zip(&solutions).enumerate() {
+            if applied.quality.weight == 0 || solution.was_wrong == 1 {
+                zero_baselines(measured.make_mut(), input, solutions.len());
             }
-            Estimates::choose_phase(&mut estimates);
-            let judged = |(solution, (was_wrong, check))| Solution { was_wrong, check, ..solution };
-            let all = estimates.iter().zip(wrong);
-            all.map(|(own, wrong)| own.solutions().into_iter().zip(wrong).map(judged).collect()).collect()
-        })
+        }
+        writes.write(VISIBILITIES, measured);
+
+        let weights: Vec<_> = solutions.iter().map(|solution| solution.quality.beam_weight).collect();
+        let solutions = Token::from_slice(&solutions);
+        writes.write(SOLUTIONS, solutions.clone());
+        writes.write(BEAM_WEIGHTS, Token::from_slice(&weights));
+        state.latest.push_back(solutions);
+        state.count += 1;
+        Ok(())
     }
 }
 

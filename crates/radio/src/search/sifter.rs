@@ -1,7 +1,6 @@
 use std::ops::Range;
 
 use kahn_dsp::beamform::POWERS;
-use kahn_process::earlier::Version;
 use kahn_process::prelude::*;
 
 use super::{Boxcar, Grid, Search};
@@ -33,19 +32,13 @@ pub const EVENTS: In<Boxcar> = In::new(0, "beam");
 pub const VERDICTS: Out = Out::new(0, "verdicts");
 pub const CANDIDATES: Out<Candidate> = Out::new(1, "candidates");
 
-#[derive(Serialize, Deserialize)]
-pub struct Sifting<O = (Open, Span)> {
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sifting {
     blocks_read: u64,
     verdicts_given: u64,
-    open: Vec<O>,
+    open: Vec<(Open, Span)>,
     /// For each block from the next verdict's on, whether a pulse has claimed it.
     claimed: Vec<bool>,
-}
-
-impl<O> Default for Sifting<O> {
-    fn default() -> Self {
-        Self { blocks_read: 0, verdicts_given: 0, open: Vec::new(), claimed: Vec::new() }
-    }
 }
 
 /// The [`middle`] of a candidate's first event, and of its last.
@@ -57,7 +50,7 @@ fn middle(boxcar: Boxcar) -> i64 {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Open {
+struct Open {
     strongest: Boxcar,
     beam: u16,
     first_block: u64,
@@ -118,7 +111,7 @@ impl Sifter {
         }
     }
 
-    fn take_in(&self, state: &mut Sifting, beams: &[Token<Boxcar>], span_of: fn(Boxcar) -> Span) {
+    fn take_in(&self, state: &mut Sifting, beams: &[Token<Boxcar>]) {
         let of_beam =
             |(beam, events): (u16, &Token<Boxcar>)| events.iter().map(|&event| (beam, event)).collect();
         let mut events = (0..).zip(beams).map(of_beam).collect::<Vec<Vec<_>>>().concat();
@@ -134,7 +127,7 @@ impl Sifter {
             } else if state.open.len() < MOST_OPEN {
                 let (first_block, last_block) = (block, block);
                 let open = Open { strongest: event, beam, first_block, last_block, is_logged: false };
-                let mut open = (open, span_of(event));
+                let mut open = (open, [middle(event); 2]);
                 self.stretch(&mut open, &events);
                 state.open.push(open);
             }
@@ -142,14 +135,8 @@ impl Sifter {
         state.blocks_read += 1;
     }
 
-    fn sift(
-        &self,
-        state: &mut Sifting,
-        beams: <Self as Kind>::Input,
-        writes: &mut Writes,
-        span_of: fn(Boxcar) -> Span,
-    ) {
-        beams.iter().for_each(|beams| self.take_in(state, beams, span_of));
+    fn sift(&self, state: &mut Sifting, beams: <Self as Kind>::Input, writes: &mut Writes) {
+        beams.iter().for_each(|beams| self.take_in(state, beams));
         let Sifting { blocks_read, verdicts_given, open, claimed } = state;
         let slack = slack_blocks(&self.grid);
         let quiet = slack.max((self.search.echo_gap / self.band.block_seconds()).ceil() as u64);
@@ -248,34 +235,7 @@ impl Kind for Sifter {
     }
 
     fn fire(&mut self, state: &mut Sifting, beams: Self::Input, writes: &mut Writes) -> Result<()> {
-        self.sift(state, beams, writes, |event| [middle(event); 2]);
-        Ok(())
-    }
-}
-
-/// Version 2 took any pulse of an open candidate's sweep for its echo.
-pub struct Sifter2;
-
-const ALWAYS: Span = [i64::MIN, i64::MAX];
-
-impl Version for Sifter2 {
-    type Kind = Sifter;
-    const NAME: &str = "sifter@2";
-    type Stored = Sifting<Open>;
-    type Rest = ();
-
-    fn convert(Sifting { blocks_read, verdicts_given, open, claimed }: Sifting<Open>) -> (Sifting, ()) {
-        let open = open.into_iter().map(|open| (open, ALWAYS)).collect();
-        (Sifting { blocks_read, verdicts_given, open, claimed }, ())
-    }
-
-    fn fire(
-        sifter: &mut Sifter,
-        (state, _): (&mut Sifting, &mut ()),
-        beams: <Sifter as Kind>::Input,
-        writes: &mut Writes,
-    ) -> Result<()> {
-        sifter.sift(state, beams, writes, |_| ALWAYS);
+        self.sift(state, beams, writes);
         Ok(())
     }
 }

@@ -3,7 +3,6 @@
 mod antennas;
 mod arrays;
 mod changes;
-mod earlier;
 mod full_size;
 mod recordings;
 mod same_bytes;

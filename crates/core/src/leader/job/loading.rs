@@ -68,7 +68,6 @@ impl Loader {
         let stored = submission.graph.as_ref().filter(|_| !self.must_resolve);
         let has_kind = |(kind, version): (&String, &u32)| {
             scope.own.registry.get(kind).is_some_and(|kind| kind.version == *version)
-                || submission.stand_in(kind, &scope.own.registry).is_some()
         };
         if stored.is_none() && !submission.kinds.iter().all(has_kind) {
             let has_fitter = scope.members.iter().any(|(_, member)| member.profile.can_run(scope.job));
@@ -106,7 +105,7 @@ impl Loader {
     ) -> Result<Option<Loaded>> {
         let Some(bytes) = self.reads.take_answer(scope.io, ticket, result) else { return Ok(None) };
         let memory = self.memory.take().expect("memory is reserved before reading");
-        let mut graph = if scope.job.submission.graph.is_none() || self.must_resolve {
+        let graph = if scope.job.submission.graph.is_none() || self.must_resolve {
             scope
                 .job
                 .submission
@@ -118,7 +117,6 @@ impl Loader {
             self.must_resolve = true;
             return Ok(None);
         };
-        scope.job.submission.use_stand_ins(&mut graph, &scope.own.registry);
         let processes = graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
         let stages = Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
         tracing::debug!("the graph of {} is loaded", scope.name);

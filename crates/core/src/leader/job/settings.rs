@@ -20,8 +20,6 @@ use kahn_retry::Backoff;
 use super::roster::Roster;
 use crate::leader::scope::Scope;
 
-mod upgrade;
-
 /// How often a pause asks about the replay, and how long a step waits for the work of the last.
 const REPLAY_POLL: Time = 200 * MILLISECOND;
 
@@ -31,8 +29,6 @@ pub(super) struct Settings {
     /// How many the shards have been told.
     told: usize,
     holding: Holding,
-    /// How many there will be once the last upgrade that it asked for is in the log. It is the most once none is left.
-    upgraded: usize,
     /// The shards that are past their replay.
     replayed: BTreeSet<Slot>,
     ask_at: Time,
@@ -83,9 +79,6 @@ impl Settings {
     /// Tells the shards of the changes whose positions are in the log, and holds the processes of the others.
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster, graph: &Graph) {
         self.make(scope, roster, graph);
-        if self.told == scope.job.settings.len() && self.told >= self.upgraded {
-            self.upgraded = if upgrade::ask_for_next(scope, graph) { self.told + 1 } else { usize::MAX };
-        }
         if self.told < scope.job.settings.len() && scope.io.now >= self.holding.due_at {
             self.hold(scope, roster, graph);
         }
@@ -173,8 +166,7 @@ impl Settings {
     }
 }
 
-/// In lockstep, all the processes of all these changes get the same position. An upgrade's count other tokens,
-/// and have their own.
+/// In lockstep, all the processes of all these changes get the same position.
 fn choose(
     job: &Job,
     graph: &Graph,
@@ -189,13 +181,8 @@ fn choose(
     let changes = &job.settings[numbers];
     let last =
         |change: &SettingChange| change.targets(graph).filter_map(|(id, _)| open.get(&id).copied()).max();
-    let of_users = changes.iter().filter(|change| !upgrade::is_upgrade(change, graph)).filter_map(last).max();
+    let common = changes.iter().filter_map(last).max().filter(|_| job.submission.lockstep);
     let positions = |change: &SettingChange| {
-        let common = if upgrade::is_upgrade(change, graph) {
-            last(change)
-        } else {
-            of_users.filter(|_| job.submission.lockstep)
-        };
         let own = |(id, process): (_, &kahn_network::GraphProcess)| {
             open.get(&id).map(|&own| (process.name.clone(), common.unwrap_or(own)))
         };
