@@ -94,7 +94,7 @@ impl Client {
         let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
         // It changes no output, and the job keeps its own.
         new.lockstep = old.lockstep;
-        spell_as(&old, &mut new, registry);
+        spell_as(&old.processes, &mut new, registry);
         // Earlier builds stored paths as they were given.
         let conflict = if old != new && old != *as_given {
             Some(format!("a different network: {}", difference(&old, &new)))
@@ -249,8 +249,12 @@ fn difference(old: &Network, new: &Network) -> String {
 }
 
 /// Gives each process that is unchanged the very parameters that it was stored with.
-pub(crate) fn spell_as(old: &Network, new: &mut Network, registry: &Registry) {
-    let stored: HashMap<_, _> = old.processes.iter().map(|it| ((&it.name, &it.kind), &it.params)).collect();
+pub(crate) fn spell_as<'a>(
+    old: impl IntoIterator<Item = &'a ProcessSpec>,
+    new: &mut Network,
+    registry: &Registry,
+) {
+    let stored: HashMap<_, _> = old.into_iter().map(|it| ((&it.name, &it.kind), &it.params)).collect();
     for process in &mut new.processes {
         if let Some(&params) = stored.get(&(&process.name, &process.kind))
             && *params != process.params

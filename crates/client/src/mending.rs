@@ -16,6 +16,7 @@ use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version};
 use tokio::time::timeout;
 
+use crate::jobs::spell_as;
 use crate::{Client, bad_input};
 
 const READS_AT_ONCE: usize = 64;
@@ -47,8 +48,10 @@ impl Client {
         let bad_file = |why| bad_input(format!("{why:#}"));
         let network = network.with_pinned_files(registry).map_err(bad_file)?.unwrap_or(network);
         let kept = earlier.processes.iter().filter(|process| !is_afresh(&process.name));
-        let mut network = network.with_file_sums(kept, registry).map_err(bad_file)?.unwrap_or(network);
+        let mut network =
+            network.with_file_sums(kept.clone(), registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
+        spell_as(kept, &mut network, registry);
         let (old, json) = (&job.submission, Bytes::from(network.to_json()));
         let graph = network.resolve(registry).map_err(bad_input)?;
         let folder = format!("{}/mends/{:016x}", old.folder, fastrand::u64(..));

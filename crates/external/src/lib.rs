@@ -23,7 +23,8 @@ pub fn register(registry: &mut Registry) {
         .add::<Python>()
         .add_environment(python::ENVIRONMENT)
         .add_likeness(Python::NAME, python::is_alike);
-    registry.add::<Command>().add::<ReadLines>().add::<ReadRecords>().add::<WriteFile>();
+    registry.add::<Command>().add::<ReadLines>().add::<ReadRecords>();
+    registry.add::<WriteFile>().add_likeness(WriteFile::NAME, files::is_alike);
     for kind in [Command::NAME, ReadLines::NAME, ReadRecords::NAME, WriteFile::NAME] {
         registry.add_environment(Environment::plain(kind));
     }

@@ -1,12 +1,12 @@
 //! The kinds for files and commands, each by itself.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
 
 use kahn_external::{Command, ReadLines, ReadRecords, WriteFile};
 use kahn_network::{ByteSize, Outcome, Trial};
-use kahn_process::engine::Scope;
 use kahn_process::{Declaration, Kind, Result};
 use tempfile::TempDir;
 
@@ -190,34 +190,45 @@ fn a_written_file_goes_on_from_a_state_of_the_first_format() -> Result<()> {
     Ok(())
 }
 
-/// What a later run with `replace` and no label leaves of a file, if the first began so many seconds after its last change.
-fn left_by_later_run(contents: &str, seconds: f64) -> (Result<Outcome>, String) {
-    let (_directory, path) = file_of(contents);
-    let origin = fs::metadata(&path).unwrap().ctime() as f64 + seconds;
-    let mut kind = WriteFile::new(&path);
+/// A sink with `replace`, as it is submitted now.
+fn replacing(path: &Path) -> Trial {
+    let mut kind = WriteFile::new(path);
     kind.replace = true;
-    let write = || Trial::new(kind).feed(WriteFile::IN, ["ab", "cd"]).run();
-    (Scope::default().with_origin(Some(origin)).enter(write), fs::read_to_string(path).unwrap())
+    Trial::new(kind).feed(WriteFile::IN, ["ab", "cd"])
 }
 
 #[test]
-fn a_later_run_replaces_only_a_file_that_is_older_than_the_first() {
-    for (contents, seconds) in [("old", 2.0), ("", -2.0), ("abc", -2.0)] {
-        let (outcome, left) = left_by_later_run(contents, seconds);
-        assert!(outcome.is_ok() && left == "abcd", "{outcome:?} {left}");
-    }
-    for (contents, remedy) in [("new", "move it away"), ("abX", "start the job again")] {
-        let (outcome, left) = left_by_later_run(contents, -2.0);
-        assert_refused(outcome, remedy);
-        assert_eq!(left, contents);
-    }
+fn the_submitted_file_is_replaced_even_with_another_mode() -> Result<()> {
+    let (_directory, path) = file_of("old");
+    let submitted = replacing(&path);
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o600))?;
+    submitted.run()?;
+    assert_eq!(fs::read(path)?, b"abcd");
+    Ok(())
 }
 
-/// A known issue. The file is written a minute after the first run began, under a leader whose date is an hour ahead.
 #[test]
-#[should_panic(expected = "the file is deleted")]
-fn a_leaders_wrong_date_gives_no_second_deletion() {
-    assert!(left_by_later_run("new", 3600.0 - 60.0).1 == "new", "the file is deleted");
+fn no_other_file_is_deleted_whatever_its_date() -> Result<()> {
+    let (_directory, path) = file_of("old");
+    let submitted = replacing(&path);
+    submitted.run()?;
+    for date in [SystemTime::UNIX_EPOCH, SystemTime::now() + Duration::from_secs(3600)] {
+        let run_on = |contents: &str| {
+            fs::remove_file(path.with_file_name(".file.kahn")).ok();
+            fs::write(&path, contents)?;
+            fs::File::open(&path)?.set_modified(date)?;
+            submitted.run()
+        };
+        for (contents, remedy) in [("new", "move it away"), ("abX", "start the job again")] {
+            assert_refused(run_on(contents), remedy);
+            assert_eq!(fs::read_to_string(&path)?, contents);
+        }
+        for contents in ["", "abc"] {
+            run_on(contents)?;
+            assert_eq!(fs::read(&path)?, b"abcd");
+        }
+    }
+    Ok(())
 }
 
 /// A known issue. An earlier release pinned only an identity, which samples a long file.

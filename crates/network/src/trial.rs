@@ -12,6 +12,7 @@ use kahn_process::{
 
 use crate::builder::params_of;
 use crate::checked::UNRESTORABLE;
+use crate::paths::declare_with_file;
 use crate::resolve::params::Declarer;
 
 /// What a state may take without declaring it.
@@ -66,7 +67,11 @@ impl Trial {
     pub fn new<K: Kind>(kind: K) -> Self {
         let mut registry = Registry::default();
         let entry = *registry.add::<K>().get(K::NAME).expect("the kind was added");
-        Self { is_beside_a_job: false, ..Self::of_entry(entry, params_of(&kind), vec![]) }
+        let mut params = params_of(&kind);
+        // Its runs change the file that it writes, so that is pinned as at a submission.
+        let declared = declare_with_file(&entry, &params, PortCounts::default());
+        params.extend(declared.into_iter().filter(|it| it.writes_file.is_some()).flat_map(|it| it.pinned));
+        Self { is_beside_a_job: false, ..Self::of_entry(entry, params, vec![]) }
     }
 
     /// A trial of a process that is running in a job.

@@ -305,7 +305,6 @@ impl Planner<'_> {
                 params: serde_json::to_string(&process.params).expect("parameters are JSON"),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 heap_bytes: process.state_bytes + process.table_bytes + process.scratch_bytes,
-                origin: self.job.origin_of_sink(&process.name).filter(|_| process.role == Role::Sink),
                 inputs,
                 outputs,
             });

@@ -8,3 +8,4 @@ mod write;
 pub use identity::Identity;
 pub use read::{ReadLines, ReadRecords};
 pub use write::WriteFile;
+pub(crate) use write::is_alike;

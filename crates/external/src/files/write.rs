@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use crc32fast::Hasher;
 use kahn_process::engine::{JobRun, Scope};
 use kahn_process::prelude::*;
-use kahn_process::{SAVED, Temporary};
+use kahn_process::{Params, SAVED, Temporary};
 use rustix::fs::{Advice, fadvise};
 
 use super::label::Label;
@@ -18,6 +18,8 @@ const TAIL_BYTES: usize = 4096;
 const OTHER: &str =
     "it is not the file that this job has written; put that back, or start the job again after `kahn rm`";
 const CUT: &str = "it has been deleted or cut short; put it back, or start the job again after `kahn rm`";
+const BEGINNING_GONE: &str = "it is gone, and this job, which had found its own first bytes there, cannot write those again; \
+                              put a copy back, and mend the job with `replace = true`";
 
 /// Writes its tokens to a file outside the store, back to back, and each once whatever crashes.
 ///
@@ -26,17 +28,48 @@ const CUT: &str = "it has been deleted or cut short; put it back, or start the j
 pub struct WriteFile {
     /// The file. On a cluster it must be on a file system that every worker has.
     pub path: PathBuf,
-    /// Whether a new job deletes a file that is there. If not, a file with other contents fails the job.
+    /// Whether the job deletes the file that is there when it is submitted. Any other with other contents fails the job.
     #[serde(default)]
     pub replace: bool,
+    /// That file. It is filled in when the job is submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    replaced: Option<Replaced>,
     /// There is none in a reference run.
     #[serde(skip)]
     output: Option<Output>,
     #[serde(skip)]
     run: JobRun,
-    /// As in [`Scope::origin`].
-    #[serde(skip)]
-    origin: Option<f64>,
+}
+
+/// What tells a file from any that is later written in its place, and stays at a change of its mode or owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+struct Replaced {
+    inode: i64,
+    length: u64,
+    modified: (i64, i64),
+}
+
+impl Replaced {
+    const PARAMETER: &str = "replaced";
+
+    fn at(path: &Path) -> Option<Self> {
+        let file = fs::metadata(path).ok()?;
+        Some(Self {
+            inode: file.ino() as i64,
+            length: file.len(),
+            modified: (file.mtime(), file.mtime_nsec()),
+        })
+    }
+}
+
+/// A sink that is submitted again keeps the file that it was first to replace, or its lack of one.
+pub fn is_alike(old: &Params, new: &Params) -> bool {
+    let given = |params: &Params| {
+        let mut given = params.clone();
+        given.remove(Replaced::PARAMETER);
+        given
+    };
+    given(old) == given(new)
 }
 
 /// How far the file has been written.
@@ -107,7 +140,7 @@ impl WriteFile {
 
     /// It replaces nothing.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), replace: false, output: None, run: JobRun::default(), origin: None }
+        Self { path: path.into(), replace: false, replaced: None, output: None, run: JobRun::default() }
     }
 
     fn open_output(&self, progress: &Progress) -> Result<Output> {
@@ -165,7 +198,8 @@ impl WriteFile {
                  if not, move it away"
             );
         }
-        let replaces = is_new && self.replace && !self.may_have_replaced(progress)?;
+        let replaces =
+            is_new && self.replace && self.replaced.is_some_and(|it| Some(it) == Replaced::at(&self.path));
         if replaces {
             self.replace_file(progress)?;
         }
@@ -184,22 +218,6 @@ impl WriteFile {
         }
         let noted = output.label.as_ref().map_or(Ok(0), Label::end)?;
         Ok(Output { found: noted.max(output.file.metadata()?.len()), ..output })
-    }
-
-    /// Whether the file has changed since an earlier run could delete it. No label may be left to say whose it is.
-    fn may_have_replaced(&self, progress: &Progress) -> Result<bool> {
-        let Some((origin, file)) = self.origin.zip(fs::metadata(&self.path).ok()) else { return Ok(false) };
-        let is_later = |seconds: i64, nanoseconds: i64| seconds as f64 + nanoseconds as f64 / 1e9 >= origin;
-        let has_changed = is_later(file.ctime(), file.ctime_nsec());
-        // Older bytes are not this job's, and a new mode cannot be told from a move to this place.
-        ensure!(
-            !has_changed
-                || is_later(file.mtime(), file.mtime_nsec())
-                || progress.written > 0
-                || file.len() == 0,
-            "it has been put here, or given another mode or owner, since the job first started; move it away"
-        );
-        Ok(has_changed)
     }
 
     /// Keeps only what has proved equal. The file is not truncated, since a process that was thought dead may still be writing there.
@@ -257,6 +275,9 @@ impl Output {
             (0, false) => "move it away, or set `replace = true`",
             (0, true) => "move it away",
             (_, false) => "copy it if you need it, and mend the job with `replace = true`",
+            (_, true) if self.label.is_none() => {
+                "`replace` deletes only the file that the submitter saw, so start the job again after `kahn rm`"
+            }
             (_, true) => "put back what this job has written, or start the job again after `kahn rm`",
         };
         format!("from byte {} on it holds something else; {remedy}", offset + index as u64)
@@ -314,7 +335,8 @@ impl Output {
 
 /// With no label of the job's own, nothing else shows that a file still begins as the job has found or written it.
 fn check_beginning(path: &Path, progress: &Progress) -> Result<()> {
-    let Tail::Whole { whole, .. } = progress.tail else { return Ok(()) };
+    let Tail::Whole { whole, is_compared, .. } = progress.tail else { return Ok(()) };
+    ensure!(path.try_exists()?, if is_compared { BEGINNING_GONE } else { CUT });
     let mut file = BufReader::with_capacity(1 << 20, io::Read::take(File::open(path)?, progress.written));
     let mut hasher = Hasher::new();
     while let bytes @ [_, ..] = file.fill_buf()? {
@@ -340,11 +362,16 @@ impl Kind for WriteFile {
         declare.input(Self::IN);
         declare.sink(Size::LikeInputs { first: 0 });
         declare.writes_file = Some(self.path.clone());
+        if self.replace
+            && let Some(replaced) = self.replaced.or_else(|| Replaced::at(&self.path))
+        {
+            declare.pinned.insert(Replaced::PARAMETER.into(), serde_json::to_value(replaced)?);
+        }
         Ok(())
     }
 
     fn open(&mut self) -> Result<()> {
-        (self.run, self.origin) = (Scope::current().run(), Scope::current().origin());
+        self.run = Scope::current().run();
         Ok(())
     }
 

@@ -55,13 +55,13 @@ impl ScopeOwner {
 
     /// The scope.
     pub fn scope(&self) -> Scope {
-        Scope(Some(Arc::downgrade(&self.0)), self.1.clone(), None)
+        Scope(Some(Arc::downgrade(&self.0)), self.1.clone())
     }
 }
 
 /// Some processes that are opened together. The default is a process by itself, and never ends.
 #[derive(Clone, Debug, Default)]
-pub struct Scope(Option<Weak<()>>, Option<Arc<JobRun>>, Option<f64>);
+pub struct Scope(Option<Weak<()>>, Option<Arc<JobRun>>);
 
 impl Scope {
     /// That of the processes which this thread is opening.
@@ -82,16 +82,6 @@ impl Scope {
         let alone =
             || JobRun { job: format!("{:016x}", RandomState::new().hash_one(())), ..JobRun::default() };
         self.1.as_deref().cloned().unwrap_or_else(alone)
-    }
-
-    /// The same, while a sink with this [origin](Self::origin) is opened.
-    pub fn with_origin(self, origin: Option<f64>) -> Self {
-        Self(self.0, self.1, origin)
-    }
-
-    /// If an earlier run may have started the sink that is being opened: when the first did, in Unix seconds.
-    pub fn origin(&self) -> Option<f64> {
-        self.2
     }
 
     /// Whether their processes belong together.

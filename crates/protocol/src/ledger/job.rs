@@ -73,9 +73,6 @@ pub struct Job {
     /// After a mend, by live source: see [`Job::first_index`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub first_indexes: BTreeMap<String, Vec<u64>>,
-    /// By name, the sinks that a mend has added or changed: when the job first started after that, in Unix seconds.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub sink_origins: BTreeMap<String, Option<f64>>,
     /// Set while a user wants it to stand still.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pause: Option<super::Pause>,
@@ -264,7 +261,6 @@ impl Job {
             freed: BTreeMap::new(),
             mends: 0,
             first_indexes: BTreeMap::new(),
-            sink_origins: BTreeMap::new(),
             pause: None,
             stopping: None,
             gaps_told: BTreeMap::new(),
@@ -449,7 +445,6 @@ impl Job {
             RunChange::Running { workers, origin, memory } => {
                 self.most_memory = self.most_memory.max(*memory);
                 (self.state, self.cause, self.origin) = (JobState::Running, None, Some(*origin));
-                self.sink_origins.values_mut().for_each(|origin| *origin = origin.or(Some(time)));
                 self.most_workers = self.most_workers.max(workers.len() as u32);
                 (self.workers, self.started_run, self.paused_at) = (workers.clone(), self.run, None);
                 self.strays.entry(self.run).or_default();

@@ -63,11 +63,6 @@ impl Job {
         &self.sinks[&self.sink_number(process)]
     }
 
-    /// When the job first started with this sink as it now is, in Unix seconds.
-    pub fn origin_of_sink(&self, name: &str) -> Option<f64> {
-        self.sink_origins.get(name).copied().unwrap_or(self.origin)
-    }
-
     /// The processes that are sinks and have not ended.
     pub fn running_sinks(&self) -> impl Iterator<Item = ProcessId> {
         let plain = self.sinks.keys().filter(|_| self.sink_numbers.is_empty());
@@ -90,9 +85,6 @@ impl Job {
     pub(super) fn mend(&mut self, mend: Mend, time: f64) {
         let Mend { seam, submission, checkpoint, sinks, sink_numbers, reached, settings_reached, .. } = mend;
         self.first_indexes = mend.first_indexes;
-        let is_new = |name: &&String| seam.changed.contains(*name) || seam.added.contains(*name);
-        let new_sinks = sinks.values().map(|sink| &sink.name).filter(is_new);
-        self.sink_origins.extend(new_sinks.map(|name| (name.clone(), None)));
         if let Some(settings) = mend.settings {
             self.settings = settings;
         }

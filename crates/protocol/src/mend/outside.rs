@@ -5,8 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use kahn_network::{GraphProcess, ProcessId, real_path};
-use kahn_process::Role;
 use kahn_process::engine::{Process, guarded};
+use kahn_process::{Declaration, Role};
 
 use super::Difference;
 use super::pieces::Snapshots;
@@ -29,8 +29,11 @@ impl Difference<'_> {
     pub(super) fn has_moved_its_file(&self, job: &Job, id: ProcessId) -> bool {
         let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
         let rest = |sink: &GraphProcess| {
-            let (path, mut params) = (self.written_file(sink)?, sink.params.clone());
-            params.retain(|_, value| value.as_str().is_none_or(|text| path != *text));
+            let (declared, mut params) = (self.declared(sink)?, sink.params.clone());
+            let path = declared.writes_file?;
+            params.retain(|key, value| {
+                !declared.pinned.contains_key(key) && value.as_str().is_none_or(|text| path != *text)
+            });
             Some(params)
         };
         rest(old).is_some_and(|old| Some(old) == rest(new))
@@ -67,8 +70,12 @@ impl Difference<'_> {
     }
 
     fn written_file(&self, process: &GraphProcess) -> Option<PathBuf> {
+        self.declared(process)?.writes_file
+    }
+
+    fn declared(&self, process: &GraphProcess) -> Option<Declaration> {
         let kind = self.registry.get(&process.kind).filter(|_| process.role == Role::Sink)?;
-        guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()?.writes_file
+        guarded(|| (kind.declare)(&process.params, process.port_counts())).ok()
     }
 
     /// Asks a sink in this state, or its first. `None` if it cannot be made.

@@ -102,8 +102,6 @@ pub struct ProcessPlan {
     pub state_bytes: u64,
     /// All the memory that it declared.
     pub heap_bytes: u64,
-    /// For a sink that an earlier run may have started: when the first did, in Unix seconds.
-    pub origin: Option<f64>,
     /// Indexes of ends, by port.
     pub inputs: Vec<u32>,
     /// Indexes of ends, by port.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kahn_process::engine::heap::Heap;
-use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, Scope, guarded};
+use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
 use kahn_process::{Registry, Start, is_defined};
 use kahn_protocol::budget::{Budget, Excess};
 use kahn_protocol::directive::Notice;
@@ -88,8 +88,7 @@ impl Processes {
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
             process.named = process.is_own_sink.then(|| Named::of(&params).into());
             let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
-            let scope = Scope::current().with_origin(plan.origin);
-            process.has_own_open = scope.enter(|| is_defined(|| instance.open()))?;
+            process.has_own_open = is_defined(|| instance.open())?;
             Ok(instance)
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);
