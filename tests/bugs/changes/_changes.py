@@ -8,19 +8,24 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 
-KAHN = os.environ["KAHN"]
+sys.path.append(str(Path(__file__).parents[1]))
+from _harness import verdicts, waits
+from _harness.networks import network
+from _harness.processes import end
+from _harness.site import KAHN, Site
 
 
-class Cluster:
+class Cluster(Site):
+    # A script may set this module's KAHN.
+    binary = property(lambda _: KAHN)
+
     def __init__(self, workers=2, flags=()):
-        self.root = tempfile.mkdtemp(prefix="kahn-")
-        self.store = self.path("store")
-        self.flags = list(flags)
-        self.workers, self.children, self.files = [], [], 0
-        self.wanted = workers
+        super().__init__()
+        self.root, self.flags, self.workers, self.wanted = str(self.dir), list(flags), [], workers
 
     def __enter__(self):
         for _ in range(self.wanted):
@@ -28,88 +33,37 @@ class Cluster:
             self.until(lambda: os.path.exists(os.path.join(self.store, "kahn-store.json")))
         return self
 
-    def __exit__(self, *_):
-        for child in self.children:
-            if child.poll() is None:
-                child.kill()
-            child.wait()
-        shutil.rmtree(self.root, ignore_errors=True)
-
     def path(self, *parts):
         return os.path.join(self.root, *parts)
 
-    def env(self):
-        return {**os.environ, "KAHN_STORE": self.store}
-
-    def spawn(self, *args, **options):
-        child = subprocess.Popen([KAHN, *map(str, args)], env=self.env(), cwd=self.root, **options)
-        self.children.append(child)
-        return child
+    def spawn(self, *words, **more):
+        return self.launch(KAHN, *words, **more)
 
     def start_worker(self):
-        with open(self.path("workers.log"), "ab") as log:
-            flags = self.flags if "--memory" in self.flags else [*self.flags, "--memory", "512MiB"]
-            worker = self.spawn("worker", "--threads", 1, *flags, stdout=log, stderr=log)
-        self.workers.append(worker)
+        self.workers.append(worker := self.launch_worker(*self.flags, log="workers.log"))
         return worker
 
     def kill_workers(self):
-        for worker in self.workers:
-            worker.send_signal(signal.SIGKILL)
-            worker.wait()
+        end(*self.workers)
         self.workers = []
 
-    def run(self, *args, check=True, timeout=120, input=None):
-        done = subprocess.run(
-            [KAHN, *map(str, args)],
-            env=self.env(),
-            cwd=self.root,
-            capture_output=True,
-            timeout=timeout,
-            input=input,
-        )
-        done.text = done.stderr.decode(errors="replace").strip()
-        if check and done.returncode:
-            raise RuntimeError(f"kahn {args} exited {done.returncode}: {done.text}")
+    def run(self, *words, timeout=120, **more):
+        done = self.call(*words, timeout=timeout, **more)
+        done.text = done.said
         return done
 
-    def write(self, network):
-        self.files += 1
-        path = self.path(f"network-{self.files}.json")
-        with open(path, "w") as file:
-            json.dump(network, file)
-        return path
+    def write(self, described):
+        self.count += 1
+        return str(self.network_file(described, f"network-{self.count}.json"))
 
-    def submit(self, network, *flags, check=True):
-        return self.run("submit", self.write(network), *flags, check=check)
-
-    def status(self, job):
-        return json.loads(self.run("status", job, "--json").stdout)
-
-    def saved(self, job, sink):
-        return self.status(job)["sinks"][sink]["saved_bytes"]
-
-    def events(self, job):
-        return [json.loads(line) for line in self.run("events", job, "--json").stdout.splitlines()]
+    def submit(self, described, *flags, check=True):
+        return self.run("submit", self.write(described), *flags, check=check)
 
     def cat(self, job, sink):
         return self.run("cat", job, sink).stdout
 
     def until(self, condition, seconds=60, step=0.05):
-        deadline = time.monotonic() + seconds
-        while not condition():
-            if time.monotonic() > deadline:
-                raise TimeoutError("the set-up did not get where it should")
-            time.sleep(step)
-
-
-def network(name, processes, channels, **more):
-    """Channels are "a>b", or (that, {more keys})."""
-    listed = []
-    for channel in channels:
-        ends, keys = (channel, {}) if isinstance(channel, str) else channel
-        listed.append({"from": ends.split(">")[0], "to": ends.split(">")[1], **keys})
-    return {"name": name, "processes": processes, "channels": listed, **more}
+        waits.until(condition, seconds, "the set-up did not get where it should", step)
 
 
 def values(data, size=8):
@@ -124,5 +78,4 @@ def jumps(numbers):
 
 
 def conclude(faults, right):
-    print("WRONG: " + "; ".join(faults) if faults else "RIGHT: " + right)
-    sys.exit(1 if faults else 0)
+    verdicts.conclude(faults, "; ".join(faults or []), right)

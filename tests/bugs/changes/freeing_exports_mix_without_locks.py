@@ -36,7 +36,7 @@ def trial(has_locks):
             archive,
             "--free",
         ]
-        start = lambda: subprocess.Popen(line, env=cluster.env(), stderr=subprocess.PIPE, text=True)
+        start = lambda: subprocess.Popen(line, env=cluster.env, stderr=subprocess.PIPE, text=True)
         first = start()
         cluster.until(
             lambda: (

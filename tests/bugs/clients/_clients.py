@@ -1,4 +1,4 @@
-"""A small harness: a temporary folder with a directory store, workers that are ended by their ids, and commands."""
+"""A site whose workers run Python stages."""
 
 import itertools
 import json
@@ -11,28 +11,19 @@ import tempfile
 import time
 from pathlib import Path
 
-KAHN = os.environ["KAHN"]
+sys.path.append(str(Path(__file__).parents[1]))
+from _harness import networks, waits
+from _harness import site as sites
+from _harness.site import KAHN
+from _harness.verdicts import verdict as conclude
 
 
-class Site:
+class Site(sites.Site):
     def __init__(self, binary=KAHN):
-        self.binary = binary
-        self.dir = Path(tempfile.mkdtemp(prefix="kahn-case-"))
-        self.store = str(self.dir / "store")
-        self.env = {**os.environ, "KAHN_STORE": self.store, "KAHN_PYTHON": sys.executable, "KAHN": binary}
-        self.env["KAHN_OWNER"] = str(os.getpid())
+        super().__init__()
+        self.binary, self.started = binary, self.children
+        self.env |= {"KAHN_PYTHON": sys.executable, "KAHN": binary, "KAHN_OWNER": str(os.getpid())}
         self.env.pop("PYTHONHASHSEED", None)
-        self.started = []
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        for process in self.started:
-            if process.poll() is None:
-                process.kill()
-            process.wait()
-        shutil.rmtree(self.dir, ignore_errors=True)
 
     def write(self, name, text):
         path = self.dir / name
@@ -42,20 +33,11 @@ class Site:
 
     def network(self, name, processes, channels=None, file=None, **more):
         """Writes a network file. With no channels, the processes are a chain."""
-        names = list(processes)
-        channels = [{"from": a, "to": b} for a, b in channels or itertools.pairwise(names)]
-        document = {"name": name, "processes": processes, "channels": channels, **more}
+        document = networks.network(name, processes, channels or itertools.pairwise(processes), **more)
         return self.write(file or f"{name}.json", json.dumps(document))
 
     def kahn(self, *words, timeout=120, input=b""):
-        return subprocess.run(
-            [self.binary, *map(str, words)],
-            cwd=self.dir,
-            env=self.env,
-            input=input,
-            capture_output=True,
-            timeout=timeout,
-        )
+        return self.call(*words, check=False, timeout=timeout, input=input)
 
     def must(self, *words, **options):
         done = self.kahn(*words, **options)
@@ -63,30 +45,16 @@ class Site:
         return done.stdout
 
     def start(self, *words, program=None):
-        log = open(self.dir / f"log{len(self.started)}.txt", "wb")
-        process = subprocess.Popen(
-            [program or self.binary, *map(str, words)],
-            cwd=self.dir,
-            env=self.env,
-            stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
-        )
-        self.started.append(process)
-        return process
+        return self.launch(program or self.binary, *words)
+
+    def launch(self, *line, **more):
+        return super().launch(*line, log=f"log{len(self.started)}.txt", **more)
 
     def python(self, *words, timeout=120):
-        return subprocess.run(
-            [sys.executable, *map(str, words)],
-            cwd=self.dir,
-            env=self.env,
-            capture_output=True,
-            text=True,
-            timeout=timeout,
-        )
+        return self.execute(sys.executable, *words, check=False, text=True, timeout=timeout)
 
     def worker(self, *flags, threads=1, memory="1GiB"):
-        return self.start("worker", "--threads", threads, "--memory", memory, "--allow-programs", *flags)
+        return self.launch_worker("--allow-programs", *flags, threads=threads, memory=memory)
 
     def workers(self, count, **options):
         """Starts them one after another, so that the first is the leader."""
@@ -97,10 +65,7 @@ class Site:
         return started
 
     def listed(self):
-        if not any(process.poll() is None for process in self.started):
-            return []
-        done = self.kahn("workers", "--json")
-        return json.loads(done.stdout)["workers"] if done.returncode == 0 else []
+        return self.members() if any(process.poll() is None for process in self.started) else []
 
     def status(self, job):
         done = self.kahn("status", job, "--json")
@@ -109,17 +74,9 @@ class Site:
     def saved(self, job, sink="out"):
         return self.status(job)["sinks"].get(sink, {}).get("saved_bytes", 0)
 
-    def events(self, job):
-        return [json.loads(line) for line in self.must("events", job, "--json").splitlines()]
-
 
 def until(condition, seconds=60, gap=0.05):
-    end = time.monotonic() + seconds
-    while not (value := condition()):
-        if time.monotonic() > end:
-            raise TimeoutError("a step of the set-up did not come about")
-        time.sleep(gap)
-    return value
+    return waits.until(condition, seconds, "a step of the set-up did not come about", gap)
 
 
 def children(pid):
@@ -142,8 +99,3 @@ def interpreters(worker):
             return False
 
     return list(filter(is_python, children(worker.pid)))
-
-
-def conclude(wrong, right):
-    print(f"WRONG: {wrong}" if wrong else f"RIGHT: {right}")
-    sys.exit(1 if wrong else 0)

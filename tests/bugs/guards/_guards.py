@@ -14,31 +14,20 @@ import urllib.request
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1]))
-from _ports import free_port
-
-KAHN = os.environ["KAHN"]
+from _harness import waits
+from _harness.networks import network
+from _harness.ports import free_port
+from _harness.site import KAHN, Site
+from _harness.verdicts import conclude
 
 
 def until(test, seconds, what, gap=0.2):
-    deadline = time.time() + seconds
-    while not (found := test()):
-        if time.time() > deadline:
-            raise TimeoutError(f"no {what} in {seconds} s")
-        time.sleep(gap)
-    return found
+    return waits.until(test, seconds, f"no {what} in {seconds} s", gap)
 
 
-def conclude(is_wrong, wrong, right):
-    print(f"WRONG: {wrong}" if is_wrong else f"RIGHT: {right}")
-    sys.exit(1 if is_wrong else 0)
-
-
-class Cluster:
+class Cluster(Site):
     def __enter__(self):
-        self.dir = tempfile.mkdtemp(prefix="kahn-test-")
-        self.env = {k: v for k, v in os.environ.items() if not k.startswith(("KAHN_", "AWS_"))}
-        self.env["KAHN_STORE"] = self.store = f"{self.dir}/store"
-        self.children, self.workers = [], {}
+        self.dir, self.workers = str(self.dir), {}
         self.kahn("init")
         return self
 
@@ -46,53 +35,28 @@ class Cluster:
         for child in self.children:
             if child.poll() is None:
                 os.killpg(child.pid, signal.SIGKILL)
-            child.wait()
-        shutil.rmtree(self.dir, ignore_errors=True)
+        super().__exit__()
 
-    def kahn(self, *words, check=True, timeout=60, **more):
-        done = subprocess.run(
-            [KAHN, *map(str, words)], env=self.env, cwd=self.dir, capture_output=True, timeout=timeout, **more
-        )
+    def launch(self, *line, **more):
+        return super().launch(*line, start_new_session=True, **more)
+
+    def kahn(self, *words, **more):
+        done = self.call(*words, **more)
         done.out, done.err = done.stdout.decode(errors="replace"), done.stderr.decode(errors="replace")
-        if check and done.returncode:
-            raise RuntimeError(f"kahn {words} exits {done.returncode}: {done.err}")
         return done
 
     def spawn(self, *words, program=KAHN, **more):
-        log = f"{self.dir}/{len(self.children)}.log"
-        with open(log, "wb") as file:
-            options = {"stdin": subprocess.DEVNULL, "stdout": file, "stderr": file, "env": self.env, **more}
-            child = subprocess.Popen(
-                [program, *map(str, words)], cwd=self.dir, start_new_session=True, **options
-            )
-        child.log = log
-        self.children.append(child)
-        return child
+        return self.launch(program, *words, **more)
 
-    def worker(self, *flags, port=None, memory="512MiB", threads=1):
+    def worker(self, *flags, port=None, **more):
         address = f"127.0.0.1:{port or free_port()}"
-        self.workers[address] = self.spawn(
-            "worker", "--listen", address, "--threads", threads, "--memory", memory, *flags
-        )
+        self.workers[address] = self.launch_worker("--listen", address, *flags, **more)
         until(lambda: address in self.kahn("workers", check=False).out, 30, "worker")
         return address
 
-    def leader(self):
-        return next(
-            w["address"] for w in json.loads(self.kahn("workers", "--json").out)["workers"] if w["is_leader"]
-        )
-
     def submit(self, name, processes, channels, *flags, check=True, **keys):
-        links = [link if isinstance(link, dict) else {"from": link[0], "to": link[1]} for link in channels]
-        with open(f"{self.dir}/{name}.json", "w") as file:
-            json.dump({"name": name, "processes": processes, "channels": links, **keys}, file)
-        return self.kahn("submit", f"{name}.json", *flags, check=check)
-
-    def status(self, job):
-        return json.loads(self.kahn("status", job, "--json").out)
-
-    def events(self, job):
-        return [json.loads(line) for line in self.kahn("events", job, "--json").out.splitlines()]
+        file = self.network_file(network(name, processes, channels, **keys))
+        return self.kahn("submit", file.name, *flags, check=check)
 
     def watch(self, *flags):
         self.port = free_port()

@@ -16,77 +16,25 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1]))
-from _ports import free_port
-
-KAHN = os.environ["KAHN"]
-FRAME = 1000  # bytes: 500 complex samples
-FPS = 100
-RATE = FRAME // 2 * FPS
-SECOND = FRAME * FPS
-ZEROS = bytes(FRAME)
-OFFSET_BINARY = bytes((code + 128) % 256 for code in range(256))
-
-
-def samples(station, frame):
-    """What a station says in a frame, counted from the Unix epoch."""
-    return hashlib.shake_128(b"%d/%d" % (station, frame)).digest(FRAME)
+from _harness.antennas import FPS, FRAME, OFFSET_BINARY, RATE, SECOND, ZEROS, Antennas, packet, samples, spans
+from _harness.etcd import Etcd
+from _harness.ports import free_port
+from _harness.processes import end
+from _harness.site import KAHN, Site
+from _harness.verdicts import verdict
+from _harness.waits import comes_true
+from _harness.waits import sleep_until as until
 
 
-def packet(station, frame):
-    second, number = divmod(frame, FPS)
-    words = second - 946_684_800 + 5, number, (32 + FRAME) // 8, 1 << 31 | 7 << 26 | station
-    return struct.pack("<4I16x", *words) + samples(station, frame).translate(OFFSET_BINARY)
+class Cluster(Site):
+    # A script may set this module's KAHN.
+    binary = property(lambda _: KAHN)
+    kahn = Site.call
 
-
-def until(moment):
-    time.sleep(max(0, moment - time.time()))
-
-
-def comes_true(look, seconds):
-    deadline = time.time() + seconds
-    while not (found := look()) and time.time() < deadline:
-        time.sleep(0.2)
-    return found
-
-
-class Antennas(threading.Thread):
-    """Sends in real time. `routes` maps a station to its ports, and may be changed meanwhile."""
-
-    def __init__(self, routes):
-        super().__init__(daemon=True)
-        self.routes, self.ahead, self.on = dict(routes), {}, True
-        self.loses = lambda station, frame, port: False
-        self.sent = {}  # (station, frame) -> ports
-        self.worst_delay = 0
-        self.start()
-
-    def run(self):
-        with socket.socket(type=socket.SOCK_DGRAM) as out:
-            frame = int(time.time() * FPS)
-            while self.on:
-                frame += 1
-                until((frame + 1) / FPS)
-                self.worst_delay = max(self.worst_delay, time.time() - (frame + 1) / FPS)
-                for station, ports in list(self.routes.items()):
-                    stamp = frame + self.ahead.get(station, 0) * FPS
-                    ports = [port for port in ports if not self.loses(station, frame, port)]
-                    data = packet(station, stamp)
-                    for port in ports:
-                        out.sendto(data, ("127.0.0.1", port))
-                    if ports:
-                        self.sent[station, stamp] = ports
-
-    def stop(self):
-        self.on = False
-        self.join()
-
-
-class Cluster:
     def __init__(self, workers, flags=(), etcd=False, start=True):
-        self.folder = Path(tempfile.mkdtemp(prefix="kahn-live-"))
-        self.env = dict(
-            os.environ, KAHN_STORE=str(self.folder / "store"), KAHN_OWNER=str(os.getpid()), KAHN_LOG="info"
-        )
+        super().__init__()
+        self.folder = self.dir
+        self.env |= {"KAHN_OWNER": str(os.getpid()), "KAHN_LOG": "info"}
         self.ports = [free_port() for _ in range(workers)]
         self.disks = [self.folder / f"disk{n}" for n in range(workers)]
         self.flags = [list(flags) or ["--disk-size", "512MiB"] for _ in range(workers)]
@@ -96,25 +44,11 @@ class Cluster:
     def __enter__(self):
         try:
             if self.with_etcd:
-                client, peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
-                self.etcd_line = [
-                    "etcd",
-                    "--data-dir",
-                    str(self.folder / "etcd"),
-                    "--listen-client-urls",
-                    client,
-                    "--advertise-client-urls",
-                    client,
-                    "--listen-peer-urls",
-                    peer,
-                    "--initial-advertise-peer-urls",
-                    peer,
-                    "--initial-cluster",
-                    f"default={peer}",
-                ]
+                etcd = Etcd(self)
+                self.etcd_line = etcd.line()
                 self.etcd = self.spawn(self.etcd_line, "etcd")
                 assert comes_true(
-                    lambda: self.kahn("init", "--etcd", client, check=False).returncode == 0, 30
+                    lambda: self.kahn("init", "--etcd", etcd.url, check=False).returncode == 0, 30
                 )
             if self.starts:
                 self.start(*range(len(self.ports)))
@@ -127,53 +61,23 @@ class Cluster:
     def __exit__(self, *_):
         for sender in self.senders:
             sender.stop()
-        for process in [*self.workers.values(), *self.others]:
-            process.kill()
-            process.wait()
-        if os.environ.get("KEEP"):
-            print("kept", self.folder)
-        else:
-            shutil.rmtree(self.folder, ignore_errors=True)
+        end(*self.workers.values(), *self.others)
+        super().__exit__()
 
     def spawn(self, line, name, **more):
-        with open(self.folder / f"{name}.log", "ab") as log:
-            process = subprocess.Popen(
-                list(map(str, line)), env=self.env, **{"stdout": log, "stderr": log, **more}
-            )
-        self.others.append(process)
+        self.others.append(process := self.launch(*line, log=f"{name}.log", **more))
         return process
 
     def log(self, name):
         return (self.folder / f"{name}.log").read_text(errors="replace")
 
-    def kahn(self, *words, check=True, timeout=60, **more):
-        done = subprocess.run(
-            [KAHN, *map(str, words)], env=self.env, capture_output=True, timeout=timeout, **more
-        )
-        if check and done.returncode:
-            raise RuntimeError(f"kahn {words}: {done.returncode}: {done.stderr.decode()}")
-        return done
-
-    def start(self, *numbers):
+    def start(self, *numbers, host="127.0.0.1", within=()):
         for n in numbers:
-            line = [
-                KAHN,
-                "worker",
-                "--listen",
-                f"127.0.0.1:{self.ports[n]}",
-                "--threads",
-                "1",
-                "--memory",
-                "512MiB",
-            ]
-            self.workers[n] = self.spawn([*line, "--disk", self.disks[n], *self.flags[n]], f"worker{n}")
-            self.others.pop()
+            flags = ["--listen", f"{host}:{self.ports[n]}", "--disk", self.disks[n], *self.flags[n]]
+            self.workers[n] = self.launch_worker(*flags, within=within, log=f"worker{n}.log")
 
     def kill(self, *numbers, how=signal.SIGKILL):
-        for n in numbers:
-            self.workers[n].send_signal(how)
-        for n in numbers:
-            self.workers.pop(n).wait()
+        end(*map(self.workers.pop, numbers), how=how)
 
     def signal(self, how, *numbers):
         for n in numbers:
@@ -182,12 +86,6 @@ class Cluster:
     def wipe(self, *numbers):
         for n in numbers:
             shutil.rmtree(self.disks[n])
-
-    def await_workers(self, count):
-        up = lambda: len(
-            json.loads(self.kahn("workers", "--json", check=False).stdout or "{}").get("workers", [])
-        )
-        assert comes_true(lambda: up() == count, 40), "the workers did not come up"
 
     def array_file(self, listeners):
         """`listeners` maps each station, from 0 on, to workers' numbers, or to None to let kahn choose."""
@@ -219,9 +117,7 @@ class Cluster:
         return self.senders[-1]
 
     def submit_network(self, network, *flags, check=True):
-        path = self.folder / f"{network['name']}.json"
-        path.write_text(json.dumps(network))
-        return self.kahn("submit", path, *flags, check=check)
+        return self.kahn("submit", self.network_file(network), *flags, check=check)
 
     def submit(self, name, stations, start, seconds=None, *flags, take=None, check=True):
         """A job that saves each antenna's samples as they are."""
@@ -237,9 +133,6 @@ class Cluster:
         network = {"name": name, "lockstep": True, "processes": processes, "channels": channels}
         return self.submit_network(network, *flags, check=check)
 
-    def status(self, name):
-        return json.loads(self.kahn("status", name, "--json").stdout)
-
     def reaches(self, name, states, seconds):
         return comes_true(lambda: self.status(name)["state"] in states.split(), seconds)
 
@@ -247,8 +140,7 @@ class Cluster:
         return min(sink["saved_bytes"] for sink in self.status(name)["sinks"].values()) / SECOND
 
     def events(self, name, kind=None):
-        events = map(json.loads, self.kahn("events", name, "--json").stdout.splitlines())
-        return [event for event in events if kind in (None, event["event"])]
+        return [event for event in super().events(name) if kind in (None, event["event"])]
 
     def saved(self, name, station):
         return self.kahn("cat", name, f"out_{station}").stdout
@@ -270,20 +162,3 @@ class Cluster:
             for pair in (event.get("ranges") or {}).get(f"antenna_{station}", [])
         ]
         return [index for low, high in pairs for index in range(low // FRAME, -(-high // FRAME))]
-
-
-def spans(frames):
-    """Frames' numbers as seconds, such as '1.00-2.50 s'."""
-    runs = []
-    for frame in frames:
-        if runs and runs[-1][1] == frame:
-            runs[-1][1] += 1
-        else:
-            runs.append([frame, frame + 1])
-    text = ", ".join(f"{low / FPS:.2f}-{high / FPS:.2f} s" for low, high in runs[:6])
-    return (text + (f" and {len(runs) - 6} more" if len(runs) > 6 else "")) or "none"
-
-
-def verdict(wrong, right):
-    print(f"WRONG: {wrong}" if wrong else f"RIGHT: {right}", flush=True)
-    sys.exit(1 if wrong else 0)

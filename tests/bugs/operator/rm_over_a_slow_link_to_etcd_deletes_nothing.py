@@ -1,39 +1,25 @@
 """`kahn rm` runs over a link to etcd that takes 8 s to carry all of the logs (600 kB), though other commands are quick.
 Right: it deletes the job's objects, at the second try if not the first. In the control, the link is fast."""
 
-import contextlib
-
 from _operators import *
 
 JOBS = [f"night{number}" for number in range(16)]
 
 
-class Link:
-    def __init__(self, url):
-        self.rate, self.port = None, int(url.rsplit(":", 1)[1])
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.url = f"http://127.0.0.1:{self.listener.getsockname()[1]}"
-        threading.Thread(target=self.accept, daemon=True).start()
+class Link(Proxy):
+    rate, most_bytes = None, 16384
 
-    def accept(self):
-        while True:
-            near, far = self.listener.accept()[0], socket.create_connection(("127.0.0.1", self.port))
-            for ends in (near, far), (far, near):
-                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.carry, args=ends, daemon=True).start()
+    def filters(self):
+        return self.carry, self.carry
 
-    def carry(self, source, target):
-        with contextlib.suppress(OSError):
-            while data := source.recv(16384):
-                time.sleep(len(data) / self.rate if self.rate else 0)
-                target.sendall(data)
-        with contextlib.suppress(OSError):
-            target.shutdown(socket.SHUT_RDWR)
+    def carry(self, data, _):
+        time.sleep(len(data) / self.rate if self.rate else 0)
+        return data
 
 
 with Site() as site:
     store, etcd = site.dir / "store", Etcd(site).start()
-    link = Link(etcd.url)
+    link = Link(etcd.port)
     site.kahn(store, "init", "--etcd", link.url)
     for job in JOBS:
         processes = {"sky": {"kind": "live"}, "out": {"kind": "sink"}}

@@ -12,118 +12,46 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1]))
-from _ports import free_port
+from _harness import waits
+from _harness.etcd import Etcd
+from _harness.minio import Minio
+from _harness.networks import network
+from _harness.ports import free_port
+from _harness.proxy import Proxy
+from _harness.site import KAHN, Site, address
+from _harness.verdicts import verdict
 
-KAHN = os.environ["KAHN"]
 
+class Cluster(Site):
+    # A script may set this module's KAHN.
+    binary = property(lambda _: KAHN)
+    spawn = Site.launch
 
-class Cluster:
     def __init__(self):
-        self.folder = tempfile.mkdtemp(prefix="kahn-")
-        self.env = {
-            k: v
-            for k, v in os.environ.items()
-            if not k.startswith(("KAHN_", "AWS_")) and not k.lower().endswith("_proxy")
-        }
-        self.env["KAHN_STORE"] = f"{self.folder}/store"
-        self.children, self.workers = [], {}
-
-    def __enter__(self):
-        return self
-
-    def __exit__(self, *_):
-        for child in self.children:
-            child.kill()
-            child.wait()
-        shutil.rmtree(self.folder, ignore_errors=True)
-
-    def spawn(self, *line, **options):
-        options.setdefault("stdin", subprocess.DEVNULL)
-        options.setdefault("env", self.env)
-        self.children.append(subprocess.Popen([str(word) for word in line], **options))
-        return self.children[-1]
+        super().__init__()
+        self.folder, self.workers = str(self.dir), {}
 
     def worker(self, *flags, memory="256MiB", level="info"):
         """Starts one, and returns its address."""
-        log = f"{self.folder}/worker-{len(self.children)}.log"
-        with open(log, "w") as file:
-            child = self.spawn(
-                KAHN,
-                "worker",
-                "--threads",
-                1,
-                "--memory",
-                memory,
-                *flags,
-                stderr=file,
-                env={**self.env, "KAHN_LOG": level},
-            )
-        child.log = log
-        address = until(
-            lambda: next((l.split()[-1] for l in open(log) if "listens on" in l), None),
-            "a worker to start",
-            step=0.01,
-        )
-        self.workers[address] = child
-        return address
+        child = self.launch_worker(*flags, memory=memory, env={"KAHN_LOG": level})
+        self.workers[found := address(child)] = child
+        return found
 
     def etcd(self):
-        """Starts a lone member, and returns its port."""
-        port, peer = free_port(), f"http://127.0.0.1:{free_port()}"
-        url = f"http://127.0.0.1:{port}"
-        self.spawn(
-            "etcd",
-            "--data-dir",
-            f"{self.folder}/etcd",
-            "--listen-client-urls",
-            url,
-            "--advertise-client-urls",
-            url,
-            "--listen-peer-urls",
-            peer,
-            "--initial-advertise-peer-urls",
-            peer,
-            "--initial-cluster",
-            f"default={peer}",
-            stderr=subprocess.DEVNULL,
-        )
-        return port
+        return Etcd(self).start().port
 
-    def kahn(self, *words, timeout=60, **options):
-        return subprocess.run(
-            [KAHN, *map(str, words)], env=self.env, capture_output=True, timeout=timeout, **options
-        )
+    def kahn(self, *words, check=False, **more):
+        return self.call(*words, check=check, **more)
 
-    def submit(self, network, *flags):
-        path = f"{self.folder}/{network['name']}.json"
-        with open(path, "w") as file:
-            json.dump(network, file)
-        done = self.kahn("submit", path, *flags)
-        assert done.returncode == 0, done.stderr
-
-    def status(self, job):
-        return json.loads(self.kahn("status", job, "--json").stdout)
+    def submit(self, described, *flags):
+        self.call("submit", self.network_file(described), *flags)
 
     def saved(self, job):
         return sum(sink["saved_bytes"] for sink in self.status(job)["sinks"].values())
 
-    def events(self, job):
-        return [json.loads(line) for line in self.kahn("events", job, "--json").stdout.splitlines()]
-
-    def leader(self):
-        return next(
-            w["address"]
-            for w in json.loads(self.kahn("workers", "--json").stdout)["workers"]
-            if w["is_leader"]
-        )
-
 
 def until(condition, what, seconds=30, step=0.1):
-    deadline = time.time() + seconds
-    while not (found := condition()):
-        assert time.time() < deadline, f"gave up waiting for {what}"
-        time.sleep(step)
-    return found
+    return waits.until(condition, seconds, f"gave up waiting for {what}", step)
 
 
 def chain(name, groups, rate=100):

@@ -5,13 +5,9 @@ import json
 import sys
 import time
 
-from _history import KAHN, Cluster, until
+from _history import KAHN, Cluster, network, until, verdict
 
 TOKEN = 65536
-
-
-def network(name, processes, channels):
-    return {"name": name, "processes": processes, "channels": [{"from": a, "to": b} for a, b in channels]}
 
 
 def delay_line(prefix, mebibytes, group=None, stages=0):
@@ -44,8 +40,7 @@ def large_tokens(name, groups, stages):
     return network(name, processes, channels)
 
 
-def members(cluster):
-    return json.loads(cluster.kahn("workers", "--json").stdout or '{"workers": []}')["workers"]
+members = Cluster.members
 
 
 def join(cluster, memory, *flags):
@@ -69,8 +64,3 @@ def goes_on(cluster, job, seconds=20):
 def state(cluster, job):
     status = cluster.status(job)
     return f"{job} is {status['state']}" + (f" ({status['cause']})" if status["cause"] else "")
-
-
-def verdict(wrong, right):
-    print(f"WRONG: {wrong}" if wrong else f"RIGHT: {right}")
-    sys.exit(1 if wrong else 0)

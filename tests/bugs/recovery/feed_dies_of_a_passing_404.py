@@ -1,86 +1,34 @@
 """`kahn feed` resumes from an earlier offset while the bucket, for 3 s, says that the journal's objects are missing, as a MinIO that
 has just restarted does. Right: it waits that out and exits 0, as it does if the answer is 503."""
 
-import contextlib
 import os
-import socket
-import subprocess
 import sys
-import threading
 import time
 
-from _history import Cluster, free_port, until
+from _history import Cluster, Minio, Proxy, until
 
 
-class Proxy:
+class Denier(Proxy):
     """Until `self.until`, it answers reads of the journal's objects with `self.answer`."""
 
-    def __init__(self, port):
-        self.server, self.target, self.until, self.answer = (
-            socket.create_server(("127.0.0.1", 0)),
-            port,
-            0,
-            None,
-        )
-        threading.Thread(target=self.accept, daemon=True).start()
+    until, answer = 0, None
 
-    def accept(self):
-        while True:
-            near = self.server.accept()[0]
-            try:
-                far = socket.create_connection(("127.0.0.1", self.target))
-            except OSError:
-                near.close()
-                continue
-            for ends in ((near, far), (far, near)):
-                threading.Thread(target=self.copy, args=ends, daemon=True).start()
+    def filters(self):
+        return self.request, lambda data, _: data
 
-    def copy(self, source, target):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                if (
-                    data.startswith(b"GET /kahn/store/objects/")
-                    and b"/journal/" in data.split(b"\r\n")[0]
-                    and time.time() < self.until
-                ):
-                    body = f"<Error><Code>{self.answer[1]}</Code></Error>"
-                    source.sendall(
-                        f"HTTP/1.1 {self.answer[0]}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode()
-                    )
-                else:
-                    target.sendall(data)
-        for end in (source, target):
-            with contextlib.suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
+    def request(self, data, source):
+        is_read = data.startswith(b"GET /kahn/store/objects/") and b"/journal/" in data.split(b"\r\n")[0]
+        if not is_read or time.time() >= self.until:
+            return data
+        body = f"<Error><Code>{self.answer[1]}</Code></Error>"
+        source.sendall(f"HTTP/1.1 {self.answer[0]}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+        return b""
 
 
 with Cluster() as cluster:
-    port, etcd = free_port(), cluster.etcd()
-    os.makedirs(f"{cluster.folder}/minio/kahn")
-    settings = {
-        "MINIO_ROOT_USER": "kahn",
-        "MINIO_ROOT_PASSWORD": "kahnkahn",
-        "MINIO_BROWSER": "off",
-        "MINIO_UPDATE": "off",
-        "MINIO_CALLHOME_ENABLE": "off",
-    }
-    cluster.spawn(
-        "minio",
-        "server",
-        "--address",
-        f"127.0.0.1:{port}",
-        "--certs-dir",
-        f"{cluster.folder}/certs",
-        f"{cluster.folder}/minio",
-        env=cluster.env | settings,
-        stdout=subprocess.DEVNULL,
-        stderr=subprocess.DEVNULL,
-    )
-    proxy = Proxy(port)
-    cluster.env.update(
-        KAHN_STORE="s3://kahn/store", AWS_ACCESS_KEY_ID="kahn", AWS_SECRET_ACCESS_KEY="kahnkahn"
-    )
-    cluster.env["AWS_ENDPOINT_URL"] = f"http://127.0.0.1:{proxy.server.getsockname()[1]}"
+    etcd, proxy = cluster.etcd(), Denier(Minio(cluster).start().port)
+    cluster.store = "s3://kahn/store"
+    cluster.env["AWS_ENDPOINT_URL"] = proxy.url
     until(
         lambda: cluster.kahn("init", "--etcd", f"http://127.0.0.1:{etcd}").returncode == 0,
         "the store",

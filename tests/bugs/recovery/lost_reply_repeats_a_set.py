@@ -1,67 +1,36 @@
 """`kahn set mul=2` reaches etcd, but its client hears nothing for some seconds. Meanwhile that change is made, and then a
 `kahn set mul=3`. Right: two changes are logged, and the last is mul=3."""
 
-import contextlib
-import socket
 import subprocess
 import sys
 import threading
 import time
 
-from _history import KAHN, Cluster, until
+from _history import KAHN, Cluster, Proxy, until
 
 
-class Proxy:
+class Loser(Proxy):
     """It passes a `set mul=2` on to etcd. If `has_won()`, that connection then gets no replies for some seconds, and is closed."""
 
     def __init__(self, port, seconds, has_won):
-        self.server, self.target, self.seconds, self.has_won = (
-            socket.create_server(("127.0.0.1", 0)),
-            port,
-            seconds,
-            has_won,
-        )
-        self.losing = threading.Event()
-        threading.Thread(target=self.accept, daemon=True).start()
+        self.seconds, self.has_won, self.losing = seconds, has_won, threading.Event()
+        super().__init__(port, self.see)
 
-    def accept(self):
-        while True:
-            near = self.server.accept()[0]
-            try:
-                far = socket.create_connection(("127.0.0.1", self.target))
-            except OSError:
-                near.close()
-                continue
-            has_asked = threading.Event()
-            for ends in ((near, far, has_asked, True), (far, near, has_asked, False)):
-                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.copy, args=ends, daemon=True).start()
+    def see(self, request):
+        return b"AskToSet" in request and b'"mul":2' in request and not self.losing.is_set() and self.lose
 
-    def copy(self, source, target, has_asked, is_request):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 16):
-                if is_request and b"AskToSet" in data and b'"mul":2' in data and not self.losing.is_set():
-                    has_asked.set()
-                elif not is_request and has_asked.is_set():
-                    has_asked.clear()
-                    if self.has_won():
-                        self.losing.set()
-                        time.sleep(self.seconds)
-                        break
-                target.sendall(data)
-        for end in (source, target):
-            with contextlib.suppress(OSError):
-                end.shutdown(socket.SHUT_RDWR)
+    def lose(self):
+        if has_won := self.has_won():
+            self.losing.set()
+            time.sleep(self.seconds)
+        return has_won
 
 
 def changes(seconds):
     with Cluster() as cluster:
-        proxy = Proxy(cluster.etcd(), seconds, lambda: bool(cluster.status("job")["changes"]))
+        proxy = Loser(cluster.etcd(), seconds, lambda: bool(cluster.status("job")["changes"]))
         until(
-            lambda: (
-                cluster.kahn("init", "--etcd", f"http://127.0.0.1:{proxy.server.getsockname()[1]}").returncode
-                == 0
-            ),
+            lambda: cluster.kahn("init", "--etcd", proxy.url).returncode == 0,
             "etcd",
         )
         for _ in range(2):

@@ -4,55 +4,34 @@ Right: the job never stands still for more than 10 s, as when the link is cut at
 import contextlib
 import socket
 import sys
-import threading
 import time
 
-from _history import Cluster, chain, until
+from _history import Cluster, Proxy, chain, until
 
 
-class Proxy:
-    """It passes on all connections to etcd. Replies to one process come only every `self.gap()` seconds."""
+class Slower(Proxy):
+    """It passes on all connections to etcd. Replies to one process come only every `self.gap` seconds."""
 
-    def __init__(self, port):
-        self.server, self.target, self.victims, self.is_marking, self.gap = (
-            socket.create_server(("127.0.0.1", 0)),
-            port,
-            set(),
-            False,
-            0,
-        )
-        threading.Thread(target=self.accept, daemon=True).start()
+    most_bytes, passes_closes = 1 << 20, False
+    is_marking, gap = False, 0
 
-    def accept(self):
-        while True:
-            near = self.server.accept()[0]
-            try:
-                far = socket.create_connection(("127.0.0.1", self.target))
-            except OSError:
-                near.close()
-                continue
-            for ends in ((near, far, False), (far, near, self.is_marking)):
-                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.copy, args=ends, daemon=True).start()
+    def filters(self):
+        unchanged = lambda data, _: data
+        return unchanged, self.slowly if self.is_marking else unchanged
 
-    def copy(self, source, target, is_victim):
-        with contextlib.suppress(OSError):
-            while data := source.recv(1 << 20):
-                if is_victim and self.gap:
-                    time.sleep(self.gap)
-                    with contextlib.suppress(BlockingIOError):
-                        data += source.recv(1 << 20, socket.MSG_DONTWAIT)
-                target.sendall(data)
+    def slowly(self, data, source):
+        if self.gap:
+            time.sleep(self.gap)
+            with contextlib.suppress(BlockingIOError):
+                data += source.recv(self.most_bytes, socket.MSG_DONTWAIT)
+        return data
 
 
 def longest_gap(delays):
     with Cluster() as cluster:
-        proxy = Proxy(cluster.etcd())
+        proxy = Slower(cluster.etcd())
         until(
-            lambda: (
-                cluster.kahn("init", "--etcd", f"http://127.0.0.1:{proxy.server.getsockname()[1]}").returncode
-                == 0
-            ),
+            lambda: cluster.kahn("init", "--etcd", proxy.url).returncode == 0,
             "etcd",
         )
         proxy.is_marking = True
