@@ -16,7 +16,7 @@ def trial(has_disk):
         until(lambda: c.status()["spill"], 10, "spill")
         s = c.status()
         c.worker("128MiB", disk=has_disk)
-        time.sleep(3)
+        c.await_workers(2)
         code = c.kahn("drain", s["workers"][0], timeout=90).returncode
         s = c.wait(timeout=60)
         print(f"spare with a disk: {has_disk} -> drain exits {code}, and the job is {s['state']}")

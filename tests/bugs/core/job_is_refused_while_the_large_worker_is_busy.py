@@ -20,9 +20,9 @@ def trial(is_busy):
     with Cluster() as c:
         is_running = lambda job: c.status(job)["state"] == "running"
         c.worker("1GiB")
-        time.sleep(2)
+        c.await_workers(1)
         c.worker("256MiB")
-        time.sleep(2)
+        c.await_workers(2)
         c.submit(chain("tiny", 0, 36000, 10), "--workers", 1)
         until(lambda: is_running("tiny"), 30, "tiny job")
         if is_busy:

@@ -5,7 +5,7 @@ import re
 import shutil
 import time
 
-from _guards import Cluster, conclude
+from _guards import Cluster, conclude, until
 from playwright.sync_api import sync_playwright
 
 QUIET = [
@@ -25,7 +25,7 @@ with Cluster() as c, sync_playwright() as playwright:
     }
     channels = [("numbers", "a"), ("a", "b"), ("b", "out")]
     c.submit("night", processes, channels)
-    time.sleep(2)
+    until(lambda: c.saved("night"), 30, "output")
     c.kahn("set", "night", "a", "amount=5")
     processes["b"]["amount"] = 2
     c.submit("night", processes, channels, "--mend")

@@ -28,7 +28,8 @@ def trial(c, name, processes, channels):
     with open(f"{c.dir}/first.json", "w") as file:
         json.dump({"name": name, "processes": processes, "channels": links}, file)
     run = c.spawn("run", "first.json", "--workers", 1, "--threads", 1, "--memory", "256MiB")
-    time.sleep(6)
+    is_there = lambda: c.kahn("status", name, check=False).returncode == 0
+    until(lambda: run.poll() is not None or is_there() and c.saved(name), 30, "output")
     processes["shell"] = {
         "kind": "command",
         "command": ["sh", "-c", f"touch {c.dir}/ran-{name}; cat"],

@@ -4,7 +4,7 @@ Right: the server goes on, and gives each stage's saved bytes as `status` does. 
 import itertools
 import time
 
-from _guards import Cluster, conclude
+from _guards import Cluster, conclude, until
 
 
 def chain(*stages):
@@ -19,8 +19,7 @@ def trial(what, after):
         c.worker()
         c.watch()
         c.submit("night", *chain("a", "b"))
-        time.sleep(3)
-        assert c.metric_verdict("night") == "healthy"
+        until(lambda: c.saved("night") and c.metric_verdict("night") == "healthy", 30, "healthy job")
         c.submit("night", *after, "--mend")
         time.sleep(3)
         assert c.status("night")["state"] == "running"

@@ -31,10 +31,10 @@ def trial(is_bucket, is_damaged):
         elif is_damaged:
             archive.write_bytes(b"?" + archive.read_bytes()[1:])
 
-        site.start(KAHN, "watch", "--store", store, "--http", port)
+        watch = site.start(KAHN, "watch", "--store", store, "--http", port)
         jobs = site.kahn(store, "jobs", check=False, timeout=20)
         try:
-            time.sleep(2)
+            until(lambda: "watch at" in watch.log.read_text(), 20, "the server starts")
             metrics = urllib.request.urlopen(f"http://127.0.0.1:{port}/metrics", timeout=10).read().decode()
         except OSError as error:
             metrics = str(error)

@@ -27,8 +27,7 @@ def trial(new_key):
             )
             return found and float(found[1])
 
-        time.sleep(4)
-        shown()
+        until(lambda: "watch at" in watch.log.read_text() and shown(), 20, "the server shows output")
         if new_key:
             site.kahn(store, "init", "--new-key")
         site.kill(*workers)

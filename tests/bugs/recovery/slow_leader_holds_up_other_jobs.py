@@ -40,7 +40,7 @@ def longest_gap(delays):
         proxy.is_marking = False
         for _ in range(3):
             cluster.worker()
-        time.sleep(1)
+        cluster.await_workers(4)
         cluster.submit(chain("job", 1), "--workers", 1)
         until(lambda: cluster.saved("job"), "output")
         assert leader not in cluster.status("job")["workers"]
