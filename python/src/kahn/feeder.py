@@ -17,9 +17,9 @@ from .masks import REMEDY, is_masked
 class Feeder:
     """Made by `Job.feed`. Leaving its `with` block closes it; after an exception the stream stays open."""
 
-    def __init__(self, command: Command, offset: int | None, end: Callable[[], object] | None) -> None:
+    def __init__(self, command: Command, offset: int, end: Callable[[], object] | None) -> None:
         self._command, self._end = command, end
-        self._written, self._has_offset = [offset or 0], offset is not None
+        self._written = [offset]
         # The second is how far this feeder's own bytes are durable, or have been found to be the stream's.
         self._durable = self._accepted = -1
         # Those from there to here have been read, but cannot be compared yet.
@@ -74,7 +74,7 @@ class Feeder:
         if self._accepted < self.position <= self._read and not self._has_exited:
             raise BadInput(
                 f"the source has freed the bytes from {self._accepted} on, so it is not yet known whether these are "
-                f"the same; feed with offset=0 if they are, or with offset={self._durable} if they are new"
+                f"the same; it has {self._durable} bytes (`fed_bytes`), so carry on with offset={self._durable}"
             )
         if self._accepted < self.position:
             self._raise_cause()
@@ -119,8 +119,6 @@ class Feeder:
             for line in lines:
                 with self._news:
                     self._durable, self._accepted, self._read = map(int, line.split())
-                    # One who states an offset vouches for the bytes there, until they can be compared.
-                    self._accepted = self._read if self._has_offset else self._accepted
                     self._news.notify_all()
         with self._news:
             self._has_exited = True

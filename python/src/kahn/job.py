@@ -98,8 +98,8 @@ class Job:
 
     def feed(self, source: str, *, offset: int | None = None, keep_open: bool = False) -> Feeder:
         """Opens a `live` source, to write its bytes from `offset` on, or from 0. Those that it has are skipped."""
-        offset = None if offset is None else operator.index(offset)
-        flags: dict[str, Any] = {"store": self._store, "offset": offset or 0, "acks": True, "compared": True}
+        offset = 0 if offset is None else operator.index(offset)
+        flags: dict[str, Any] = {"store": self._store, "offset": offset, "acks": True, "compared": True}
         # Were the command to end the stream with its input, this program's death would end it too.
         command = self._binary.start("feed", self.name, source, keep_open=True, **flags)
         return Feeder(command, offset, end=None if keep_open else lambda: self._call("feed", source))

@@ -1,6 +1,6 @@
 """A program writes and flushes block after block, and is killed. It is started again with the very same bytes, once the job
-has used and freed the first. Those that the source has must be skipped, and the rest be added. In the control they are
-still held."""
+has used and freed the first. `flush` cannot vouch for those, so it must name the offset from which the rest is
+added. In the control they are still held, and are skipped with no error."""
 
 import kahn
 from _clients import KAHN, Site, conclude, until
@@ -27,8 +27,10 @@ def failure(is_freed, first):
             until(lambda: job.status().json["live_sources"]["input"]["trimmed"] == 100 * 4096)
         try:
             program(job, BLOCKS[first:], first * 4096)
-        except kahn.KahnError as error:
+        except kahn.BadInput as error:
             print(f"from block {first}: {error}")
+            assert is_freed and f"offset={job.fed_bytes('input')}" in str(error)
+            program(job, BLOCKS[100:], job.fed_bytes("input"))
         return job.fed_bytes("input") != 200 * 4096 and f"from block {first}, the rest is never fed"
 
 
