@@ -16,6 +16,9 @@ use crate::{bad_input, opening_error};
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(500);
 
+const UNCONFIRMED: &str = "the change is in the log, but the store has not confirmed it, so an older snapshot of etcd \
+                           would undo it unnoticed; see `kahn status`, and take a new snapshot";
+
 /// A store, and the state of its cluster when the log was last read.
 #[derive(Clone)]
 pub struct Client {
@@ -198,19 +201,18 @@ impl Client {
         let Some(change) = self.append_change(decide).await? else { return Ok(false) };
         let mark = || async {
             match self.store.mark_appends().await {
-                // The commands that empty a store must work however full it is.
-                Err(error) if error.is_full() && leads_to_room(&change) => {
-                    tracing::warn!(
-                        "the store is too full to note this change, so take a new snapshot of etcd"
-                    );
-                    Ok(())
-                }
+                // The commands that empty a store must act however full it is. They end with `confirm_changes`.
+                Err(error) if error.is_full() && leads_to_room(&change) => Ok(()),
                 marked => marked,
             }
         };
-        let marked = self.patience.retry(mark).await;
-        marked.context("the change is in the log, but the store has not confirmed it; see `kahn status`")?;
+        self.patience.retry(mark).await.context(UNCONFIRMED)?;
         Ok(true)
+    }
+
+    /// Fails unless a restore that lost any change so far would be noticed. It follows the deletions that make room.
+    pub(crate) async fn confirm_changes(&self) -> Result<()> {
+        self.patience.retry(|| self.store.mark_changes()).await.context(UNCONFIRMED)
     }
 
     /// As [`Client::commit`], for news that nobody is told is safe, so it needs only the log. It returns whether there was any.

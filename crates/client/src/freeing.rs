@@ -60,6 +60,7 @@ impl Client {
         .await?;
         let lingering = self.delete_freed(self.job(name)?).await?;
         self.store.log().refill_reserve().await;
+        self.confirm_changes().await?;
         if !damage.sinks.is_empty() {
             let advice = "a damaged sink is freed no further, unless you give that offset with --sink and a fresh directory";
             return Err(anyhow::Error::new(damage).context(advice));

@@ -167,7 +167,8 @@ impl Client {
         self.change_job(name, |job| {
             Ok((!job.state.has_stopped()).then(|| Change::Job(name.into(), JobChange::Cancel)))
         })
-        .await
+        .await?;
+        self.confirm_changes().await
     }
 
     /// Changes the job that now has this name, and never a later one that takes the name over.

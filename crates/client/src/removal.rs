@@ -37,7 +37,7 @@ impl Client {
             })?;
         }
         self.store.log().refill_reserve().await;
-        Ok(())
+        self.confirm_changes().await
     }
 
     async fn forget(&mut self, name: &str, job: &Job) -> Result<()> {

@@ -45,7 +45,7 @@ pub fn check_store(path: &Path, is_copy: bool, is_own: impl Fn(&[String]) -> boo
         ensure!(
             !is_copy || !path.join(LABEL).try_exists()? || is_unused(path)?,
             "this store is a copy, and the disk may be the original's; if this store has taken that one's place, run \
-             `kahn init --restored`"
+             `kahn init --restored --take-over`"
         );
         return Ok(());
     }

@@ -17,7 +17,7 @@ async fn main() -> Result<()> {
     let location = arguments.next().expect("usage: store_speed STORE [ETCD_URL,...]");
     let store = Store::init(
         &location,
-        InitOptions { is_network_trusted: true, adoption: None, etcd: arguments.collect() },
+        InitOptions { is_network_trusted: true, etcd: arguments.collect(), ..InitOptions::default() },
     )
     .await?;
     let log = store.log();

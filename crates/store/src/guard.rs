@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::marks::Marks;
 use crate::{Error, Result};
@@ -17,8 +17,8 @@ use crate::{Error, Result};
 const REST: Duration = Duration::from_secs(2);
 /// The log must go on while the objects are out of reach, so it waits no longer for them.
 const DETOUR: Duration = Duration::from_millis(500);
-/// A put that is in doubt waits no longer for a look at the marks, before it fails and is tried again.
-const LOOKING_TIME: Duration = Duration::from_secs(3);
+/// A reader waits no longer for the note of what it has seen.
+const NOTING_TIME: Duration = Duration::from_secs(3);
 
 pub fn went_back(place: impl Display) -> Error {
     let cause = "the log has gone back in time, as when it is restored from a backup. Restore its newest backup, or \
@@ -44,10 +44,8 @@ pub struct Guard {
     has_unmarked_appends: AtomicBool,
     is_marking: AtomicBool,
     has_marked: tokio::sync::Mutex<bool>,
-    /// Since when puts have waited for a look that has yet to end.
-    doubted_at: Mutex<Option<Instant>>,
-    /// When the last look began. It is held while that lasts.
-    looked_at: tokio::sync::Mutex<Instant>,
+    /// When the last look for puts began, and what it found. It is held while one lasts.
+    last_look: tokio::sync::Mutex<(Instant, Result<()>)>,
 }
 
 impl Guard {
@@ -62,8 +60,7 @@ impl Guard {
             has_unmarked_appends,
             is_marking,
             has_marked,
-            doubted_at: Mutex::default(),
-            looked_at: Instant::now().into(),
+            last_look: (Instant::now(), Ok(())).into(),
         })
     }
 
@@ -80,64 +77,28 @@ impl Guard {
         self.may_write()
     }
 
+    /// Objects that were last seen to be older get nothing.
+    pub async fn may_put(&self) -> Result<()> {
+        self.may_write()?;
+        if self.marks.as_ref().is_some_and(Marks::were_older) { self.confirm().await } else { Ok(()) }
+    }
+
     pub async fn may_delete(&self) -> Result<()> {
-        self.may_write()?;
-        if self.recall().is_err() { self.confirm().await } else { self.confirm_lately().await }
+        self.may_put().await?;
+        self.confirm_lately().await
     }
 
-    /// Makes a put, which fails if it may have gone to older objects than the log's. It would be lost with them. A
-    /// proxy can change servers with no sign, so the newest mark must show both before the put and after it.
-    pub async fn put<T>(self: &Arc<Self>, put: impl Future<Output = Result<T>>) -> Result<T> {
-        self.may_write()?;
-        let Some(marks) = &self.marks else { return put.await };
-        if self.recall().is_err() {
-            self.await_look(Instant::now()).await?;
+    /// Fails unless the objects are seen to be the newest, by a look that begins after this call. Calls that wait for
+    /// the same look share it.
+    pub async fn vouch(&self) -> Result<()> {
+        let Some(marks) = &self.marks else { return Ok(()) };
+        let asked_at = Instant::now();
+        let mut last = self.last_look.lock().await;
+        if last.0 <= asked_at {
+            *last =
+                (Instant::now(), if marks.is_newest_there().await { Ok(()) } else { self.confirm().await });
         }
-        let (start, is_fresh) = (Instant::now(), marks.was_newest_just_seen());
-        let before = async { Ok(if is_fresh { Ok(()) } else { self.vouch(marks).await }) };
-        let (vouched, stored) = tokio::try_join!(before, put)?;
-        vouched?;
-        self.vouch(marks).await?;
-        marks.recall_since(start).map(|()| stored)
-    }
-
-    /// Fails unless the objects are seen to be the newest. A look that does not end in time vouches for nothing.
-    async fn vouch(self: &Arc<Self>, marks: &Marks) -> Result<()> {
-        let start = Instant::now();
-        if marks.is_newest_there().await {
-            return Ok(());
-        }
-        let listed = marks.list_newest().await;
-        // Only etcd can tell whether a later mark has strayed into older objects.
-        self.await_look(start).await.and(listed)
-    }
-
-    async fn await_look(self: &Arc<Self>, asked_at: Instant) -> Result<()> {
-        let since = *self.doubted_at().get_or_insert(asked_at);
-        _ = timeout_at(since + LOOKING_TIME, tokio::spawn(self.clone().look(asked_at))).await;
-        self.may_write().and(self.recall())
-    }
-
-    async fn look(self: Arc<Self>, asked_at: Instant) {
-        let mut looked_at = self.looked_at.lock().await;
-        if *looked_at <= asked_at {
-            *looked_at = Instant::now();
-            while self.confirm().await.is_err_and(|error| error.is_transient())
-                && self.recall().is_ok()
-                && asked_at.elapsed() < LOOKING_TIME
-            {
-                sleep(LOOKING_TIME / 16).await;
-            }
-        }
-        *self.doubted_at() = None;
-    }
-
-    fn recall(&self) -> Result<()> {
-        self.marks.as_ref().map_or(Ok(()), Marks::recall)
-    }
-
-    fn doubted_at(&self) -> MutexGuard<'_, Option<Instant>> {
-        self.doubted_at.lock().expect("no holder panics")
+        last.1.clone()
     }
 
     async fn confirm_lately(&self) -> Result<()> {
@@ -214,11 +175,15 @@ impl Guard {
         self.mark().await
     }
 
+    /// As [`Guard::mark_all`], with no write to etcd.
+    pub async fn cover_all(&self) -> Result<()> {
+        let Some(marks) = &self.marks else { return Ok(()) };
+        marks.note_sight(self.may_write()).await
+    }
+
     /// See [`Store::mark_sight`](crate::Store::mark_sight).
-    pub async fn mark_sight(&self) {
-        if let Some(marks) = self.marks.as_ref().filter(|_| self.may_write().is_ok()) {
-            _ = timeout(LOOKING_TIME, marks.note_sight()).await;
-        }
+    pub async fn mark_sight(&self) -> bool {
+        matches!(timeout(NOTING_TIME, self.cover_all()).await, Ok(Ok(())))
     }
 
     /// As [`Guard::mark`], for other processes' appends too.

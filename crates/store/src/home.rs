@@ -5,13 +5,14 @@
 //! | `place` | where the store is, as JSON |
 //! | `key` | a fingerprint of the cluster's key. Every change to a log is on condition that it is the writer's |
 //!
-//! A store from before these keys has none until a worker, a submission or `kahn init` opens it.
+//! A store from before these keys has none, and can only be read, until `kahn init` opens it.
 
 use std::sync::Arc;
 
 use crate::descriptor::Descriptor;
 use crate::etcd::{Client, Compare, Length, NO_LOG, Operation, Outcome, Relation, Transaction};
 use crate::files::off_thread;
+use crate::log::padded;
 use crate::place::Place;
 use crate::{Error, Result};
 
@@ -20,9 +21,9 @@ pub struct Home {
     pub etcd: Arc<Client>,
     prefix: String,
     fingerprint: String,
-    is_recorded: bool,
-    /// Where the store is recorded to be.
-    pub location: Option<String>,
+    pub is_recorded: bool,
+    /// Whether its log had no record at opening, so that a copy has nothing to take.
+    pub is_new: bool,
     /// Whether the directory that is recorded can be seen from here.
     pub is_original_in_sight: bool,
 }
@@ -32,12 +33,21 @@ pub struct Home {
 pub enum Claim {
     /// Check it, if there is one.
     None,
-    /// Check it, or make it.
+    /// Check it, or make it for a new store.
+    IfNew,
+    /// Check it, or make it. Only `kahn init` may.
     IfUnclaimed,
     /// Check only that the log is there.
     Disregard,
     /// Replace it, which shuts out every process that has another key.
     Replace { may_have_moved: bool },
+}
+
+impl Claim {
+    /// Whether it records a store that has no record.
+    pub fn takes(self, home: &Home) -> bool {
+        matches!(self, Self::IfUnclaimed | Self::Replace { .. }) || (self == Self::IfNew && home.is_new)
+    }
 }
 
 impl Home {
@@ -53,7 +63,7 @@ impl Home {
             prefix,
             fingerprint: descriptor.credentials.fingerprint(),
             is_recorded: false,
-            location: None,
+            is_new: false,
             is_original_in_sight: false,
         };
         let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
@@ -61,10 +71,12 @@ impl Home {
         let first = Transaction { success: look(), ..Transaction::default() };
         let mut found = home.transact_unchecked(first, Length::Short).await?;
         let replaces = matches!(claim, Claim::Replace { .. });
-        if replaces || (claim == Claim::IfUnclaimed && found.value(&key).is_none()) {
-            let json = serde_json::to_vec(place).expect("a place is plain JSON");
-            let record =
-                vec![Operation::put(&key, home.fingerprint.clone()), Operation::put(&place_key, json)];
+        home.is_new = found.value(&last).is_some_and(|index| index == padded(0));
+        if replaces || (claim.takes(&home) && found.value(&key).is_none()) {
+            let record = vec![
+                Operation::put(&key, home.fingerprint.clone()),
+                Operation::put(&place_key, place.to_json()),
+            ];
             let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
             let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
             found = home.transact_unchecked(transaction, Length::Short).await?;
@@ -73,7 +85,6 @@ impl Home {
             return Ok(home);
         };
         let recorded = serde_json::from_slice::<Place>(&recorded);
-        home.location = recorded.as_ref().ok().map(|recorded| recorded.location.clone());
         if claim == Claim::Disregard {
             return Ok(Self { fingerprint: String::from_utf8_lossy(&fingerprint).into(), ..home });
         }
@@ -91,6 +102,11 @@ impl Home {
             return Err(Error::refused(&place.location, cause));
         }
         Ok(Self { is_recorded: true, is_original_in_sight, ..home })
+    }
+
+    /// Whether etcd has recorded another key than this descriptor's.
+    pub fn has_another_key(&self, descriptor: &Descriptor) -> bool {
+        self.fingerprint != descriptor.credentials.fingerprint()
     }
 
     pub fn key(&self, name: &str) -> String {

@@ -24,6 +24,10 @@ const FORKED: &str = "etcd's snapshot and these objects are of different histori
                       Put back the snapshot and the whole directory or prefix of one backup, or a snapshot that was \
                       taken since that restore. To use this one without its objects, delete `objects/marks/copies`";
 
+const TOO_OLD: &str = "etcd's snapshot is from an earlier release, and these objects have been restored, moved or given a \
+                       new key since, so their history may be another. Put back a newer snapshot, or the whole directory \
+                       or prefix that was copied with this one";
+
 /// How to set a store up.
 #[derive(Clone, Debug, Default)]
 pub struct InitOptions {
@@ -33,6 +37,8 @@ pub struct InitOptions {
     pub is_network_trusted: bool,
     /// What has happened to an existing store. It gets a new key, which shuts out every process that has it open.
     pub adoption: Option<Adoption>,
+    /// Whether a restored store gets the original's files and disks. If not, it is a copy.
+    pub takes_over: bool,
 }
 
 /// Why a store gets a new key.
@@ -63,11 +69,8 @@ impl Site {
             })
             .await?;
         }
-        let has_left_etcd = !etcd.is_empty() && !etcd.iter().any(|url| found.descriptor.etcd.contains(url));
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
-            let is_restored = matches!(options.adoption, Some(Adoption::Restored(_)));
-            let is_beside = is_restored && has_left_etcd && !self.is_in_place(&root, &found).await?;
-            found = self.rewrite(&root, found, options.adoption, is_beside).await?;
+            found = self.rewrite(&root, found, options.adoption, options.takes_over).await?;
         }
         if let Root::Directory(path) = root.clone() {
             off_thread(&self.location, move || Ok(Mounts::of_this_user().forget(&path))).await?;
@@ -141,33 +144,18 @@ impl Site {
         self.save(root, fresh, Save::IfAbsent).await
     }
 
-    /// Whether this is known to be where its etcd has recorded the store, or else to be that very store.
-    async fn is_in_place(&self, root: &Root, found: &Found) -> Result<bool> {
-        let (mut objects, mut found) = (self.objects_of(root, found).await?, found.clone());
-        if let Some(Marks { home, .. }) = self.marks(&mut objects, &mut found, Claim::Disregard).await?
-            && home.location.as_ref() == Some(&found.place.location)
-            && self.is_on_known_server(&home).await?
-        {
-            return Ok(true);
-        }
-        match self.marks(&mut objects, &mut found, Claim::None).await {
-            Err(error) if error.is_transient() => Err(error),
-            opened => Ok(opened.is_ok() && found.read_only.is_none()),
-        }
-    }
-
     /// Replaces the descriptor, and then what etcd records of it. If it is cut short between the two, the store
-    /// passes for a copy until it is adopted. A backup `is_beside` the original if it takes neither its place nor its etcd.
+    /// passes for a copy until it is adopted.
     async fn rewrite(
         &self,
         root: &Root,
         mut found: Found,
         adoption: Option<Adoption>,
-        is_beside: bool,
+        takes_over: bool,
     ) -> Result<Found> {
         let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
-        let claim = if is_elsewhere { Claim::Disregard } else { Claim::None };
+        let claim = if is_elsewhere { Claim::Disregard } else { Claim::IfUnclaimed };
         let marks = self.marks(&mut objects, &mut found, claim).await?;
         let unguarded = |found: &Found, marks: &Option<Marks>| {
             let home = marks.as_ref().map(|marks| marks.home.clone());
@@ -182,9 +170,8 @@ impl Site {
         }
         let (mut lead, mut goes_back) = (None, false);
         match (marks, &adoption) {
-            (None, Some(Adoption::Restored(_))) if let Root::Directory(path) = root => {
-                let log = DirectoryLog::new(path, LOG, None, Absence::Damage);
-                if off_thread(&self.location, move || log.shows_a_backup()).await? {
+            (None, Some(Adoption::Restored(_))) => {
+                if (Lineage { place: &found.place, objects: &objects, home: None }).was_overwritten().await? {
                     return Err(self.refusal(
                         "a backup seems to have been copied over newer files of the log, which would undo it. Empty \
                          the directory and copy the backup again, or to keep the newer log, delete the folder `marks`",
@@ -194,6 +181,9 @@ impl Site {
             (None, _) => {}
             // A log that cannot be read costs no key.
             (Some(marks), Some(Adoption::Restored(_))) => {
+                if marks.home.has_another_key(&found.descriptor) && marks.predate_restores().await? {
+                    return Err(self.refusal(TOO_OLD));
+                }
                 let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
                 goes_back = !found_lead.is_empty() && marks.show_a_backup().await?;
                 if found_lead.is_forked && !goes_back {
@@ -224,9 +214,12 @@ impl Site {
             home: marks.as_ref().map(|marks| &*marks.home),
         };
         if let (None, Root::Directory(path)) = (&marks, root) {
-            return self.restore_own_log(path.clone(), lineage, record).await.map(|()| found.clone());
+            return self
+                .restore_own_log(path.clone(), lineage, record, takes_over)
+                .await
+                .map(|()| found.clone());
         }
-        lineage.note_restore(is_beside).await?;
+        lineage.note_restore(takes_over).await?;
         let lead = lead.filter(|lead| !lead.is_empty());
         if let Some((lead, marks)) = lead.as_ref().zip(marks.as_ref()) {
             if goes_back {
@@ -256,11 +249,17 @@ impl Site {
     }
 
     /// The marks go last, so that a store whose restore was cut short is still refused.
-    async fn restore_own_log(&self, root: PathBuf, lineage: Lineage<'_>, record: Bytes) -> Result<()> {
+    async fn restore_own_log(
+        &self,
+        root: PathBuf,
+        lineage: Lineage<'_>,
+        record: Bytes,
+        takes_over: bool,
+    ) -> Result<()> {
         let log = Arc::new(DirectoryLog::new(&root, LOG, None, Absence::Damage).disregarding_marks());
         let copied = log.clone();
         off_thread(&self.location, move || copied.remake_empty_folders()).await?;
-        lineage.note_restore(false).await?;
+        lineage.note_restore(takes_over).await?;
         append(&Log::new(Backend::Directory(log), Guard::new(None, None), true), record).await?;
         off_thread(&self.location, move || {
             let (named, witness) = (root.join(MARKS).join(NAMED_LOGS), Witness::new(&root));

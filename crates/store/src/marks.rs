@@ -30,12 +30,8 @@ const MARKING_TIME: Duration = Duration::from_secs(4);
 /// A new mark waits no longer for the old ones to go.
 const TIDYING_TIME: Duration = Duration::from_secs(1);
 
-/// For this long, what etcd has said of the newest mark will do. It is waited for no longer than the second.
+/// For this long, what etcd has said of the newest mark will do.
 const MEMORY: Duration = Duration::from_secs(2);
-const ASKING_TIME: Duration = Duration::from_millis(500);
-
-/// Nobody swaps a store's objects and swaps them back within this.
-const INSTANT: Duration = Duration::from_millis(500);
 
 pub const APPENDS: &str = "appends";
 
@@ -52,11 +48,9 @@ pub struct Marks {
 struct Known {
     /// Since when the store has seemed older than etcd. A bucket that restarts, or a client's cache, can do that.
     behind_since: Option<Instant>,
-    last_behind_at: Option<Instant>,
-    /// The mark that the store must have, when etcd was last asked for that, and when it last showed.
+    /// The mark that the store must have, and when etcd was last asked for that and answered.
     newest: u64,
     asked_at: Option<Instant>,
-    seen_at: Option<Instant>,
     /// The furthest that the store has from a reader.
     sight: Sight,
 }
@@ -68,6 +62,8 @@ struct InEtcd {
     mark: u64,
     marked: u64,
     appends: u64,
+    /// Whether the store has a mark from after the last of them.
+    is_covered: bool,
 }
 
 impl InEtcd {
@@ -111,13 +107,15 @@ impl Marks {
     async fn look(&self) -> Result<InEtcd> {
         let keys = ["mark", "marked", APPENDS].map(|name| self.home.key(name));
         let success = keys.iter().map(|key| Operation::get(key)).collect();
+        let asked_at = Some(Instant::now());
         let outcome = self.home.transact(Transaction { success, ..Transaction::default() }).await?;
         let count =
             |key| outcome.value(key).and_then(|text| str::from_utf8(&text).ok()?.parse().ok()).unwrap_or(0);
-        let found =
-            InEtcd { mark: count(&keys[0]), marked: count(&keys[1]), appends: outcome.puts_of(&keys[2]) };
+        let (mark, marked) = (count(&keys[0]), count(&keys[1]));
+        let is_covered = mark == marked && outcome.put_at(&keys[0]) > outcome.put_at(&keys[2]);
+        let found = InEtcd { mark, marked, appends: outcome.puts_of(&keys[2]), is_covered };
         let mut known = self.known();
-        (known.newest, known.asked_at) = (known.newest.max(found.reached()), Some(Instant::now()));
+        (known.newest, known.asked_at) = (known.newest.max(found.reached()), known.asked_at.max(asked_at));
         Ok(found)
     }
 
@@ -129,7 +127,7 @@ impl Marks {
             names.retain(|name| count_of(name).is_some() || sight_of(name).is_some());
             let in_store = names.iter().filter_map(|name| count_of(name)).max().unwrap_or(0);
             let sight = names.iter().filter_map(|name| sight_of(name)).max().unwrap_or_default();
-            let etcd @ InEtcd { mark: in_etcd, marked, appends } = self.look().await?;
+            let etcd @ InEtcd { mark: in_etcd, marked, appends, .. } = self.look().await?;
             // The mark before stays until a step is over. Without it, the new one has strayed into older objects.
             let is_stray =
                 marked > 0 && [in_store, in_etcd] == [marked + 1; 2] && !names.contains(&padded(marked));
@@ -150,7 +148,6 @@ impl Marks {
         }
         let mut known = self.known();
         let behind_at = counts.is_store_behind.then(Instant::now);
-        known.last_behind_at = behind_at.or(known.last_behind_at);
         known.behind_since = behind_at.map(|now| known.behind_since.unwrap_or(now));
         match known.behind_since {
             None => Ok(counts),
@@ -161,42 +158,27 @@ impl Marks {
         }
     }
 
-    /// Fails if the objects were older at the last look.
-    pub fn recall(&self) -> Result<()> {
-        self.recall_since(Instant::now())
+    /// Whether the objects were older at the last check.
+    pub fn were_older(&self) -> bool {
+        self.known().behind_since.is_some()
     }
 
-    /// Also if they were at any look since this time.
-    pub fn recall_since(&self, time: Instant) -> Result<()> {
-        let known = self.known();
-        match known.behind_since.is_some() || known.last_behind_at > Some(time) {
-            true => Err(Error::unavailable(self.objects.place(""), OLDER)),
-            false => Ok(()),
-        }
-    }
-
-    /// Fails unless the objects list the newest mark that is known here, or a later one. It does without etcd.
-    pub async fn list_newest(&self) -> Result<()> {
-        let least = self.known().newest;
-        match self.objects.list("").await?.iter().any(|name| count_of(name) >= Some(least)) {
-            true => Ok(()),
-            false => Err(Error::unavailable(self.objects.place(""), OLDER)),
-        }
+    /// Whether only earlier releases have written to this etcd. Those kept no list of their restores.
+    pub async fn predate_restores(&self) -> Result<bool> {
+        Ok(!self.home.is_new && self.look().await?.appends == 0)
     }
 
     /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call. False proves nothing.
     pub async fn is_newest_there(&self) -> bool {
         let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
         for _ in 0..LOOKS {
-            if must_ask {
-                _ = timeout(ASKING_TIME, self.look()).await;
-                self.known().asked_at = Some(Instant::now());
+            if must_ask && self.look().await.is_err() {
+                break;
             }
             let newest = self.known().newest;
             if missed == Some(newest) {
                 break;
             } else if self.has(newest).await {
-                self.known().seen_at = Some(Instant::now());
                 return true;
             }
             (must_ask, missed) = (true, Some(newest));
@@ -204,19 +186,16 @@ impl Marks {
         false
     }
 
-    pub fn was_newest_just_seen(&self) -> bool {
-        self.known().seen_at.is_some_and(|at| at.elapsed() < INSTANT)
-    }
-
     async fn has(&self, count: u64) -> bool {
         let (key, place) = self.objects.locate(&padded(count)).expect("a number is a valid name");
-        count == 0 || self.objects.get_key(key, place, None).await.is_ok()
+        count == 0 || self.objects.find_key(&key, &place).await.is_ok()
     }
 
-    /// Has the store remember every append so far, with no write to etcd.
-    pub async fn note_sight(&self) -> Result<()> {
-        let InEtcd { mark, appends, .. } = self.look().await?;
-        if appends > 0 && (mark, appends) > self.known().sight {
+    /// Has the store remember every append so far, with no write to etcd. If it does already, that needs no leave.
+    pub async fn note_sight(&self, may_write: Result<()>) -> Result<()> {
+        let InEtcd { mark, appends, is_covered, .. } = self.look().await?;
+        if appends > 0 && !is_covered && (mark, appends) > self.known().sight {
+            may_write?;
             let name = [mark, appends].map(padded).join("-");
             self.objects.put_unique(&name, Vec::new(), ReadBack::Later).await?;
             self.known().sight = (mark, appends);

@@ -20,6 +20,7 @@ use crate::home::{Claim, Home};
 use crate::location::Location;
 use crate::marks::Marks;
 use crate::objects::Objects;
+use crate::origin::UNRECORDED;
 use crate::site::{Found, MARKS, Site};
 use crate::{Error, Result, s3};
 
@@ -38,7 +39,7 @@ impl Site {
         home: &Arc<Home>,
         found: &Found,
         claim: Claim,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<Error>> {
         let place = found.place.clone();
         let own = match self.location {
             Location::S3 { .. } => s3::endpoints(&self.settings)?,
@@ -60,8 +61,10 @@ impl Site {
         }
         let (mut proved, new): (Vec<_>, Vec<_>) =
             own.iter().map(String::as_str).partition(|url| known.contains(url));
-        // Only a writer says where the original is.
-        if new.is_empty() || (known.is_empty() && claim == Claim::None) {
+        if !claim.takes(home) && (!home.is_recorded || (known.is_empty() && !new.is_empty())) {
+            return Ok((!home.is_new).then(|| Error::refused(&self.location, UNRECORDED)));
+        }
+        if new.is_empty() {
             return Ok(None);
         }
         let original =
@@ -85,12 +88,15 @@ impl Site {
             }
         }
         if proved.is_empty() {
-            return failure.map_or(Ok(()), Err).map(|()| {
-                Some(format!(
-                    "this may be a copy of {original}. It can only be read until that is in reach or has a worker \
-                     running. {ADVICE}"
-                ))
-            });
+            failure.map_or(Ok(()), Err)?;
+            let doubt = format!(
+                "this may be a copy of {original}. It can only be read until that is in reach or has a worker \
+                 running. {ADVICE}"
+            );
+            return match claim {
+                Claim::IfNew => Err(Error::unavailable(&self.location, doubt)),
+                _ => Ok(Some(Error::refused(&self.location, doubt))),
+            };
         }
         if proved.len() < own.len() {
             tracing::warn!(
@@ -100,15 +106,6 @@ impl Site {
             *objects = self.through(&proved).objects().await?;
         }
         Ok(None)
-    }
-
-    /// False for a bucket that is reached at none of the listed addresses, since its name says nothing of its server.
-    pub async fn is_on_known_server(&self, home: &Home) -> Result<bool> {
-        let Location::S3 { .. } = self.location else { return Ok(true) };
-        let ((start, end), own) = (gateways(home), s3::endpoints(&self.settings)?);
-        let success = vec![Operation::range(&start, &end)];
-        let listed = home.transact(Transaction { success, ..Transaction::default() }).await?;
-        Ok(own.iter().any(|url| listed.value(&format!("{start}{url}")).is_some()))
     }
 
     /// Whether a new address leads to the same store as the known ones, if that can be told.

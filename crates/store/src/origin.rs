@@ -4,6 +4,7 @@
 //! another. With etcd, a copy needs `kahn init`, and a restore lists its jobs in etcd's key `inherited`.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use crate::error::{At, optional};
 use crate::etcd::{Operation, Transaction};
 use crate::files::{Staged, make_private_directory, off_thread, sync_directory};
 use crate::home::Home;
+use crate::log::{Absence, DirectoryLog};
 use crate::objects::Objects;
 use crate::place::Place;
 use crate::site::{LOG, MARKS, OBJECTS};
@@ -19,15 +21,29 @@ use crate::{Error, Result};
 
 const FILE: &str = "origin";
 const KEY: &str = "inherited";
+/// It has the place of a directory over which a backup seemed to have been copied.
+const OVERWRITTEN: &str = "overwritten";
+
+pub const UNRECORDED: &str = "an earlier release wrote this store, and it cannot be told from a copy, so it can only be \
+                              read. Run `kahn init` if it is the original, or `kahn init --restored` if it is a copy";
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Origin {
     /// The inode of its objects, or else its location.
     directory: String,
-    /// Whether `kahn init --restored` has put this very store in the original's place.
+    /// Whether `kahn init --take-over` has put this very store in the original's place.
     pub is_restored: bool,
     /// The jobs' folders.
     pub inherited: BTreeSet<String>,
+    /// Whether it came from another store, even if with no job.
+    #[serde(default)]
+    is_derived: bool,
+}
+
+impl Origin {
+    pub fn is_copy(&self) -> bool {
+        (self.is_derived || !self.inherited.is_empty()) && !self.is_restored
+    }
 }
 
 /// A store whose origin is wanted.
@@ -39,6 +55,36 @@ pub struct Lineage<'a> {
 }
 
 impl Lineage<'_> {
+    /// Whether it is a directory whose own log is in use, and that has not noted which it is.
+    pub async fn is_unrecorded(&self) -> Result<bool> {
+        let log = DirectoryLog::new(Path::new(&self.place.location), LOG, None, Absence::Damage);
+        // A new store has its origin before its first record, so the log is looked at first.
+        let is_used = off_thread(&self.place.location, move || Ok(log.is_used()));
+        Ok(self.home.is_none() && is_used.await? && self.load().await?.is_none())
+    }
+
+    /// Takes such a directory for the original. A full disk has room only for an empty note, which makes it a copy.
+    pub async fn record(&self) -> Result<()> {
+        match self.save(&Origin { directory: self.directory(), ..Origin::default() }).await {
+            Err(error) if error.is_full() => self.write(FILE, Vec::new()).await,
+            saved => saved,
+        }
+    }
+
+    /// Whether a backup seems ever to have been copied over this directory. The next append clears the signs of that, so
+    /// they are noted.
+    pub async fn was_overwritten(&self) -> Result<bool> {
+        let log = DirectoryLog::new(Path::new(&self.place.location), LOG, None, Absence::Damage);
+        // Appends that fall within one look leave the same signs.
+        if off_thread(&self.place.location, move || Ok(log.shows_a_backup()? && log.shows_a_backup()?))
+            .await?
+        {
+            _ = self.write(OVERWRITTEN, self.place.to_json()).await;
+            return Ok(true);
+        }
+        Ok(self.read(OVERWRITTEN).await? == Some(self.place.to_json()))
+    }
+
     /// For a writer, before it adds any job.
     pub async fn find(&self) -> Result<Origin> {
         let noted = self.load().await?;
@@ -53,14 +99,14 @@ impl Lineage<'_> {
         Ok(origin)
     }
 
-    /// With `is_beside`, the original may live on.
-    pub async fn note_restore(&self, is_beside: bool) -> Result<()> {
-        self.save(&Origin { is_restored: !is_beside, ..self.inheriting().await? }).await
+    /// Unless it `takes_over`, the original may live on.
+    pub async fn note_restore(&self, takes_over: bool) -> Result<()> {
+        self.save(&Origin { is_restored: takes_over, ..self.inheriting().await? }).await
     }
 
     async fn inheriting(&self) -> Result<Origin> {
         let inherited = self.objects.within(OBJECTS).folders("jobs").await?.into_iter().collect();
-        Ok(Origin { directory: self.directory(), is_restored: false, inherited })
+        Ok(Origin { directory: self.directory(), is_restored: false, inherited, is_derived: true })
     }
 
     fn directory(&self) -> String {
@@ -75,10 +121,7 @@ impl Lineage<'_> {
                 let look = Transaction { success: vec![Operation::get(&key)], ..Transaction::default() };
                 home.transact(look).await?.value(&key).map(Vec::from)
             }
-            None => {
-                let path = Path::new(&self.place.location).join(MARKS).join(FILE);
-                off_thread(&self.place.location, move || optional(std::fs::read(&path).at(&path))).await?
-            }
+            None => self.read(FILE).await?,
         };
         Ok(bytes.map(|bytes| serde_json::from_slice(&bytes).unwrap_or_default()))
     }
@@ -89,10 +132,19 @@ impl Lineage<'_> {
             let success = vec![Operation::put(&home.key(KEY), json)];
             return home.transact(Transaction { success, ..Transaction::default() }).await.map(drop);
         }
+        self.write(FILE, json).await
+    }
+
+    async fn read(&self, note: &str) -> Result<Option<Vec<u8>>> {
+        let path = Path::new(&self.place.location).join(MARKS).join(note);
+        off_thread(&self.place.location, move || optional(fs::read(&path).at(&path))).await
+    }
+
+    async fn write(&self, note: &'static str, json: Vec<u8>) -> Result<()> {
         let [folder, log] = [MARKS, LOG].map(|name| Path::new(&self.place.location).join(name));
         let write = move || {
             make_private_directory(&folder)?;
-            Staged::write(&log.join("staging"), &[&json])?.replace(&folder.join(FILE))?;
+            Staged::write(&log.join("staging"), &[&json])?.replace(&folder.join(note))?;
             sync_directory(&folder)
         };
         off_thread(&self.place.location, write).await

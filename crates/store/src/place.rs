@@ -41,6 +41,10 @@ impl Place {
         Ok(Self { location, inode: Some(metadata.ino()), made, device: metadata.dev() })
     }
 
+    pub fn to_json(&self) -> Vec<u8> {
+        serde_json::to_vec(self).expect("a place is plain JSON")
+    }
+
     /// Whether this is the place that was recorded, perhaps on another machine. It blocks.
     pub fn is(&self, recorded: &Self) -> bool {
         let is_as_old = self.made.zip(recorded.made).is_none_or(|(made, recorded)| made == recorded);

@@ -18,7 +18,7 @@ use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, NamedLogs};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
 use crate::objects::Objects;
-use crate::origin::Lineage;
+use crate::origin::{Lineage, UNRECORDED};
 use crate::place::Place;
 use crate::privacy::{Outsiders, close};
 use crate::settings::Settings;
@@ -72,7 +72,7 @@ impl Site {
             (None, Location::S3 { .. }) => return Err(self.absent()),
         };
         found.read_only.clone().map_or(Ok(()), Err)?;
-        let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
+        let store = self.open_found(&root, found, Claim::IfNew).await?;
         // An earlier release made none.
         store.log().refill_reserve().await;
         Ok(store)
@@ -118,7 +118,7 @@ impl Site {
         if let (None, Root::Directory(path)) = (&found.read_only, root.clone()) {
             let has_log = marks.is_none();
             off_thread(&self.location, move || {
-                if claim == Claim::IfUnclaimed {
+                if claim != Claim::None {
                     close(&path, Outsiders::BeyondItsGroup);
                 }
                 // If this fails, the log says which folder it lacks.
@@ -129,10 +129,20 @@ impl Site {
             .await?;
         }
         let home = marks.as_ref().map(|marks| marks.home.clone());
+        let lineage = Lineage { place: &found.place, objects: &objects, home: home.as_deref() };
+        if found.read_only.is_none() && lineage.is_unrecorded().await? {
+            match claim {
+                Claim::IfUnclaimed => lineage.record().await?,
+                _ => found.read_only = Some(Error::refused(&self.location, UNRECORDED)),
+            }
+        }
+        found.read_only.clone().filter(|_| claim != Claim::None).map_or(Ok(()), Err)?;
+        if found.read_only.is_none() && home.is_none() {
+            lineage.was_overwritten().await?;
+        }
         let guard = Guard::new(found.read_only.clone(), marks);
         guard.confirm().await?;
-        let lineage = Lineage { place: &found.place, objects: &objects, home: home.as_deref() };
-        let origin = if claim == Claim::IfUnclaimed { lineage.find().await? } else { Default::default() };
+        let origin = if claim == Claim::None { Default::default() } else { lineage.find().await? };
         let store = self.assemble(objects, found, home, guard)?;
         store.0.origin.get_or_init(|| origin);
         Ok(store)
@@ -152,13 +162,8 @@ impl Site {
         let etcd = self.etcd(&found.descriptor).await?.into();
         let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?;
         let home = Arc::new(home);
-        match self.refuse_namesake(objects, &home, found, claim).await? {
-            Some(doubt) if claim == Claim::IfUnclaimed => {
-                return Err(Error::unavailable(&self.location, doubt));
-            }
-            Some(doubt) => found.read_only = Some(Error::refused(&self.location, doubt)),
-            None => {}
-        }
+        found.read_only =
+            self.refuse_namesake(objects, &home, found, claim).await?.or(found.read_only.take());
         Ok(Some(Marks::new(home, objects.within(MARKS))))
     }
 

@@ -84,23 +84,54 @@ impl Store {
     /// A name is a path such as `jobs/x/out/3-17`. It must not be the folder of another name. A put that
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        self.0.guard.put(self.0.objects.put(name, chunks)).await
+        self.0.guard.may_put().await?;
+        self.0.objects.put(name, chunks).await?;
+        self.confirm_put(name).await
     }
 
     /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
     /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
-        self.0.guard.put(self.0.objects.put_unique(name, chunks, read_back)).await
+        self.0.guard.may_put().await?;
+        let name = self.0.objects.put_unique(name, chunks, read_back).await?;
+        let Err(error) = self.confirm_put(&name).await else { return Ok(name) };
+        // Nobody else knows its name.
+        let objects = self.0.objects.clone();
+        tokio::spawn(async move { objects.delete(&name).await });
+        Err(error)
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.
     pub async fn put_again(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        self.0.guard.put(self.0.objects.put_again(name, chunks)).await
+        self.0.guard.may_put().await?;
+        self.0.objects.put_again(name, chunks).await?;
+        self.confirm_put(name).await
     }
 
     /// Stores an object once more, as `twin`, unless that is there or the object has gone.
     pub async fn duplicate(&self, name: &str, twin: &str) -> Result<()> {
-        self.0.guard.put(self.0.objects.duplicate(name, twin)).await
+        self.0.guard.may_put().await?;
+        self.0.objects.duplicate(name, twin).await?;
+        self.0.guard.vouch().await?;
+        match self.read_back(twin).await {
+            Err(error) if self.0.objects.has(name).await? => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails if an object may have gone to older objects than the log's, with which it would be lost. A proxy can
+    /// change servers with no sign, so the newest mark must show after the put, and the object after the mark.
+    async fn confirm_put(&self, name: &str) -> Result<()> {
+        self.0.guard.vouch().await?;
+        self.read_back(name).await
+    }
+
+    /// A log in the directory goes wherever the objects do.
+    async fn read_back(&self, name: &str) -> Result<()> {
+        match self.0.descriptor.etcd.is_empty() || self.0.objects.has(name).await? {
+            true => Ok(()),
+            false => Err(Error::unavailable(self.0.objects.place(name), "it was put, but is not there")),
+        }
     }
 
     /// Makes a put of bytes that another process has been putting since `start`. It waits its turn among this
@@ -261,9 +292,16 @@ impl Store {
         self.0.guard.mark_all().await
     }
 
-    /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It does without if it cannot
-    /// write to the store, or that takes seconds.
-    pub async fn mark_sight(&self) {
+    /// Like [`Store::mark_logs`], for a command that may have found its change in the log already.
+    pub async fn mark_changes(&self) -> Result<()> {
+        let Some(copies) = &self.0.copies else { return Ok(()) };
+        self.mark_appends().await?;
+        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await
+    }
+
+    /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It returns false if that needs a
+    /// write to the store, which fails or takes seconds.
+    pub async fn mark_sight(&self) -> bool {
         self.0.guard.mark_sight().await
     }
 
@@ -305,22 +343,23 @@ impl Store {
         self.0.origin.get().is_some_and(|origin| origin.inherited.contains(folder))
     }
 
-    /// Whether it came with jobs as a copy of another store, and has not been put in that one's place.
+    /// Whether it is a copy of another store, and has not been put in that one's place.
     pub fn is_copy(&self) -> bool {
-        self.0.origin.get().is_some_and(|origin| !origin.inherited.is_empty() && !origin.is_restored)
+        self.0.origin.get().is_some_and(Origin::is_copy)
     }
 
-    /// Whether `kahn init --restored` has put this very store in the original's place.
+    /// Whether `kahn init --take-over` has put this very store in the original's place.
     pub fn is_restored(&self) -> bool {
         self.0.origin.get().is_some_and(|origin| origin.is_restored)
     }
 
     /// Its location, and then what it is known by: its directory's inode and its etcd servers. A copy has none of these,
     /// while one outlasts a rename, a restore or `init --moved`. Any copy may be put at the location, so that is among
-    /// them only if a copy there would have needed `kahn init`.
+    /// them only if a copy there would have needed `kahn init`, and that has not left it one.
     pub fn names(&self) -> Vec<String> {
         let (Place { location, inode, .. }, etcd) = (&self.0.place, &self.0.descriptor.etcd);
-        let is_adopted = self.is_restored() || !etcd.is_empty() || inode.is_none();
+        let is_adopted =
+            self.is_restored() || if etcd.is_empty() { inode.is_none() } else { !self.is_copy() };
         let (own, inode) =
             (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
         [location.clone()].into_iter().chain(own).chain(inode).chain(etcd.clone()).collect()

@@ -34,6 +34,7 @@ with Cluster(1) as cluster:
     before = len(steps(cluster, "out_1"))
 
     _changes.KAHN = NEW
+    cluster.run("init")
     cluster.start_worker()
     cluster.until(lambda: len(steps(cluster, "out_1")) > before + 500)
     cluster.submit(job([1, 7, 11]), "--mend")

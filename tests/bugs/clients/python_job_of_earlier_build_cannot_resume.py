@@ -41,6 +41,7 @@ def resumes(output, is_old):
         worker.terminate()
         worker.wait()
         site.binary, site.env = KAHN, new
+        site.must("init")
         site.worker()
         for flags in [[], ["--accept-new-build"], ["--mend"]]:
             done = site.kahn("submit", file, *flags)

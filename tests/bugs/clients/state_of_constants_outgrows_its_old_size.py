@@ -52,6 +52,7 @@ def resumes(listed):
         worker.terminate()
         worker.wait()
         site.binary, site.env = KAHN, new | {"KAHN": KAHN}
+        site.must("init")
         site.worker()
         done = site.kahn("submit", file)
         print(f"{listed}: submit exits {done.returncode}", done.stderr.decode())

@@ -22,6 +22,7 @@ def unlike(first):
         worker.terminate()
         worker.wait()
         _core.KAHN = NEW
+        cluster.kahn("init")
         cluster.worker()
         if (mended := cluster.submit(network("j", 1_000_000), "--mend")).returncode:
             print(mended.stderr.strip())

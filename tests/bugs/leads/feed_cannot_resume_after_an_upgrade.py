@@ -20,6 +20,7 @@ def trial(first, second):
         until(lambda: site.status()["live_sources"]["src"]["trimmed"] == FED, "the input is used")
         site.kill(worker)
         _leads_store.KAHN = second
+        site.kahn("init")
         fed = site.kahn("feed", "job", "src", "--offset", 4000, input=INPUT[4000:], check=False)
         return fed.returncode and f"feed exits {fed.returncode}: {fed.said}"
 

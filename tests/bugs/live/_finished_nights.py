@@ -21,6 +21,7 @@ def new_gaps(first=NEW):
         before = {name: set(cluster.reported(name, 0)) for name in LENGTHS}
         time.sleep(3)
         _live.KAHN = NEW
+        cluster.kahn("init")
         cluster.start(0, 1, 2)
         time.sleep(15)
         for name in LENGTHS:

@@ -32,6 +32,7 @@ def trial(first):
         cluster.kill(0, how=signal.SIGTERM)
 
         _live.KAHN = NEW
+        cluster.kahn("init")
         cluster.start(0)
         capture = cluster.spawn([NEW, "capture", "night", *flags.split()], "capture")
         until(start + 22)

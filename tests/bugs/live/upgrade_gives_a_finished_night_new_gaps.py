@@ -26,6 +26,7 @@ def trial(first):
         cluster.kill(0, 1, 2)
         time.sleep(3)
         _live.KAHN = NEW
+        cluster.kahn("init")
         cluster.start(0, 1, 2)
         time.sleep(15)
         new = sorted(set(cluster.reported("night", 0)) - set(before))

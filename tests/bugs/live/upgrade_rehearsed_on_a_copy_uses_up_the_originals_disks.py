@@ -1,6 +1,6 @@
 """An earlier release keeps a night's samples on the workers' disks. This build runs `init` on the store, which is then copied
 to rehearse the upgrade, with the workers' usual command lines. Once the night is removed there, they would overwrite its samples.
-Right: the copy's worker refuses its disk, until `init --restored`. The original's takes it, even after a rename."""
+Right: the copy's worker refuses its disk, until `--take-over`. The original's takes it, even after a rename."""
 
 import os
 import shutil
@@ -25,6 +25,6 @@ with Cluster(3, ["--disk-size", "6MiB"]) as cluster:
 
     shutil.rmtree(cluster.disks[0])
     spare.rename(cluster.disks[0])
-    cluster.kahn("init", "--store", copy, "--restored")
+    cluster.kahn("init", "--store", copy, "--restored", "--take-over")
     assert takes_disk(cluster, copy), "a restored store is refused its disk"
 verdict(None, "the copy left the disk to the original")

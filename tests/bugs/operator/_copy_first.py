@@ -32,7 +32,7 @@ def trial(has_etcd):
 
         file.unlink()
         (site.dir / ".night.dat.kahn").unlink()
-        site.kahn(copy, "init", "--restored")
+        site.kahn(copy, "init", "--restored", "--take-over")
         site.workers(copy, 1, "--allow-programs")
         site.kahn(copy, "wait", "night")
         assert file.read_bytes() == bytes(8)

@@ -6,7 +6,8 @@ from _operators import Site, until
 
 
 def bytes_added_by_snapshot(is_beside):
-    """The snapshot is mounted beside the original or in its place, and fed other input."""
+    """The snapshot is mounted beside the original or in its place, and fed other input. In the second case the original
+    then comes back, and its job must fail at the first byte that differs."""
     with Site() as site:
         disk, elsewhere, file = site.dir / "disk", site.dir / "elsewhere", site.dir / "night.bin"
         disk.mkdir(), elsewhere.mkdir()
@@ -34,7 +35,17 @@ def bytes_added_by_snapshot(is_beside):
             site.workers(store, 1, "--allow-programs")
             has_tried = lambda status: status["state"] == "finished" or "night.bin" in (status["cause"] or "")
             until(lambda: has_tried(site.status(store, "night")), 60, "the snapshot's job runs")
-            return file.stat().st_size - 8000
+            written = file.read_bytes()
+            if not is_beside:
+                site.kill(*site.children)
+                site.run("umount", disk)
+                site.run("mount", "-o", "loop", "image", disk)
+                site.kahn(store, "feed", "night", "sky", "--offset", 8000, input=os.urandom(8000))
+                site.workers(store, 1, "--allow-programs")
+                done = site.kahn(store, "wait", "night", check=False)
+                assert done.returncode == 1 and "holds something else" in done.said, done
+                assert file.read_bytes() == written
+            return len(written) - 8000
         finally:
             site.kill(*site.children)
             site.run("umount", disk, elsewhere, check=False)

@@ -1,5 +1,5 @@
 """A store and its etcd are lost. The backup is put back at the store's own path, and etcd's snapshot on a new server.
-Right: after one `kahn init --restored`, a job makes its `write_file`'s file. In the control, etcd keeps its address."""
+Right: after one `kahn init --restored --take-over`, a job makes its `write_file`'s file. In the control, etcd keeps its address."""
 
 from _operators import *
 
@@ -21,7 +21,7 @@ def trial(is_etcd_new):
         shutil.rmtree(store)
         site.run("mv", "new", store)
         etcd = (Etcd(site, "other") if is_etcd_new else etcd).restore()
-        site.kahn(store, "init", "--etcd", etcd.url, "--restored")
+        site.kahn(store, "init", "--etcd", etcd.url, "--restored", "--take-over")
         site.workers(store, 1, "--allow-programs")
         site.kahn(store, "feed", "night", "in", input=SKY)
         status = lambda: site.status(store, "night")

@@ -1,5 +1,6 @@
-"""A bucket's backup is put back key by key, and etcd's snapshot on a new server. Right: after one `kahn init --restored`, a job makes
-its `write_file`'s file. In the control, the backup goes to a bucket of that name on another server, and leaves the file to the original."""
+"""A bucket's backup is put back key by key, and etcd's snapshot on a new server. Right: after one `kahn init --restored --take-over`, a job makes
+its `write_file`'s file. In the control, the backup goes to a bucket of that name on another server, takes nothing over, and
+leaves the file to the original."""
 
 from _operators import *
 
@@ -19,7 +20,7 @@ def is_file_made(is_in_place):
         for key in minio.keys("array/"):
             assert target.call("PUT", key, body=minio.call("GET", key)[1])[0] == 200
         site.env["AWS_ENDPOINT_URL"] = target.url
-        site.kahn(STORE, "init", "--etcd", Etcd(site, "other").restore().url, "--restored")
+        site.kahn(STORE, "init", "--etcd", Etcd(site, "other").restore().url, "--restored", *["--take-over"] * is_in_place)
         site.workers(STORE, 1, "--allow-programs")
         site.kahn(STORE, "feed", "night", "in", input=SKY)
         status = lambda: site.status(STORE, "night")

@@ -1,5 +1,5 @@
 """A job is cancelled while its bucket takes no put at all. Then etcd is restored from an earlier snapshot. Right: the restore
-is noticed, or the `cancel` was refused. In the control the bucket takes puts."""
+is noticed, or the `cancel` exited 1, as do a second one and `rm`, though they act. In the control the bucket takes puts."""
 
 from _operators import *
 
@@ -17,6 +17,12 @@ def is_undone_unnoticed(is_full):
         etcd.save()
         proxy.rule = lambda method, _: is_full and method == "PUT" and (403, "QuotaExceeded")
         cancel = site.kahn(STORE, "cancel", "night", check=not is_full)
+        assert site.status(STORE, "night")["state"] == "cancelled"
+        if is_full:
+            for command in "cancel", "rm":
+                done = site.kahn(STORE, command, "night", check=False)
+                assert done.returncode == 1 and "take a new snapshot" in done.said, done
+            assert not minio.keys("array/objects/jobs/"), "the full store cannot be emptied"
         proxy.rule = lambda *_: None
         etcd.restore()
         status = site.kahn(STORE, "status", "night", "--json", check=False)

@@ -21,7 +21,9 @@ with Site() as site:
     copy.start()
     minio.start()
     network = site.network("tuesday", processes, [("n", "out")])
-    site.kahn(STORE, "submit", network, check=False, env={"AWS_ENDPOINT_URL": copy.url})
+    refused = site.kahn(STORE, "submit", network, check=False, env={"AWS_ENDPOINT_URL": copy.url})
+    assert refused.returncode == 2 and "kahn init" in refused.said, refused
+    site.kahn(STORE, "init")
     original = site.kahn(STORE, "submit", site.network("friday", processes, [("n", "out")]), check=False)
     verdict(
         original.returncode and f"the original is refused: {original.said[-250:]}", "the original goes on"

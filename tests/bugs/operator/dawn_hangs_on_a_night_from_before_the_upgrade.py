@@ -24,6 +24,7 @@ def trial(cancels):
         site.kahn(store, "observe", *flags.split(), binary=OLD)
         until(lambda: site.saved(store, "night", "verdicts", binary=OLD) >= 10, 60, "the night saves output")
         site.kill(*workers, how=signal.SIGKILL)
+        site.kahn(store, "init")
         site.workers(store, 1)
         until(lambda: site.kahn(store, "workers", check=False).returncode == 0, 30, "the new worker leads")
         if cancels:

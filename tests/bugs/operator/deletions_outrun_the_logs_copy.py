@@ -65,7 +65,9 @@ def cannot_be_emptied(site):
     site.kill(*workers)
     proxy.rule = lambda method, _: method == "PUT" and FULL
     for words in ["cancel", "night"], ["export", "night", "archive", "--free"], ["rm", "night"]:
-        site.kahn(STORE, *words)
+        done = site.kahn(STORE, *words, check=False)
+        assert done.returncode == 1 and "the store has not confirmed" in done.said, done
+    assert (site.dir / "archive/out.bin").read_bytes() == INPUT[:8000]
     return minio.keys("array/objects/jobs/") and "objects are left"
 
 

@@ -65,6 +65,7 @@ def trial(site, old, can_free, store, etcd):
         "its events": events(now) == told,
         "the saved output": now("cat", "joined", "out").stdout == saved != b"",
     }
+    now("init")
     workers = site.workers(store, 2)
     for job in "joined", "fed":
         now("feed", job, "sky", "--offset", 16_000, input=INPUT[16_000:])

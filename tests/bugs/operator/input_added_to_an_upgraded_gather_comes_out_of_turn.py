@@ -27,6 +27,7 @@ def order(site, store, first):
         "a checkpoint",
     )
     site.kill(*workers)
+    site.kahn(store, "init")
     workers = site.workers(store, 1)
     site.kahn(
         store,

@@ -1,4 +1,5 @@
-"""A fed job has freed some input, and then the store loses the job's checkpoint. Right: the job goes on, as it does if nothing is lost."""
+"""A fed job has freed some input, and then the store loses the job's checkpoint. Right: the job names that cause, and keeps its
+output and its unread input. In the control nothing is lost, and it goes on."""
 
 import os
 import shutil
@@ -20,10 +21,14 @@ def trial(is_lost):
             shutil.rmtree(folder)
         site.kahn(store, "feed", "night", "sky", input=INPUT)
         site.workers(store, 1)
-        site.kahn(store, "wait", "night", check=False)
-        saved = site.kahn(store, "cat", "night", "out").stdout
-        return saved != INPUT and f"the job stopped: {site.status(store, 'night')['cause']}"
+        is_settled = lambda status: status["state"] == "finished" or "checkpoint" in (status["cause"] or "")
+        until(lambda: is_settled(site.status(store, "night")), 90, "it finishes, or names the cause", 0.5)
+        saved, source = site.kahn(store, "cat", "night", "out").stdout, site.status(store, "night")["live_sources"]["sky"]
+        if saved != (INPUT[:8000] if is_lost else INPUT):
+            return f"the sink has {len(saved)} bytes, or wrong ones"
+        is_kept = lambda: any(it.is_file() and INPUT[8000:] in it.read_bytes() for it in store.rglob("jobs/**/*"))
+        return is_lost and not (source["trimmed"] <= 8000 and source["durable"] == len(INPUT) and is_kept()) and "unread input is gone"
 
 
 assert not trial(False), "the control fails"
-verdict(trial(True), "the job went on")
+verdict(trial(True), "the job named the cause, and kept what it had")

@@ -42,6 +42,7 @@ def trial(site, store, first, env):
     site.kahn(store, "submit", network, binary=first, env=env)
     for end, build in (100, {"binary": first, "env": env}), (200, {}):
         site.kill(*site.children)
+        site.kahn(store, "init", **build)
         site.workers(store, 1, "--allow-programs", **build)
         site.kahn(store, "feed", "job", "sky", "--keep-open", input=numbers(range(end)), **build)
         status = lambda: site.status(store, "job", **build)

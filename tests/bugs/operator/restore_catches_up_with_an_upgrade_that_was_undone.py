@@ -17,6 +17,7 @@ def trial(site, store, keeps_newer_files):
 
     def run(binary, stream, start):
         """Feeds it on from `start`, a word at a time, until some of that is freed."""
+        site.kahn(store, "init", binary=binary)
         workers = site.workers(store, 1, binary=binary)
         for at in range(start, len(stream), 8):
             site.kahn(

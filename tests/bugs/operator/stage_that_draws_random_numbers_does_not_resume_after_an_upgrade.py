@@ -34,6 +34,7 @@ def resume(site, store, kept):
     site.kahn(
         store, "submit", network, binary=os.environ["OLD"], env={"PYTHONPATH": os.environ["OLD_PYTHON"]}
     )
+    site.kahn(store, "init")
     return site.kahn(store, "run", network, "--workers", 1, "--threads", 1, check=False)
 
 

@@ -45,6 +45,7 @@ def after_the_seam(site, store, first, env):
         lambda: site.status(store, "job", **build)["live_sources"]["sky"]["trimmed"] == 80, 60, "a checkpoint"
     )
     site.kill(*workers)
+    site.kahn(store, "init")
     workers = site.workers(store, 1, "--allow-programs")
     stage.write_text(STAGE.replace("SIDE", "right"))
     site.kahn(store, "submit", network, "--mend")

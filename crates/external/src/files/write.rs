@@ -167,8 +167,8 @@ impl WriteFile {
                 "this job writes it from another copy of the store, which was at {other}; if that is no longer used, delete {}",
                 label.path().display()
             );
-            // One that was waiting for `init --restored` goes on waiting.
-            let waits = self.run.is_inherited && !self.run.is_restored && progress.written == 0;
+            // `init --take-over` may yet come.
+            let waits = self.run.is_inherited && !self.run.is_restored;
             return Err(if waits { error.context(Temporary) } else { error });
         }
         if let Some(later) = earlier.as_ref().filter(|label| label.run.number > self.run.number) {
@@ -185,7 +185,7 @@ impl WriteFile {
             && (is_unclaimed || is_new && !self.path.try_exists()?)
         {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
-                         to take its place, run `kahn init --restored`";
+                         to take its place, run `kahn init --restored --take-over`";
             return Err(anyhow::anyhow!(cause).context(Temporary));
         }
         if earlier.is_none() {

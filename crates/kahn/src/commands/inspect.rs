@@ -48,6 +48,7 @@ struct FullStatus<'a> {
     spill: Option<Spill>,
     #[serde(skip_serializing_if = "Option::is_none")]
     no_checkpoint: Option<String>,
+    confirmed: bool,
 }
 
 /// What a job's queues have on disks.
@@ -90,7 +91,7 @@ impl Status {
             }
             now.alarms = alarms;
         }
-        client.store().mark_sight().await;
+        let confirmed = client.store().mark_sight().await;
         let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
         let (status, lag) = (client.status(name)?, now.lag);
@@ -110,6 +111,7 @@ impl Status {
                 slack_bytes,
                 spill,
                 no_checkpoint,
+                confirmed,
             });
         }
         let facts = [
@@ -135,6 +137,7 @@ impl Status {
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
             ("spill", spill.map(|spill| spill.to_string())),
             ("unsaved", no_checkpoint),
+            ("confirmed", (!confirmed).then(|| "no: the store has no note of the newest records yet".into())),
             (
                 "slack",
                 slack_bytes

@@ -43,6 +43,9 @@ pub struct Init {
     /// The log or the objects are from a backup: give up what came after it. The store gets a new key
     #[arg(long, group = "adoption")]
     restored: bool,
+    /// With --restored: the original is out of use, so this store may write its jobs' files
+    #[arg(long, requires = "restored", conflicts_with_all = ["moved", "new_key"])]
+    take_over: bool,
 }
 
 /// A record that keeps later runs clear of the numbers, and so of the objects, of those that the log has lost.
@@ -59,7 +62,12 @@ impl Init {
             Self { moved: true, .. } => Some(Adoption::Moved),
             _ => self.new_key.then_some(Adoption::NewKey),
         };
-        let options = InitOptions { etcd: self.etcd, is_network_trusted: self.trusted_network, adoption };
+        let options = InitOptions {
+            etcd: self.etcd,
+            is_network_trusted: self.trusted_network,
+            adoption,
+            takes_over: self.take_over,
+        };
         let location = &self.store.location;
         if self.moved {
             Client::check_copy(location, &options).await?;
@@ -68,7 +76,8 @@ impl Init {
         if self.restored {
             Client::open_for(location, "").await?.find_forgotten().await?;
         }
-        confirm(format!("{store} is ready"));
+        let as_copy = ", as a copy: jobs that write the original's files wait for --take-over";
+        confirm(format!("{store} is ready{}", if store.is_copy() { as_copy } else { "" }));
         Ok(())
     }
 }

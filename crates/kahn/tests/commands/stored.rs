@@ -23,6 +23,8 @@ fn an_old_stores_jobs_export_whole_and_resume_from_their_checkpoints() {
     let saved = scene.expect(0, "cat halfway out0").out;
     let right = &scene.files("right")["out0.bin"];
     assert!((1..right.len()).contains(&saved.len()) && right.starts_with(&saved));
+    scene.expect(2, RUN).complains_of(&["kahn init"]);
+    scene.expect(0, "init");
     scene.expect(2, "stop halfway").complains_of(&["cancel"]);
     scene.expect(0, RUN);
     scene.assert_right("halfway");
@@ -34,6 +36,7 @@ fn an_old_stores_jobs_export_whole_and_resume_from_their_checkpoints() {
 fn input_on_an_old_spool_is_imported() {
     let scene = scene("");
     unpack(&scene, "spools-82c55b8");
+    scene.expect(0, "init");
     let _worker = scene.start("worker --threads 1");
     scene.await_stall("night", "kahn spool DIR");
     let mut files = walkdir::WalkDir::new(scene.path("spool-1/folders")).min_depth(2).into_iter();

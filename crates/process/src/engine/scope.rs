@@ -26,7 +26,7 @@ pub struct JobRun {
     pub store: Vec<String>,
     /// The job came with a copy or a backup of a store, so it may have run further than this one knows.
     pub is_inherited: bool,
-    /// Whether that has been adopted with `kahn init --restored`.
+    /// Whether that has been adopted with `kahn init --restored --take-over`.
     pub is_restored: bool,
 }
 

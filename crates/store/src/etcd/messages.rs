@@ -176,6 +176,11 @@ impl Outcome {
         self.found().find(|entry| entry.key == key).map_or(0, |entry| entry.version)
     }
 
+    /// The revision at which a key that was read was last put.
+    pub fn put_at(&self, key: &str) -> i64 {
+        self.found().find(|entry| entry.key == key).map_or(0, |entry| entry.put_at)
+    }
+
     /// The id of the etcd cluster that answered.
     pub fn cluster(&self) -> u64 {
         self.header.as_ref().map_or(0, |header| header.cluster)
@@ -212,6 +217,8 @@ pub struct RangeResponse {
 pub struct KeyValue {
     #[prost(string, tag = 1)]
     pub key: String,
+    #[prost(int64, tag = 3)]
+    put_at: i64,
     #[prost(uint64, tag = 4)]
     version: u64,
     #[prost(bytes = "bytes", tag = 5)]

@@ -149,6 +149,16 @@ impl Objects {
         either_copy(read(path.clone()), from_spares).await
     }
 
+    /// Whether an object is there, at any of its keys.
+    pub async fn has(&self, name: &str) -> Result<bool> {
+        let (path, place) = self.locate(name)?;
+        let spare = async {
+            let spare = self.spares(&path, &place).await?.pop();
+            spare.map(drop).ok_or_else(|| Error::new(Kind::NotFound, &place, "not found"))
+        };
+        Ok(optional(either_copy(self.find_key(&path, &place), spare).await)?.is_some())
+    }
+
     pub async fn delete(&self, name: &str) -> Result<()> {
         let (path, place) = self.locate(name)?;
         // The plain key may hold what a failed put left, which must not outlast the good copies.
@@ -206,10 +216,10 @@ async fn confirm_readable(server: &dyn ObjectStore, path: &Path) -> object_store
 
 /// Starts the second read when the first fails or is slow. If both fail, an error that may pass wins, since
 /// that copy may be the good one.
-async fn either_copy(
-    first: impl Future<Output = Result<Bytes>>,
-    second: impl Future<Output = Result<Bytes>>,
-) -> Result<Bytes> {
+async fn either_copy<T>(
+    first: impl Future<Output = Result<T>>,
+    second: impl Future<Output = Result<T>>,
+) -> Result<T> {
     let (mut first, mut second) = (pin!(first), pin!(second));
     let (first, second) = match timeout(timeouts("get", 0).ask_another, &mut first).await {
         Ok(Ok(bytes)) => return Ok(bytes),

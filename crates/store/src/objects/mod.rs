@@ -157,6 +157,12 @@ impl Objects {
         Ok(bytes)
     }
 
+    /// Fails unless a key is there. One that a dead server has locked is given up as a stalled download is.
+    pub async fn find_key(&self, path: &Path, place: &str) -> Result<()> {
+        let timeouts = Timeouts { give_up: SILENCE, may_stretch: true, ..timeouts("get", 0) };
+        self.call(place, timeouts, |server| server.head(path)).await.map(drop)
+    }
+
     /// Reads part of an object that is known to have been stored.
     pub async fn get_stored(&self, name: &str, range: Range<u64>) -> Result<Bytes> {
         let mut doubt = self.doubt();

@@ -80,16 +80,44 @@ async fn a_copy_gets_the_log_in_etcd_only_by_taking_the_originals_place() {
 }
 
 #[tokio::test]
-async fn a_store_from_before_places_is_claimed_by_a_writer_and_not_by_a_reader() {
+async fn a_store_from_before_places_is_claimed_by_init_alone() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    append(&fixture.store, 1).await;
     for key in ["key", "place"] {
         fixture.tamper(|keys| Operation::delete(&(keys + key), "")).await;
     }
     let elsewhere = tempfile::tempdir().unwrap();
     let copy = copy(fixture.directory.path(), elsewhere.path());
-    copy.open_existing().await.unwrap();
-    append(&fixture.site.open().await.unwrap(), 1).await;
+    for site in [&copy, &fixture.site] {
+        assert_awaits_init(site).await;
+    }
+    fixture.site.init(InitOptions::default()).await.unwrap();
+    append(&fixture.site.open().await.unwrap(), 2).await;
     assert_says(copy.open_existing().await, "is a copy");
+}
+
+#[tokio::test]
+async fn a_directory_with_no_origin_is_what_init_says() {
+    let (fixture, elsewhere) = (Fixture::directory().await, tempfile::tempdir().unwrap());
+    append(&fixture.store, 1).await;
+    fs::remove_file(fixture.directory.path().join("marks/origin")).unwrap();
+    let copy = copy(fixture.directory.path(), elsewhere.path());
+    assert_awaits_init(&fixture.site).await;
+    fixture.site.init(InitOptions::default()).await.unwrap();
+    assert!(!fixture.site.open().await.unwrap().is_copy());
+    for takes_over in [false, true] {
+        let adoption = Some(Adoption::Restored(takes_over.to_string().into()));
+        copy.init(InitOptions { adoption, takes_over, ..InitOptions::default() }).await.unwrap();
+        assert_eq!(copy.open().await.unwrap().is_copy(), !takes_over);
+    }
+}
+
+async fn assert_awaits_init(site: &Site) {
+    assert_says(site.open().await, "Run `kahn init`");
+    let store = site.open_existing().await.unwrap();
+    assert_eq!(store.log().read(1).await.unwrap().records, ["1"]);
+    assert_says(store.log().append(2, "2".into()).await, "Run `kahn init`");
+    assert_says(store.put("a", Vec::new()).await, "Run `kahn init`");
 }
 
 #[tokio::test]
