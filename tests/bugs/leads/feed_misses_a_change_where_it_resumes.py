@@ -23,4 +23,7 @@ with Site() as site:
     assert feed(4000).returncode in (0, 2)
     site.kahn("feed", "job", "src", "--offset", len(INPUT), input=INPUT)
     site.kahn("wait", "job")
-    verdict([site.kahn("cat", "job", "out").stdout != INPUT * 2 and "the stream has changed"], "the stream is as it was")
+    verdict(
+        [site.kahn("cat", "job", "out").stdout != INPUT * 2 and "the stream has changed"],
+        "the stream is as it was",
+    )

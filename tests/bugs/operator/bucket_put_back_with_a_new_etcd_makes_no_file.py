@@ -20,7 +20,14 @@ def is_file_made(is_in_place):
         for key in minio.keys("array/"):
             assert target.call("PUT", key, body=minio.call("GET", key)[1])[0] == 200
         site.env["AWS_ENDPOINT_URL"] = target.url
-        site.kahn(STORE, "init", "--etcd", Etcd(site, "other").restore().url, "--restored", *["--take-over"] * is_in_place)
+        site.kahn(
+            STORE,
+            "init",
+            "--etcd",
+            Etcd(site, "other").restore().url,
+            "--restored",
+            *["--take-over"] * is_in_place,
+        )
         site.workers(STORE, 1, "--allow-programs")
         site.kahn(STORE, "feed", "night", "in", input=SKY)
         status = lambda: site.status(STORE, "night")

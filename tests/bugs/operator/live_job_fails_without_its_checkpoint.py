@@ -23,11 +23,20 @@ def trial(is_lost):
         site.workers(store, 1)
         is_settled = lambda status: status["state"] == "finished" or "checkpoint" in (status["cause"] or "")
         until(lambda: is_settled(site.status(store, "night")), 90, "it finishes, or names the cause", 0.5)
-        saved, source = site.kahn(store, "cat", "night", "out").stdout, site.status(store, "night")["live_sources"]["sky"]
+        saved, source = (
+            site.kahn(store, "cat", "night", "out").stdout,
+            site.status(store, "night")["live_sources"]["sky"],
+        )
         if saved != (INPUT[:8000] if is_lost else INPUT):
             return f"the sink has {len(saved)} bytes, or wrong ones"
-        is_kept = lambda: any(it.is_file() and INPUT[8000:] in it.read_bytes() for it in store.rglob("jobs/**/*"))
-        return is_lost and not (source["trimmed"] <= 8000 and source["durable"] == len(INPUT) and is_kept()) and "unread input is gone"
+        is_kept = lambda: any(
+            it.is_file() and INPUT[8000:] in it.read_bytes() for it in store.rglob("jobs/**/*")
+        )
+        return (
+            is_lost
+            and not (source["trimmed"] <= 8000 and source["durable"] == len(INPUT) and is_kept())
+            and "unread input is gone"
+        )
 
 
 assert not trial(False), "the control fails"

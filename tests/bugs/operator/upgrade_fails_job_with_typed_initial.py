@@ -26,6 +26,7 @@ def trial(site, store, old, new, first):
     site.kill(*workers)
     site.kahn(store, "feed", "job", "src", input=data, binary=old)
 
+    site.kahn(store, "init")
     workers = site.workers(store, binary=new)
     end = site.kahn(store, "wait", "job", binary=new, check=False, timeout=30)
     saved = site.kahn(store, "cat", "job", "out", binary=new).stdout

@@ -27,6 +27,7 @@ def trial(site, store, old, new, with_plain):
     assert site.status(store, "running", binary=old)["state"] != "finished"
     submit("waiting")
 
+    site.kahn(store, "init")
     workers = site.workers(store, int(with_plain), "--allow-programs")
     time.sleep(6)
     workers += site.workers(store, 1, binary=new)
