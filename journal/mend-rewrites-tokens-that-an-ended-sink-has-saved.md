@@ -6,6 +6,6 @@
 
 **Cause.** A sink whose end is in the log is restored as over, at any checkpoint. So its branch closes at once, and nothing says how far it had read. The mend's checkpoint is then taken with the stage far behind that.
 
-**Fix.** **Open.** No fix was tried. Such a sink would have to be replayed to its end, which changes every recovery.
+**Fix.** [An ending counts only with a checkpoint](decisions/endings-count-with-a-checkpoint.md).
 
-**Test.** `core/mend_rewrites_tokens_that_an_ended_sink_has_saved`, which is expected to fail.
+**Test.** `core/mend_rewrites_tokens_that_an_ended_sink_has_saved`.

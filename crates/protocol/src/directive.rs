@@ -67,7 +67,7 @@ pub enum Directive {
     Why(ProcessId, u64),
     /// Before the start: do no more than it takes to repeat what is saved.
     OnlyRepeat,
-    /// These share the tokens of a user's code with other branches, so none may end unchecked ahead of its writer.
+    /// These share tokens with other branches, so none may end unchecked ahead of its writer.
     GuardEndings(Vec<ProcessId>),
 }
 

@@ -76,6 +76,19 @@ impl Restore {
         self.over.extend(snapshot.ending.map(|ending| (index, ending)));
     }
 
+    /// Ends the sinks that the log has as over. If the checkpoint is from before that, how far they had read is unknown.
+    fn end_logged_sinks(&mut self, channels: &mut Channels) {
+        let logged = channels.iter().filter_map(|(end, _)| end.writer.zip(end.sink()?.saved_ending));
+        let mut unsaved = BTreeMap::from_iter(logged);
+        self.over.iter().for_each(|(index, _)| _ = unsaved.remove(index));
+        for index in channels.indexes() {
+            if channels[index].reader.is_some_and(|reader| unsaved.contains_key(&reader)) {
+                channels.restore_closed_at(index, u64::MAX);
+            }
+        }
+        self.over.extend(unsaved);
+    }
+
     /// Puts the saved tokens in their queues, and gives each queue its memory. Returns the processes that
     /// had ended.
     pub fn finish(
@@ -85,11 +98,11 @@ impl Restore {
         spills: &mut Spills,
     ) -> Vec<(ProcessIndex, Ending)> {
         self.spilled.open_holes(channels);
+        self.end_logged_sinks(channels);
         for index in channels.indexes() {
             let end = &channels[index];
             let tokens = if end.is_channel() { self.tokens.remove(&end.channel) } else { None };
             let (tokens, written) = (tokens.unwrap_or_default(), self.written.get(&index).copied());
-            self.over.extend(end.writer.zip(end.sink().and_then(|sink| sink.saved_ending)));
             let (has_reader, queue) = (end.reader.is_some(), channels.queue_mut(index));
             if let Some(written) = written.filter(|_| !has_reader) {
                 queue.drop_below(tokens.keys().next().map_or(written, |&first| first));

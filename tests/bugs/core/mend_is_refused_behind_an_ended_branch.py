@@ -1,9 +1,13 @@
-"""A cancelled job can be mended, also if its checkpoint has a stage behind what an ended branch has read."""
+"""A cancelled job's checkpoint has a stage behind what an ended branch has read. A mend of that stage is refused, with advice,
+and the job then goes on as it was."""
 
 from _core import Cluster, verdict
-from _ended_branch import mend
+from _ended_branch import mend, network, unlike_pairs
 
 with Cluster() as cluster:
     cluster.worker()
     mended = mend(cluster, "trial", True)
-verdict(mended.returncode == 0, mended.stderr)
+    is_refused = mended.returncode == 2 and "let the job run until" in mended.stderr
+    assert not is_refused or cluster.submit(network("trial", 0)).returncode == 0
+    unlike = unlike_pairs(cluster, "trial")
+verdict(is_refused and unlike == 0, mended.stderr.strip())

@@ -100,6 +100,8 @@ impl Job {
         self.end_pause(time);
         self.forget_lights();
         self.spare_checkpoint = None;
+        // The new network may never read what the old one had, beyond the checkpoint.
+        self.taken.clear();
         (self.submission, self.checkpoint, self.archive) = (submission, checkpoint, None);
         (self.sinks, self.sink_numbers, self.deaths) = (sinks, sink_numbers, 0);
         (self.reached, self.settings_reached, self.mends) = (reached, settings_reached, self.mends + 1);

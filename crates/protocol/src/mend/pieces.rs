@@ -6,17 +6,27 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
 use kahn_process::Role;
-use kahn_process::engine::{Batch, guarded};
+use kahn_process::engine::{Batch, Ending, guarded};
 
 use super::Difference;
 use super::streams::Origin;
 use crate::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
-use crate::ledger::{Job, JobState};
+use crate::ledger::Job;
 
 /// This checkpoint won't do, but one that is taken while the job stands still would.
 #[derive(Debug, thiserror::Error)]
 #[error("its checkpoint was taken on the move: {0}")]
 pub struct Unaligned(pub(super) String);
+
+impl Unaligned {
+    const ENDED_AHEAD: &str =
+        "its reader has ended on tokens that have yet to be written again; let the job run until they are";
+
+    /// Whether the job must run on first, since a stand doesn't wait for a reader that has ended.
+    pub fn outlasts_a_stand(&self) -> bool {
+        self.0 == Self::ENDED_AHEAD
+    }
+}
 
 /// A piece of the new checkpoint.
 pub enum Carried {
@@ -52,7 +62,7 @@ impl Difference<'_> {
         }
         let (mut carried, channels) = (vec![], 0..self.new.graph.channels.len() as ChannelId);
         let describe = |channel| format!("the channel {}", self.new.graph.channel_name(channel));
-        let ends = channels.map(|id| self.ends(job, id, snapshots).with_context(|| describe(id)));
+        let ends = channels.map(|id| self.ends(id, snapshots).with_context(|| describe(id)));
         let mut ends: Vec<_> = ends.collect::<Result<_>>()?;
         self.check_streams(snapshots)?;
         self.count_in_step(&mut ends);
@@ -131,7 +141,7 @@ impl Difference<'_> {
     }
 
     /// Where a new channel's writer and its reader stand.
-    fn ends(&self, job: &Job, channel: ChannelId, snapshots: &Snapshots) -> Result<[PortSnapshot; 2]> {
+    fn ends(&self, channel: ChannelId, snapshots: &Snapshots) -> Result<[PortSnapshot; 2]> {
         let new = self.new.graph.channel(channel);
         let old_ends = |channel| old_ends(self.old.graph, snapshots, channel);
         let Origin { written, read } = self.origins[channel as usize];
@@ -150,17 +160,15 @@ impl Difference<'_> {
         if (writer.position + 1..u64::MAX).contains(&reader.position) {
             bail!(Unaligned("its reader is ahead".into()));
         }
-        // Earlier releases didn't store how far it had read, and a cancelled job's writer is often behind.
-        let stopped = job.pause.as_ref().and_then(|pause| pause.stopped.as_ref());
         let old_writer = self.before[new.writer as usize].and_then(|id| snapshots.get(&id));
-        let is_unknown = reader.closed_at == u64::MAX
-            && old_writer.is_some_and(|writer| writer.ending.is_none())
-            && stopped.map_or(job.state, |stopped| stopped.0) == JobState::Cancelled;
-        if reader.position == u64::MAX
-            && ((writer.position + 1..u64::MAX).contains(&reader.closed_at) || is_unknown)
-        {
-            let cause = "its reader has ended on tokens that may have yet to be written again; let the job run until they are";
-            bail!(Unaligned(cause.into()));
+        let is_all_written = old_writer.is_some_and(|writer| writer.ending == Some(Ending::Ended));
+        if reader.position == u64::MAX && reader.closed_at > writer.position && !is_all_written {
+            ensure!(
+                reader.closed_at < u64::MAX,
+                "its reader has ended, and no checkpoint says how far it had read; leave what leads to it as it is, \
+                 or start another job"
+            );
+            bail!(Unaligned(Unaligned::ENDED_AHEAD.into()));
         }
         // With no reader ahead there is no replay to check.
         Ok([writer, reader].map(|port| PortSnapshot { checksum: None, ..port }))

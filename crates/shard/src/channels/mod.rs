@@ -317,7 +317,7 @@ impl Channels {
     /// Drops a queue's tokens, now and for ever.
     pub fn close(&mut self, index: QueueIndex, outbox: &mut Outbox) {
         if self.queues[index].head() < u64::MAX {
-            self.ends[index].closed_at = self.queues[index].head();
+            self.ends[index].closed_at = self.queues[index].head().max(self.ends[index].closed_at);
         }
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");

@@ -20,6 +20,7 @@ impl<'a> Checker<'a> {
         objects: &BTreeMap<String, Bytes>,
     ) {
         self.workload = workload;
+        self.input.note_mend();
         self.mends.extend(change);
         let stops = self.job().stop_positions().cloned();
         self.change_course(stops, self.job().settings.clone(), "mends that changed output");

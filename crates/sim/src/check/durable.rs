@@ -159,12 +159,12 @@ impl Checker<'_> {
             RunChange::Hold(cause) if let Some((runs, _)) = cause.split_once(" runs lost a worker") => {
                 let runs: usize = runs.parse().expect("the cause begins with their number");
                 assert!(
-                    self.scenario.traps.len() >= runs,
+                    self.scenario.traps.len() + self.restarts >= runs,
                     "a job is blamed for more faults than it had: {cause}"
                 );
                 self.tally.add("waits after five deaths", (runs == 5).into())
             }
-            RunChange::Unsurveyed => self.tally.add("jobs that end with no last survey", 1),
+            RunChange::Unsurveyed => self.note_unsurveyed(now),
             RunChange::Hold(_)
             | RunChange::Dropped(_)
             | RunChange::Standing
@@ -322,16 +322,17 @@ impl Checker<'_> {
     pub fn allow_trimming(&self, source: &str, offset: u64) {
         let id = self.workload.graph.find(source).expect("it is one of the job's sources");
         let needed = self.read_to.get(&id).copied().unwrap_or(0);
-        assert!(
-            self.has_ended() && self.right.meaning.is_finished() || offset <= needed,
-            "{source} is trimmed to {offset}, but needed from {needed}"
-        );
+        let is_finished = self.has_ended() && self.right.meaning.is_finished();
+        let needed = if is_finished { needed.max(self.input.most_used(source)) } else { needed };
+        assert!(offset <= needed, "{source} is trimmed to {offset}, but needed from {needed}");
     }
 
     /// Reads the whole job back as a client would, once it has stopped for good.
     pub fn conclude(mut self, objects: &Objects) -> Tally {
+        if self.right.meaning.is_finished() {
+            self.input.assert_freed(&mut self.tally);
+        }
         let (job, meaning) = (self.job(), &self.right.meaning);
-        let partly_freed = if meaning.is_finished() { self.input.assert_freed() } else { 0 };
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };
         self.check_deadlock_times();
         assert_eq!(job.state, right, "the job stops in the wrong state");
@@ -348,7 +349,6 @@ impl Checker<'_> {
             "output is lost"
         );
         self.tally.add("objects of tails deleted", dropped);
-        self.tally.add("live sources that are freed short of their end", partly_freed as u64);
         self.tally.add(if right == JobState::Finished { "jobs finished" } else { "jobs deadlocked" }, 1);
         self.tally
     }

@@ -1,22 +1,33 @@
-//! A job that finishes frees the live input that it has used, whatever faults it had.
+//! A job that finishes frees the live input that it has used, whatever faults it had, and none that it has not.
+//!
+//! What the log cannot know to be used is kept: that is all that was read before a mend, or by a thread that hangs at the end.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::ledger::RunId;
+use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::{Shard, WaitView};
 
 use super::Checker;
+use crate::Tally;
 
-/// Both are in bytes, by live source.
+/// Amounts are in bytes, by live source.
 #[derive(Default)]
 pub(super) struct Input {
     /// What each of its readers had taken while a sink was still live, in the last run in which that could read.
     taken: BTreeMap<String, Vec<u64>>,
+    /// The most that each has taken, in any run since the last mend.
+    most_taken: BTreeMap<String, Vec<u64>>,
+    /// The channels that have been open in a run since then.
+    opened: BTreeSet<ChannelId>,
     /// What the leader has asked to free.
     freed: BTreeMap<String, u64>,
+    /// Until then, a fault may keep a thread's answer from the leader.
+    pub disturbed_until: Time,
+    is_unsurveyed: bool,
 }
 
 impl Input {
@@ -27,18 +38,43 @@ impl Input {
         }
     }
 
-    /// Returns how many sources were used, and not to their end.
-    pub fn assert_freed(&self) -> usize {
+    pub fn note_mend(&mut self) {
+        (self.taken, self.most_taken, self.opened) = Default::default();
+    }
+
+    /// How much of a source all of its readers have taken.
+    pub fn most_used(&self, source: &str) -> u64 {
+        self.most_taken.get(source).into_iter().flatten().copied().min().unwrap_or(0)
+    }
+
+    pub fn assert_freed(&self, tally: &mut Tally) {
         let freed = |source| self.freed.get(source).copied().unwrap_or(0);
         let used = self.taken.iter().map(|(source, each)| (source, each.iter().copied().min().unwrap_or(0)));
-        for (source, taken) in used.clone() {
-            assert!(freed(source) >= taken, "{source} is used to {taken}, but kept from {}", freed(source));
+        for (source, taken) in used {
+            let is_kept = freed(source) < taken;
+            assert!(
+                !is_kept || self.is_unsurveyed,
+                "{source} is used to {taken}, but kept from {}",
+                freed(source)
+            );
+            tally.add("live sources that keep used input", is_kept.into());
+            tally.add(
+                "live sources that are freed short of their end",
+                (taken > 0 && freed(source) < u64::MAX).into(),
+            );
         }
-        used.filter(|&(source, taken)| taken > 0 && freed(source) < u64::MAX).count()
     }
 }
 
 impl Checker<'_> {
+    /// The leader has given up its last survey.
+    pub(super) fn note_unsurveyed(&mut self, now: Time) {
+        let hung_until = self.input.disturbed_until.max(self.naps.end);
+        assert!(now < hung_until + SECOND, "the last survey is given up for nothing");
+        self.input.is_unsurveyed = true;
+        self.tally.add("jobs that end with no last survey", 1);
+    }
+
     /// Call it before the picture takes the shard in.
     pub(super) fn note_taken(&mut self, run: RunId, shard: &Shard) {
         let (picture, job) = (&self.runs[&run], self.job());
@@ -46,9 +82,8 @@ impl Checker<'_> {
             return;
         }
         let is_live = |sink: ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
-        if !picture.is_running() || !picture.graph.sinks().any(is_live) {
-            return;
-        }
+        let is_mended = job.mends > 0;
+        let must_be_freed = picture.is_running() && picture.graph.sinks().any(is_live);
         for view in shard.queues().filter(|view| view.reader.is_some()) {
             // A reader may take the last token and close its queue in one step. What arrives later is not taken.
             let was_open = |&id: &ChannelId| picture.channels[id as usize].ends[1].head < u64::MAX;
@@ -57,13 +92,20 @@ impl Checker<'_> {
             };
             let source = picture.graph.process(channel.writer);
             let Role::Live { token_bytes } = source.role else { continue };
-            let head = if view.queue.head() < u64::MAX { view.queue.head() } else { view.closed_at };
+            let Some(head) = [view.queue.head(), view.closed_at].into_iter().find(|&at| at < u64::MAX) else {
+                continue;
+            };
             let is_used_up = head == view.queue.pushed() && view.queue.ending() == Some(Ending::Ended);
             let tokens = head.saturating_sub(channel.initial.len() as u64);
-            let each = self.input.taken.entry(source.name.clone()).or_default();
-            each.resize(source.outputs.len(), 0);
-            each[channel.writer_port as usize] =
-                if is_used_up { u64::MAX } else { tokens * token_bytes as u64 };
+            let bytes = if is_used_up { u64::MAX } else { tokens * token_bytes as u64 };
+            let (port, none) = (channel.writer_port as usize, || vec![0; source.outputs.len()]);
+            let most = &mut self.input.most_taken.entry(source.name.clone()).or_insert_with(none)[port];
+            *most = bytes.max(*most);
+            self.input.opened.extend(view.channel.filter(|_| must_be_freed && view.queue.head() < u64::MAX));
+            if must_be_freed && (!is_mended || view.channel.is_some_and(|id| self.input.opened.contains(&id)))
+            {
+                self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
+            }
         }
     }
 }

@@ -94,6 +94,8 @@ pub struct Checker<'a> {
     pub checkpoint_lost_until: Time,
     /// The smallest worker's budget.
     pub least_memory: u64,
+    /// How often the user has restarted the workers.
+    pub restarts: usize,
 }
 
 impl<'a> Checker<'a> {
@@ -127,6 +129,7 @@ impl<'a> Checker<'a> {
             naps: 0..0,
             is_starved_of_memory: false,
             checkpoint_lost_until: 0,
+            restarts: 0,
             least_memory: scenario.machines.iter().map(|machine| machine.memory).min().unwrap_or(0),
         }
     }

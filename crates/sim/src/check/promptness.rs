@@ -39,6 +39,7 @@ impl Checker<'_> {
     }
 
     pub fn audit(&mut self, now: Time, calm: Calm) {
+        self.input.disturbed_until = calm.log_since;
         let (run, graph) = (self.job().run, &self.workload.graph);
         let has_stall = self.job().stall.is_some();
         let Some(picture) = self.runs.get_mut(&run) else { return };

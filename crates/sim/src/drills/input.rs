@@ -3,7 +3,7 @@
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
 use serde_json::json;
 
-use super::{after, assert_none_breaks, run};
+use super::{after, run};
 use crate::backlogs::Draft;
 use crate::faults::Fault;
 use crate::networks::Feed;
@@ -22,11 +22,10 @@ fn a_source_with_two_outputs_is_freed_as_far_as_both_were_read() {
     }
 }
 
-/// A known issue: the reader's thread stands still until the leader has given up the last survey.
+/// The reader's thread stands still until the leader has given up the last survey, so what it has taken is unknown.
 #[test]
-#[should_panic(expected = "but kept from")]
-fn input_is_freed_though_a_thread_hangs_at_the_jobs_end() {
-    assert_none_breaks("but kept from", 40, |seed| {
+fn input_is_kept_if_a_thread_hangs_at_the_jobs_end() {
+    let hang = |seed| {
         let mut draft = Draft::new(["1", "1", "1", "0", "0"].map(|group| Some(group.into())).into());
         let live = draft.add("live", json!({ "size": 8 }), &[]);
         let arrivals = vec![(MILLISECOND, 32), (100 * SECOND, 40)];
@@ -35,5 +34,15 @@ fn input_is_freed_though_a_thread_hangs_at_the_jobs_end() {
         let clock = draft.add("count", json!({ "tokens": 2, "rate": 1 }), &[]);
         let workload = draft.finish(&[clock, reader], 1, MICROSECOND, 2);
         run(seed, 2, AMPLE_MEMORY, vec![workload], &[after(0, Fault::Freeze, 20)])
-    });
+    };
+    let unsurveyed = Vec::from_iter(
+        (0..40).map(hang).filter(|tally| tally.count("jobs that end with no last survey") > 0),
+    );
+    assert!(!unsurveyed.is_empty(), "the reader's thread never hung");
+    for tally in unsurveyed {
+        assert!(
+            tally.count("jobs finished") == 1 && tally.count("live sources that keep used input") == 1,
+            "{tally}"
+        );
+    }
 }

@@ -71,6 +71,7 @@ impl World<'_> {
             self.checkers[job].least_memory =
                 self.machines.iter().map(|machine| machine.hardware.memory).min().unwrap_or(0);
             self.checkers[job].is_starved_of_memory = false;
+            self.checkers[job].restarts += 1;
             self.resubmit(job);
         }
     }

@@ -181,6 +181,7 @@ impl World<'_> {
         let turn = on_own_thread(|| shard.run(clock, |_| {}));
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
             self.mishaps.doomed = None;
+            self.availability.excuse([self.job_of(run)], self.now);
             self.mishaps.calm.disturb(Reach::Log, self.now);
             self.checker(run).halt(run);
         }

@@ -157,13 +157,13 @@ impl<'a> World<'a> {
             return false;
         };
         let (entries, snapshots) = self.read_checkpoint(job);
+        let is_ready = job.pause.as_ref().is_some_and(|pause| pause.is_ready);
         let carried = match difference.carry(job, &entries, &snapshots) {
             Ok(carried) => carried,
-            Err(why) if why.is::<Unaligned>() => {
-                assert!(
-                    !job.pause.as_ref().is_some_and(|pause| pause.is_ready),
-                    "it stands still, but {why:#}"
-                );
+            Err(why)
+                if why.downcast_ref::<Unaligned>().is_some_and(|it| !(is_ready && it.outlasts_a_stand())) =>
+            {
+                assert!(!is_ready, "it stands still, but {why:#}");
                 if job.pause.is_none() && !job.state.has_stopped() {
                     // The leader may give a pause up, and so does the user in the end.
                     if self.random.u32(..8) == 0 {
@@ -187,14 +187,7 @@ impl<'a> World<'a> {
         };
         let mut change = None;
         if let Wish::Factor(process) = wish {
-            // An ended sink keeps what it saved, which the reference cannot express if that came from later firings.
             let position = snapshots.get(&process).map_or(0, |snapshot| snapshot.inputs[0].position);
-            let has_ended = snapshots.values().any(|snapshot| snapshot.ending.is_some());
-            if has_ended && job.settings_reached.get(&process).is_some_and(|&reached| reached > position + 1)
-            {
-                self.end_pause(index, job);
-                return false;
-            }
             // To the reference, it is as if a setting had changed where the process was saved.
             let (at, values) =
                 (Some(Positions::All(position)), [("mul".into(), factor.into())].into_iter().collect());

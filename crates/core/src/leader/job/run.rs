@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
-use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
@@ -157,7 +156,7 @@ impl Run {
     /// Has the workers go. Those that have been told so by an earlier leader know the job's age.
     pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
-        self.branches = super::branches::of_users_code(scope, placement.graph());
+        self.branches = super::branches::of(placement.graph());
         if !self.branches.is_empty() {
             let mut by_worker = vec![vec![]; self.roster.layout.workers.len()];
             self.branches.iter().for_each(|&id| by_worker[self.roster.index_of(id)].push(id));
@@ -220,7 +219,7 @@ impl Run {
                 for (sink, at, ending) in
                     ended.into_iter().filter(|(sink, ..)| scope.job.sink(*sink).ending.is_none())
                 {
-                    let is_guarded = ending == Ending::Ended && self.branches.contains(&sink);
+                    let is_guarded = self.branches.contains(&sink);
                     if is_guarded {
                         self.checkpoints.urge(now);
                     }

@@ -1,0 +1,22 @@
+# Behind any fork, an ending counts only with a checkpoint
+
+**Problem.** A sink whose end is in the log is restored as over. If the checkpoint is older, a mend gives the fork's other branches other tokens: about 80 of 100
+in `core/mend_rewrites_tokens_that_an_ended_sink_has_saved`. On d23b0ef that script now shows three ways in: a sink that has ended, one that is stuck, and one that ended under an earlier release.
+
+| option | result |
+| --- | --- |
+| Guard only the branches of users' code, and only `Ended` (d23b0ef) | All three are wrong |
+| Replay ended sinks | Not tried: a sink that writes elsewhere would be started on its whole output |
+| Guard every fork, and `Stuck` too; refuse a mend where `closed_at` is unknown | The first two are right. It cannot reach the third, whose ending is in the log already |
+| That, and a restore marks `closed_at` unknown for a sink that the log has as over and the checkpoint does not | **Chosen.** All three are right. By the code, it also covers a fall back to an older checkpoint |
+
+**Wrong guess.** The mark was first set where a snapshot is put back. The third case stayed wrong until it moved to the end of the restore, which a job with no checkpoint passes too.
+
+**Cost.** `ended` and `stuck` show a checkpoint later, or only at the job's end beside a backlog that no checkpoint can hold. An unknown `closed_at` refuses such mends for good.
+
+The simulator used to skip mends behind ended processes, which is why it never found this. It now makes them.
+
+## Input that a mend has unread
+
+The log's count of used input outlived a mend, though the new network may stop short of it. A mend now clears it. So a mended job whose reader was already over keeps used input until `rm`:
+one of 200 seeds of the drill for standing backlogs does. The simulator now also bounds what every finished job frees, by what its readers took since the last mend. Before, any amount passed.
