@@ -193,7 +193,7 @@ def test_a_cut_end_costs_only_the_last_frame(decode, tmp_path, name):
 @pytest.mark.parametrize("bits", LEVELS)
 @pytest.mark.parametrize("is_complex", [False, True])
 @pytest.mark.parametrize(("edv", "channels"), [(False, 1), (0, 4), (1, 1), (1, 2)])
-def test_vdif_that_baseband_writes(decode, tmp_path, bits, is_complex, edv, channels):
+def test_vdif_that_baseband_writes(decode, refusal, tmp_path, bits, is_complex, edv, channels):
     """Two threads that start within a second, and run into the next but one."""
     parts = np.random.default_rng(bits).choice(LEVELS[bits][0], (2, 16_000, 2, channels))
     samples = parts[0] + 1j * parts[1] if is_complex else parts[0]
@@ -202,8 +202,10 @@ def test_vdif_that_baseband_writes(decode, tmp_path, bits, is_complex, edv, chan
     timing = {"sample_rate": 8 * u.kHz, "samples_per_frame": 320, "time": START + 0.4 * u.s}
     with vdif.open(path, "ws", squeeze=False, **layout, **timing) as stream:
         stream.write(samples)
-    assert_streams_equal(decode, path, in_kahn_levels(samples, bits), "thread")
-    assert decode(path)[1]["sample_rate"] == 8000
+    rate = {} if edv else {"sample_rate": 8000}
+    assert edv or "`sample_rate = 8000`" in refusal(path)
+    assert_streams_equal(decode, path, in_kahn_levels(samples, bits), "thread", **rate)
+    assert decode(path, **rate)[1]["sample_rate"] == 8000
 
 
 @pytest.mark.parametrize("name", ["joined.dada", "{utc_start}_{obs_offset:016d}.000000.dada"])

@@ -1,8 +1,8 @@
-//! What was wrong with the part of a recording that has been read.
+//! What is wrong with a recording.
 
 use serde::{Deserialize, Serialize};
 
-/// Counts of a stream's faults.
+/// Counts of a stream's faults. Gaps and missing frames are those that have been read; the others are the whole file's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Faults {
     /// Samples that the file has nothing good for, which were read as zeros.

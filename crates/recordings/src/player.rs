@@ -5,7 +5,6 @@ use std::ops::Range;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::reader::attempt;
 use crate::{Description, Faults, Position, REAL_MARGIN, Reader, Sample, real_to_complex};
 
 /// Plays a stream.
@@ -19,10 +18,10 @@ pub struct Player {
 /// How far a stream has been played. The default is its start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Progress {
-    pub(crate) played: u64,
-    pub(crate) position: Position,
+    played: u64,
+    position: Position,
     /// The real samples on both sides of the next output. The reader is already past them.
-    pub(crate) margins: Vec<i8>,
+    margins: Vec<i8>,
 }
 
 impl Progress {
@@ -55,11 +54,10 @@ impl Player {
 
     /// Fills `samples`, and moves `progress` past them.
     pub fn play(&self, progress: &mut Progress, samples: &mut [Sample]) -> Result<()> {
-        while attempt(progress, |progress| self.play_with_holes(progress, samples))?.is_none() {}
-        Ok(())
+        self.play_with_holes(progress, samples).map(drop)
     }
 
-    /// An [`attempt`] at the same, which tells about where in `samples` the file has holes.
+    /// The same, which tells about where in `samples` the file has holes.
     pub(crate) fn play_with_holes(
         &self,
         progress: &mut Progress,
@@ -102,10 +100,6 @@ impl Player {
         early.fill(Sample::default());
         if rest.is_empty() {
             return Ok(Vec::new());
-        }
-        if self.in_file(from) < position.sample {
-            // A cursor only goes forward.
-            position.cursor = Default::default();
         }
         position.sample = self.in_file(from);
         let holes = self.reader.read_with_holes(position, rest)?;

@@ -16,36 +16,11 @@ pub(crate) const BUFFER_BYTES: usize = 1 << 20;
 /// Files are read in runs of about this size, which stay in the cache until they are unpacked.
 pub(crate) const RUN_BYTES: usize = 128 << 10;
 
-/// A longer hole needs much data beyond it, or is taken for a corrupt timestamp, which could stand for years of zeros.
+/// A longer hole needs much data beyond it, or is refused, since a corrupt timestamp could stand for years of zeros.
 pub(crate) const LONGEST_GAP_SECONDS: u32 = 60;
 
-/// A read has searched its share of a long run of junk. It gets further each time that it is made from the same position.
-#[derive(Debug)]
-pub(crate) struct StillSearching;
-
-impl std::fmt::Display for StillSearching {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("the next frame has not been found yet")
-    }
-}
-
-/// Makes one try at a read. If that is [`StillSearching`], it gives `None` and leaves `place` as it was.
-pub(crate) fn attempt<P: Clone, T>(
-    place: &mut P,
-    read: impl FnOnce(&mut P) -> Result<T>,
-) -> Result<Option<T>> {
-    let before = place.clone();
-    match read(place) {
-        Err(error) if error.is::<StillSearching>() => {
-            *place = before;
-            Ok(None)
-        }
-        done => done.map(Some),
-    }
-}
-
 /// Which stream of a recording to read, and how.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Selection {
     /// The VDIF thread; by default the lowest.
     pub thread: Option<u16>,
@@ -59,6 +34,8 @@ pub struct Selection {
     pub ignore_start: bool,
     /// About when it was recorded, in Unix seconds. VDIF's epochs repeat from 2032 on, and this tells them apart.
     pub near: Option<u64>,
+    /// What to make of VDIF timestamps that contradict each other.
+    pub ruling: vdif::Ruling,
 }
 
 /// What the selected stream holds.
@@ -135,7 +112,6 @@ pub(crate) fn instant(nanosecond: u64, samples: u64, sample_rate: Option<f64>, c
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Position {
     pub(crate) sample: u64,
-    pub(crate) cursor: vdif::Cursor,
     pub(crate) faults: Faults,
 }
 
@@ -167,10 +143,21 @@ pub struct Reader {
 }
 
 impl Reader {
-    /// Tells the format from the file's first bytes, and checks a sample of its headers.
+    /// Tells the format from the file's first bytes, and checks its headers. An error may be a [`vdif::Refusal`].
     pub fn open(path: &Path, selection: &Selection) -> Result<Self> {
-        let (stream, description) =
-            open_stream(path, selection).with_context(|| format!("cannot read {}", path.display()))?;
+        let reader = Self::open_unchecked(path, selection, None)?;
+        reader.survey()?;
+        Ok(reader)
+    }
+
+    /// Leaves a [`vdif::Refusal`] to [`Self::survey`]. An `earlier` survey of the file saves reading every header.
+    pub(crate) fn open_unchecked(
+        path: &Path,
+        selection: &Selection,
+        earlier: Option<vdif::Survey>,
+    ) -> Result<Self> {
+        let (stream, description) = open_stream(path, selection, earlier)
+            .with_context(|| format!("cannot read {}", path.display()))?;
         Ok(Self { path: path.to_owned(), stream, description })
     }
 
@@ -179,27 +166,19 @@ impl Reader {
         &self.description
     }
 
-    /// Reads every header of a VDIF file, for the frames whose clock was off.
-    pub(crate) fn find_mistimed(&self) -> Result<Option<&vdif::Mistimed>> {
+    /// Where a VDIF file's frames are.
+    pub(crate) fn survey(&self) -> Result<Option<&vdif::Survey>> {
         let Stream::Vdif(stream) = &self.stream else { return Ok(None) };
-        stream.mistimed().map(Some).with_context(|| format!("cannot read {}", self.path.display()))
-    }
-
-    /// Takes what that has found earlier, in the same file.
-    pub(crate) fn know_mistimed(&mut self, found: vdif::Mistimed) {
-        if let Stream::Vdif(stream) = &mut self.stream {
-            stream.mistimed = found.into();
-        }
+        stream.survey().map(Some).with_context(|| format!("cannot read {}", self.path.display()))
     }
 
     /// Fills `samples` from `position`, and moves it past them. Samples that are missing, flagged invalid
     /// or beyond the end are zero.
     pub fn read(&self, position: &mut Position, samples: &mut [Sample]) -> Result<()> {
-        while attempt(position, |position| self.read_with_holes(position, samples))?.is_none() {}
-        Ok(())
+        self.read_with_holes(position, samples).map(drop)
     }
 
-    /// An [`attempt`] at the same, which tells which of `samples` the file lacks.
+    /// The same, which tells which of `samples` the file lacks.
     pub(crate) fn read_with_holes(
         &self,
         position: &mut Position,
@@ -224,12 +203,23 @@ impl Reader {
     }
 }
 
-fn open_stream(path: &Path, selection: &Selection) -> Result<(Stream, Description)> {
+fn open_stream(
+    path: &Path,
+    selection: &Selection,
+    earlier: Option<vdif::Survey>,
+) -> Result<(Stream, Description)> {
     const FORMATS: &str = "only VDIF and DADA can be read";
     if let Some(rate) = selection.sample_rate {
         ensure!(rate > 0.0 && rate.is_finite(), "`sample_rate` must be positive, not {rate}");
     }
     let (file, mut start) = (SourceFile::new(path)?, Vec::new());
+    for range @ &[first, end] in &selection.ruling.leave_out {
+        ensure!(
+            first < end.min(file.bytes),
+            "`leave_out` has {range:?}; give a first byte, below {}, and then the byte after the last",
+            file.bytes
+        );
+    }
     file.open()?.take(160).read_to_end(&mut start)?;
     let is_card = |card: &[u8]| card.is_ascii() && card.get(8) == Some(&b'=') && !card.contains(&b'\n');
     let (stream, description) = match start[..] {
@@ -237,9 +227,14 @@ fn open_stream(path: &Path, selection: &Selection) -> Result<(Stream, Descriptio
         [0xed, 0xde, 0xad, 0xab, ..] => bail!("it is a Mark 5B recording; {FORMATS}"),
         _ if start.chunks(80).all(is_card) => bail!("it is a GUPPI raw or FITS file; {FORMATS}"),
         _ if dada::starts_header(&start) => {
+            ensure!(
+                selection.ruling == vdif::Ruling::default(),
+                "DADA has no frames, for `leave_out` or `reordered`"
+            );
             dada::Stream::open(file, selection).map(|(stream, found)| (Stream::Dada(stream), found))?
         }
-        _ => vdif::Stream::open(file, selection).map(|(stream, found)| (Stream::Vdif(stream), found))?,
+        _ => vdif::Stream::open(file, selection, earlier)
+            .map(|(stream, found)| (Stream::Vdif(stream), found))?,
     };
     ensure!(description.samples > 0, "it holds no samples");
     if let (Some(stated), Some(given)) = (description.sample_rate, selection.sample_rate) {

@@ -12,9 +12,10 @@ use kahn_process::prelude::*;
 use kahn_process::{FileGuard, FileSum, Params};
 use serde_json::Value;
 
-use crate::reader::{BUFFER_BYTES, attempt};
+use crate::reader::BUFFER_BYTES;
 use crate::reads::{self, Spans};
-use crate::{BLOCK_SAMPLES, Faults, Player, Progress, Reader, Sample, Selection};
+use crate::vdif::Ruling;
+use crate::{BLOCK_SAMPLES, Description, Faults, Player, Progress, Reader, Sample, Selection};
 
 const SAMPLES: Out<Sample> = Out::new(0, "samples");
 
@@ -23,7 +24,7 @@ const SAMPLE_COST: f64 = 0.5e-9;
 const REAL_SAMPLE_COST: f64 = 15e-9;
 
 /// More would swell the network. Each worker then finds them for itself.
-const MOST_SURVEYED_RUNS: usize = 1000;
+const MOST_SURVEYED_RUNS: usize = 256;
 
 /// Plays one stream of a VDIF or DADA file, in blocks of 262,144 complex samples. Missing and damaged
 /// frames become zeros. A short last block is filled up with zeros, or left out if it holds nothing else.
@@ -44,6 +45,12 @@ pub struct Recording {
     /// The file's samples per second, real or complex, if it states none. A file that states another is refused.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sample_rate: Option<f64>,
+    /// Ranges of a VDIF file's bytes, each as its first and the one after its last. Frames that start there are not played.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub leave_out: Vec<[u64; 2]>,
+    /// Believes the times of VDIF frames that are out of order, even where others are missing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub reordered: bool,
     /// If false, a file that was cut short is refused. By default all that is whole is played.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub allow_truncated: Option<bool>,
@@ -111,27 +118,34 @@ impl Recording {
 
     /// Opens the stream.
     pub fn open_player(&self) -> Result<Player> {
-        Ok(Player::new(self.open_reader()?, self.start.map(Timestamp::as_nanosecond)))
+        let reader = self.open_reader()?;
+        reader.survey()?;
+        Ok(Player::new(reader, self.start.map(Timestamp::as_nanosecond)))
+    }
+
+    /// What the file holds. Its start and length are right only if [`Self::open_player`] accepts it.
+    pub fn describe(&self) -> Result<Description> {
+        Ok(self.open_reader()?.description().clone())
     }
 
     fn open_reader(&self) -> Result<Reader> {
-        let &Self { thread, channel, polarization, sample_rate, start, ignore_start, .. } = self;
+        let &Self { thread, channel, polarization, sample_rate, start, ignore_start, reordered, .. } = self;
         let near = start.map(|start| start.as_second().max(0) as u64);
-        let selection = Selection { thread, channel, polarization, sample_rate, ignore_start, near };
-        let mut reader = Reader::open(&self.path, &selection)?;
+        let ruling = Ruling { leave_out: self.leave_out.clone(), reordered };
+        let selection = Selection { thread, channel, polarization, sample_rate, ignore_start, near, ruling };
+        let survey =
+            self.file_sums.first().and_then(|sum| serde_json::from_str(sum.survey.as_ref()?.as_str()?).ok());
+        let reader = Reader::open_unchecked(&self.path, &selection, survey)?;
         let is_same = self.checksum.is_none_or(|checksum| checksum == reader.description().checksum);
         ensure!(is_same, "{} {REPLACED}", self.path.display());
-        if let Some(survey) = self.file_sums.first().and_then(|sum| sum.survey.as_ref()) {
-            reader.know_mistimed(Deserialize::deserialize(survey)?);
-        }
         Ok(reader)
     }
 
-    /// The runs of a wrong clock, so that no worker need read the whole file for them.
+    /// Where the frames are, so that no worker need read the whole file for that. It is text, since TOML has no null.
     fn survey(params: &Params) -> Result<Option<Value>> {
         let reader = Self::deserialize(params)?.open_reader()?;
-        let mistimed = reader.find_mistimed()?.filter(|runs| runs.len() <= MOST_SURVEYED_RUNS);
-        Ok(mistimed.map(serde_json::to_value).transpose()?)
+        let survey = reader.survey()?.filter(|survey| survey.runs() <= MOST_SURVEYED_RUNS);
+        Ok(survey.map(serde_json::to_string).transpose()?.map(Value::from))
     }
 
     /// Reads all that would be played, and counts what is wrong with it.
@@ -196,7 +210,7 @@ impl Recording {
 
 impl Kind for Recording {
     const NAME: &str = "recording";
-    const VERSION: u32 = 4;
+    const VERSION: u32 = 5;
     type State = Playing;
     type Input = ();
 
@@ -257,13 +271,11 @@ impl Kind for Recording {
         ensure!(self.is_same_file(state), "{} {REPLACED}", self.path.display());
         state.checksum = Some(self.player().description().checksum);
         let mut block = Token::zeroed(BLOCK_SAMPLES);
-        let play = |progress: &mut Progress| self.player().play_with_holes(progress, block.make_mut());
+        let play = || self.player().play_with_holes(&mut state.progress, block.make_mut());
         let needs_spans = !self.guards.iter().all(FileGuard::trusts_stamp);
-        let (holes, read) = reads::noting(needs_spans, || attempt(&mut state.progress, play));
+        let (holes, read) = reads::noting(needs_spans, play);
         let holes = holes?;
         self.check_files(&read)?;
-        // A long run of junk takes many firings, so that it holds up neither the thread nor checkpoints.
-        let Some(holes) = holes else { return Ok(()) };
         if let Some(least) = self.least_gap.map(usize::from) {
             for hole in holes {
                 let start = hole.start.min(BLOCK_SAMPLES - least);

@@ -22,10 +22,17 @@ pub(crate) struct SourceFile {
 /// While this stays the same, so does the checksum.
 type Stamp = (u64, u64, i64, i64);
 
+/// Tells a file from others, and from what it was before a change.
+pub(crate) type Identity = (PathBuf, Stamp, u32);
+
 impl SourceFile {
     pub fn new(path: &Path) -> Result<Self> {
         let (file, stamp) = open(path)?;
         Ok(Self { path: path.to_owned(), bytes: stamp.0, checksum: checksum(&file, stamp.0)?, stamp })
+    }
+
+    pub fn identity(&self) -> Identity {
+        (self.path.clone(), self.stamp, self.checksum)
     }
 
     pub fn open(&self) -> Result<File> {

@@ -118,7 +118,8 @@ class Binary:
         """What the command says on standard error is logged as warnings or, if `quiet`, as information."""
         options = [
             f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}")
-            for name, value in flags.items()
+            for name, given in flags.items()
+            for value in (given if isinstance(given, list) else [given])
             if value is not None and value is not False
         ]
         arguments = [self.path, command, *options, "--", *(os.fspath(operand) for operand in operands)]

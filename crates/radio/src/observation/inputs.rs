@@ -85,6 +85,7 @@ impl Input {
             Self::Recording(given) => {
                 let recording = Recording {
                     path: given.path.clone(),
+                    leave_out: given.leave_out.clone(),
                     blocks: plan.blocks.into_iter().chain(given.blocks).min(),
                     least_gap: given.least_gap.max(Some(LEAST_GAP as u16)),
                     pace: plan.pace.or(given.pace),

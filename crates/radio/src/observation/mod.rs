@@ -10,6 +10,7 @@ mod inputs;
 mod live;
 mod manifest;
 mod recordings;
+mod rulings;
 mod site;
 mod steering;
 mod truth;
@@ -29,6 +30,7 @@ use self::inputs::Input;
 pub use self::live::{HeardAntenna, Sending};
 pub use self::manifest::{Instrument, Labels, Manifest};
 use self::recordings::Recordings;
+pub use self::rulings::Rulings;
 pub use self::site::Site;
 pub use self::truth::{StormTruth, Truth};
 pub use self::tuning::Tuning;
@@ -103,6 +105,9 @@ pub struct Observation {
     /// What the antennas sample.
     #[command(flatten)]
     pub tuning: Tuning,
+    /// What to make of recordings whose timestamps contradict each other.
+    #[command(flatten)]
+    pub rulings: Rulings,
 }
 
 impl Default for Observation {
@@ -124,6 +129,7 @@ impl Default for Observation {
             array: None,
             start: None,
             tuning: Tuning::default(),
+            rulings: Rulings::default(),
         }
     }
 }
@@ -255,10 +261,10 @@ impl Observation {
             self.in_array_file(file.as_ref().map_or(Ok(Vec::new()), |file| file.numbers(division)))?;
         let heard = live::heard(&inputs, &numbers, self.live)?;
         let start = if self.live || heard.is_empty() { start } else { Some(live::start_of_night(start)?) };
+        self.rulings.apply(&mut inputs)?;
         let mut recordings = Recordings::open(&mut inputs, start.unwrap_or_else(Timestamp::now))?;
         let mut statements = vec![("the command line".to_owned(), self.tuning)];
         statements.extend(file.iter().map(|file| ("the array file".to_owned(), file.tuning())));
-        recordings.mend_counted_rates(Tuning::agreed(&statements)?.sample_rate);
         statements.extend(recordings.tunings());
         let tuning = Tuning::agreed(&statements)?;
         ensure!(

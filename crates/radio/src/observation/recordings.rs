@@ -5,10 +5,10 @@ use std::path::Path;
 
 use jiff::{SignedDuration, Timestamp};
 use kahn_process::prelude::*;
-use kahn_recordings::{Description, Maker, Recording, Writer, is_same_rate};
+use kahn_recordings::{Description, Maker, Recording, Writer};
 
 use super::inputs::Input;
-use super::{Instrument, Tuning};
+use super::{Instrument, Tuning, rulings};
 use crate::band::Band;
 
 /// When simulated recordings start, in Unix seconds: the first minute of 2000, or of 2032, when VDIF's epochs
@@ -34,10 +34,10 @@ impl<'a> Recordings<'a> {
                 "{path}: an observation has one `start`, at the top of its array file"
             );
             recording.start = (!recording.ignore_start).then_some(near);
-            let mut description = recording.open_player()?.description().clone();
+            let mut description = recording.describe()?;
             if recording.sample_rate.is_none() && description.unrounded_rate.is_some() {
                 recording.sample_rate = description.unrounded_rate;
-                description = recording.open_player()?.description().clone();
+                description = recording.describe()?;
             }
             if let Some(objection) = &description.objection {
                 bail!("the header of {path} does not tell its band and time: {objection}");
@@ -46,25 +46,6 @@ impl<'a> Recordings<'a> {
             Ok((recording, description))
         };
         inputs.iter_mut().filter_map(Input::recording_mut).map(open).collect::<Result<_>>().map(Self)
-    }
-
-    /// A rate that was counted from a short file's frames is too low if it lacks a second's last one. So each file
-    /// takes the `given` complex rate, or else the highest of them all, if its frames allow that.
-    pub fn mend_counted_rates(&mut self, given: Option<f64>) {
-        let rates = self.0.iter().filter_map(|(_, found)| found.sample_rate.map(|_| found.complex_rate()));
-        let Some(rate) = given.or(rates.reduce(f64::max)) else { return };
-        for (recording, found) in &mut self.0 {
-            let stored = rate * found.samples_per_complex();
-            if recording.sample_rate.is_none()
-                && found.sample_rate.is_some_and(|own| !is_same_rate(own, stored))
-            {
-                recording.sample_rate = Some(stored);
-                match recording.open_player() {
-                    Ok(player) => *found = player.description().clone(),
-                    Err(_) => recording.sample_rate = None,
-                }
-            }
-        }
     }
 
     /// What each says of the band.
@@ -77,20 +58,19 @@ impl<'a> Recordings<'a> {
         })
     }
 
-    /// Gives this complex rate to those that tell none, which changes their times.
+    /// Gives this complex rate to those that tell none, which changes their times. Only then can their frames be judged.
     pub fn set_sample_rate(&mut self, rate: Option<f64>) -> Result<()> {
         for (recording, found) in self.0.iter_mut().filter(|(_, found)| found.sample_rate.is_none()) {
             let rate = rate.with_context(|| {
                 format!(
-                    "{} tells no sample rate, by its header or by frames of more than one second; give \
-                     --sample-rate, or the array file's `sample_rate`",
+                    "{} tells no sample rate; give --sample-rate, or the array file's `sample_rate`",
                     recording.path.display()
                 )
             })?;
             recording.sample_rate = Some(rate * found.samples_per_complex());
-            *found = recording.open_player()?.description().clone();
+            *found = recording.describe()?;
         }
-        Ok(())
+        rulings::check(self.0.iter().map(|(recording, _)| &**recording))
     }
 
     /// Whether generators made them.

@@ -219,9 +219,9 @@ fn a_seconds_last_frame_changes_no_rate_and_no_frequency_is_assumed() {
     let directory = tempfile::tempdir().unwrap();
     foreign_vdif(&directory.path().join("antenna_0.vdif"), 4000, (500..700).filter(|&frame| frame != 624));
     foreign_vdif(&directory.path().join("antenna_1.vdif"), 4000, 500..700);
-    for keys in ["centre_frequency = 74e6", "centre_frequency = 74e6\nsample_rate = 2.5e6"] {
-        assert_eq!(array(directory.path(), keys).truth().unwrap().manifest.sample_rate, 2.5e6);
-    }
+    let truth = |keys| array(directory.path(), keys).truth().map(|truth| truth.manifest.sample_rate);
+    assert!(truth("centre_frequency = 74e6").unwrap_err().to_string().contains("give --sample-rate"));
+    assert_eq!(truth("centre_frequency = 74e6\nsample_rate = 2.5e6").unwrap(), 2.5e6);
     assert!(array(directory.path(), "").network().unwrap_err().to_string().contains("`centre_frequency`"));
 }
 

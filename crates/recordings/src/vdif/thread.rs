@@ -1,16 +1,19 @@
 //! Which frames of a file belong to a stream, and how their times are numbered.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 
 use super::FrameHeader;
 use super::file::{Frame, Frames, commonest};
+use super::order::span;
 use super::time::{counted_second_near, to_unix};
 use crate::reader::instant;
 use crate::{Maker, Selection, Sideband};
 
-/// How many of a thread's frames a frame may be from its place, and still be put there.
+/// How many of a thread's frames a read may pass over, beside those that it wants.
 pub(super) const REORDER_FRAMES: i64 = 128;
 
 /// The most valid frames at the start of a file that are searched for a thread.
@@ -23,16 +26,17 @@ const VOTES: usize = 16;
 const MOST_FRAMES_PER_SECOND: i64 = 1 << 24;
 
 /// What a thread's frames have in common, besides their format.
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct Origin {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Origin {
     station: u16,
-    sample_rate: Option<u64>,
-    sideband: Option<Sideband>,
+    pub sample_rate: Option<u64>,
+    is_upper: Option<bool>,
 }
 
 impl Origin {
-    fn of(header: &FrameHeader) -> Self {
-        Self { station: header.station, sample_rate: header.sample_rate(), sideband: header.sideband() }
+    pub fn of(header: &FrameHeader) -> Self {
+        let is_upper = header.sideband().map(|sideband| sideband == Sideband::Upper);
+        Self { station: header.station, sample_rate: header.sample_rate(), is_upper }
     }
 }
 
@@ -40,24 +44,22 @@ impl Origin {
 #[derive(Debug)]
 pub(super) struct Thread {
     pub id: u16,
-    origin: Origin,
+    pub origin: Origin,
     pub maker: Maker,
-    /// How many threads take turns in the file.
-    pub threads: u64,
+    /// The threads that take turns in the file, with this one.
+    pub all: BTreeSet<u16>,
     /// The bytes that one turn of them all takes.
     turn_bytes: u64,
     pub frame_samples: u64,
     /// The second that starts with slot 0, with leap seconds counted.
-    first_second: u64,
-    /// Unknown only if the file stays within one second, where it does not matter.
+    pub first_second: u64,
+    /// A file that stays within one second can be played without it.
     frames_per_second: Option<i64>,
-    /// Where its first valid frame is.
-    pub first_offset: u64,
 }
 
 impl Thread {
     pub fn find(frames: &mut Frames, selection: &Selection) -> Result<Self> {
-        let met = survey(frames, 0, selection.thread)?;
+        let met = first_frames(frames, 0, selection.thread)?;
         // A thread with few frames is a damaged header, unless it is asked for.
         let most = met.values().map(Vec::len).max().context("it has no valid frame")?;
         let mut threads: BTreeSet<u16> = met.keys().copied().filter(|id| 4 * met[id].len() >= most).collect();
@@ -75,7 +77,7 @@ impl Thread {
         let mut own = met.get(&id).cloned().unwrap_or_default();
         for &from in later.get(&id).into_iter().flat_map(|first| [&0, first]) {
             if own.len() < VOTES {
-                own = survey(frames, from, Some(id))?
+                own = first_frames(frames, from, Some(id))?
                     .remove(&id)
                     .filter(|it| it.len() > own.len())
                     .unwrap_or(own);
@@ -113,17 +115,14 @@ impl Thread {
             origin,
             maker: commonest(&Vec::from_iter(voters.iter().map(|frame| frame.header.maker())))
                 .unwrap_or_default(),
-            threads: threads.len() as u64,
+            all: threads.into_iter().chain([id]).collect(),
             turn_bytes,
             frame_samples: frames.format.samples()? as u64,
             first_second: counted_second_near(epoch, second, selection.near.unwrap_or(0)),
             frames_per_second: None,
-            first_offset: own[0].offset,
         };
-        this.frames_per_second = match origin.sample_rate {
-            Some(rate) => Some(this.whole_frames(rate as f64)?),
-            None => this.count_frames_per_second(frames, selection.sample_rate)?,
-        };
+        let rate = origin.sample_rate.map(|rate| rate as f64).or(selection.sample_rate);
+        this.frames_per_second = rate.map(|rate| this.whole_frames(rate)).transpose()?;
         Ok(this)
     }
 
@@ -132,7 +131,7 @@ impl Thread {
     }
 
     pub fn sideband(&self) -> Option<Sideband> {
-        self.origin.sideband
+        self.origin.is_upper.map(|is_upper| if is_upper { Sideband::Upper } else { Sideband::Lower })
     }
 
     pub fn slots_per_second(&self) -> i64 {
@@ -159,11 +158,6 @@ impl Thread {
         instant(second * 1_000_000_000, number as u64 * self.frame_samples, self.sample_rate(), complex)
     }
 
-    /// About how many of its frames this many bytes of the file hold.
-    pub fn frames_in(&self, bytes: u64) -> i64 {
-        (bytes / self.turn_bytes) as i64
-    }
-
     /// About how many bytes of the file hold this many of its frames.
     pub fn bytes_for(&self, frames: i64) -> u64 {
         frames as u64 * self.turn_bytes
@@ -182,130 +176,24 @@ impl Thread {
         Ok(frames as i64)
     }
 
-    /// For a file that states no rate: one more than the highest frame number in its first seconds and some others, or what is
-    /// `given` if the numbers allow it. Only a number that has the one before it nearby, or ends two seconds, is believed.
-    fn count_frames_per_second(&self, frames: &mut Frames, given: Option<f64>) -> Result<Option<i64>> {
-        let (mut previous, mut seconds, mut last_numbers) = (None, BTreeSet::new(), Vec::new());
-        let (mut highest, mut met, mut nearby) = (0, 0, Nearby::default());
-        frames.first(self.first_offset, u64::MAX, |frame| {
-            let FrameHeader { second, number, .. } = Some(frame.header).filter(|header| self.has(header))?;
-            seconds.extend(nearby.meet(second, number).then_some(second));
-            let (last_second, last_number) = previous.replace((second, number))?;
-            let is_new_second = (second, number) == (last_second + 1, 0);
-            if is_new_second || (second, number) == (last_second, last_number + 1) {
-                seconds.extend([last_second, second]);
-                highest = highest.max(number).max(last_number);
-                last_numbers.extend(is_new_second.then_some(last_number));
-            }
-            met += 1;
-            // Three ends of a second are seen, so that a lost frame does not shorten them all.
-            (seconds.len() > 3 || met > 4 * MOST_FRAMES_PER_SECOND).then_some(())
-        })?;
-        // The first seconds may all have lost their ends.
-        for from in frames.places(VOTES as u64) {
-            self.meet_end_of_second(frames, from, highest, &mut nearby)?;
-        }
-        let ends_at = |last: u32| last_numbers.iter().filter(|&&number| number == last).count();
-        // One number that is out of order may be damaged, so it does not outvote two ends of a second.
-        let needed = if ends_at(highest) > 1 { 2 } else { 1 };
-        let highest = highest.max(nearby.reached_in(needed));
-        let is_given = given == Some((f64::from(highest) + 1.0) * self.frame_samples as f64);
-        let highest = nearby.agreed_end().filter(|_| !is_given).unwrap_or(highest);
-        let counted = i64::from(highest) + 1;
-        let Some(given) = given else { return Ok((seconds.len() > 1).then_some(counted)) };
-        let expected = self.whole_frames(given)?;
-        let ends = ends_at(highest);
-        let is_short = ends > 1 && counted < expected || ends == 1 && counted + (VOTES as i64) < expected;
-        ensure!(
-            counted <= expected && !is_short,
-            "its frames are numbered up to {highest}, but at {given} samples a second, a second has {expected} frames"
-        );
-        Ok(Some(expected))
-    }
-
-    /// Goes through the last frames of the second at this byte, which has about `highest`.
-    fn meet_end_of_second(
-        &self,
-        frames: &mut Frames,
-        from: u64,
-        highest: u32,
-        nearby: &mut Nearby,
-    ) -> Result<()> {
-        let own = |frames: &mut Frames, from: u64, count: i64| {
-            frames.all(from, from + self.bytes_for(count), |frame| self.has(&frame.header).then_some(*frame))
+    /// For a file that states no rate, and has frames in these slots: why the one that was given, if any, will not do.
+    pub fn objection_to_rate(&self, slots: &[&Range<i64>]) -> Option<String> {
+        let (all, each_second) = (span(slots.iter().copied()), self.slots_per_second());
+        let ticks = (all.end - 1).div_euclid(each_second) - all.start.div_euclid(each_second);
+        let counts = slots.iter().map(|it| it.start.rem_euclid(each_second) + it.end - it.start);
+        let counted = counts.max().filter(|_| ticks > 0 && self.origin.sample_rate.is_none())?;
+        let (highest, least_rate) = (counted - 1, counted as u64 * self.frame_samples);
+        let Some(given) = self.sample_rate() else {
+            return Some(format!(
+                "it states no sample rate. Its frames are numbered up to {highest}, so if that is a second's last, give \
+                 the recording `sample_rate = {least_rate}`"
+            ));
         };
-        let Some(&(mut last)) = own(frames, from, VOTES as i64)?.first() else { return Ok(()) };
-        let mut stride = i64::from(highest);
-        while stride > REORDER_FRAMES / 2 {
-            stride /= 2;
-            let found = own(frames, last.offset + self.bytes_for(stride), VOTES as i64)?;
-            last = found.into_iter().find(|it| it.header.second == last.header.second).unwrap_or(last);
-        }
-        for Frame { header, .. } in own(frames, last.offset, REORDER_FRAMES)? {
-            nearby.meet(header.second, header.number);
-        }
-        Ok(())
-    }
-}
-
-/// How far each second is counted, by frames that may be out of order.
-#[derive(Default)]
-struct Nearby {
-    /// The seconds and numbers of the latest frames, in the file's order and as a set.
-    latest: VecDeque<(u32, u32)>,
-    times: BTreeSet<(u32, u32)>,
-    highest: BTreeMap<u32, u32>,
-    /// The seconds whose first frame has been met.
-    begun: BTreeSet<u32>,
-    /// A second for each number that has come with no neighbour, just beyond the others of that second.
-    lone: BTreeMap<u32, u32>,
-}
-
-impl Nearby {
-    /// Takes the file's next frame, and tells whether a neighbour in time was among the latest.
-    fn meet(&mut self, second: u32, number: u32) -> bool {
-        if self.times.insert((second, number)) {
-            self.latest.push_back((second, number));
-        }
-        if self.latest.len() > 2 * REORDER_FRAMES as usize + 2 {
-            self.times.remove(&self.latest.pop_front().expect("it is not empty"));
-        }
-        self.begun.extend((number == 0).then_some(second));
-        let has = |number| self.times.contains(&(second, number));
-        let later = [number + 1, number].into_iter().find(|&later| later > 0 && has(later) && has(later - 1));
-        if let Some(later) = later {
-            self.reach(second, later);
-        } else if self.highest.get(&second).is_some_and(|&it| (it..=it + VOTES as u32).contains(&number)) {
-            // Two seconds are not damaged alike.
-            let other = *self.lone.entry(number).or_insert(second);
-            for second in [second, other].into_iter().filter(|_| other != second) {
-                self.reach(second, number);
-            }
-        }
-        later.is_some()
-    }
-
-    fn reach(&mut self, second: u32, number: u32) {
-        let highest = self.highest.entry(second).or_default();
-        *highest = number.max(*highest);
-    }
-
-    /// The highest number before a second's first frame, if more seconds end there than go on. One that ticks late has
-    /// too many numbers, and the next then lacks its first.
-    fn agreed_end(&self) -> Option<u32> {
-        let ends =
-            self.highest.iter().filter(|(second, _)| self.begun.contains(&(*second + 1))).map(|it| *it.1);
-        let end = ends.clone().max()?;
-        let beyond = Vec::from_iter(self.highest.iter().filter(|it| *it.1 > end).map(|it| it.0));
-        let may_tick_late = beyond.iter().all(|&second| self.highest.contains_key(&(second + 1)));
-        (may_tick_late && ends.filter(|&number| number == end).count() > beyond.len().max(1)).then_some(end)
-    }
-
-    /// The highest number that this many seconds reach.
-    fn reached_in(&self, seconds: usize) -> u32 {
-        let mut numbers = Vec::from_iter(self.highest.values().copied());
-        numbers.sort_unstable();
-        numbers.into_iter().nth_back(seconds - 1).unwrap_or(0)
+        // One burst of losses may take the end of a second, but hardly that of every second.
+        let may_be_lost = if ticks == 1 { VOTES as i64 } else { 1 };
+        (counted + may_be_lost < each_second).then(|| {
+            format!("its frames are numbered up to {highest}, but at {given} samples a second, a second has {each_second} frames")
+        })
     }
 }
 
@@ -330,7 +218,7 @@ fn running_threads(frames: &mut Frames, known: usize) -> Result<BTreeMap<u16, u6
 }
 
 /// The first valid frames of each thread from a byte on, until all seem to have had their turns, and the wanted one too.
-fn survey(frames: &mut Frames, from: u64, wanted: Option<u16>) -> Result<BTreeMap<u16, Vec<Frame>>> {
+fn first_frames(frames: &mut Frames, from: u64, wanted: Option<u16>) -> Result<BTreeMap<u16, Vec<Frame>>> {
     let (mut met, mut valid) = (BTreeMap::<_, Vec<_>>::new(), 0);
     frames.first(from, u64::MAX, |frame| {
         let thread = met.entry((!frame.header.invalid).then_some(frame.header.thread)?).or_default();

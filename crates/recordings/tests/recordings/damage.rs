@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kahn_recordings::vdif::FrameHeader;
+use kahn_recordings::vdif::{FrameHeader, Refusal, Ruling};
 use kahn_recordings::{Faults, Position, Reader, Sample, Selection};
 
 use crate::vdif::header;
@@ -12,20 +12,39 @@ use crate::{Folder, Random, assert_refused};
 type Damage<'a> = &'a dyn Fn(i64) -> Vec<u8>;
 
 const FRAMES: i64 = 3000;
-const PER_SECOND: i64 = 250;
+pub const PER_SECOND: i64 = 250;
 
 /// The header of a slot, in a file that starts within a second.
-fn timed(thread: u16, slot: i64) -> FrameHeader {
+pub fn timed(thread: u16, slot: i64) -> FrameHeader {
     let count = 100_000 * PER_SECOND + 17 + slot;
     let header = header(thread, (count / PER_SECOND) as u32, (count % PER_SECOND) as u32);
     FrameHeader { extended: [1 << 24 | 1, 0xacab_feed, 0, 0], ..header }
 }
 
-fn frame(header: FrameHeader, slot: i64) -> Vec<u8> {
+pub fn frame(header: FrameHeader, slot: i64) -> Vec<u8> {
     let mut bytes = Vec::new();
     header.encode(&mut bytes);
     bytes.extend((slot as u16 + 1).to_le_bytes().map(|byte| byte ^ 0x80).repeat(4));
     bytes
+}
+
+/// The slot that each frame of a stream came from, and the stream's faults.
+pub type Played = (Vec<Option<i64>>, Faults);
+
+/// What is played must not depend on how it is cut into reads.
+pub fn play(bytes: &[u8], selection: &Selection) -> Result<Played, Refusal> {
+    let folder = Folder::new();
+    let reader = Reader::open(&folder.file("a.vdif", bytes), selection)
+        .map_err(|error| error.downcast::<Refusal>().unwrap())?;
+    let [whole, in_pieces] = [usize::MAX, 101].map(|piece| {
+        let mut samples = vec![Sample::default(); reader.description().samples as usize];
+        let mut position = Position::default();
+        samples.chunks_mut(piece).for_each(|part| reader.read(&mut position, part).unwrap());
+        (samples, position.faults())
+    });
+    assert!(whole == in_pieces, "{:?} and {:?}", whole.1, in_pieces.1);
+    let spelt = |frame: &[Sample]| bytemuck::cast::<_, u16>(frame[0]).checked_sub(1).map(i64::from);
+    Ok((whole.0.chunks(4).map(spelt).collect(), whole.1))
 }
 
 /// A file's turns, in each of which every thread has a frame. The damage goes to thread 0.
@@ -49,25 +68,39 @@ impl Night {
         (0..).zip(&self.turns).flat_map(|(slot, own)| own.iter().copied().chain(others(slot))).collect()
     }
 
-    /// The slot that each frame of the stream came from, however it is cut into reads.
-    fn play(&self) -> (Vec<Option<i64>>, Faults) {
-        let folder = Folder::new();
-        let reader = Reader::open(&folder.file("a.vdif", &self.bytes()), &Selection::default()).unwrap();
-        let [whole, in_pieces] = [usize::MAX, 1001].map(|piece| {
-            let mut samples = vec![Sample::default(); reader.description().samples as usize];
-            let mut position = Position::default();
-            samples.chunks_mut(piece).for_each(|part| reader.read(&mut position, part).unwrap());
-            (samples, position.faults())
-        });
-        assert!(whole == in_pieces, "{:?} and {:?}", whole.1, in_pieces.1);
-        let spelt = |frame: &[Sample]| bytemuck::cast::<_, u16>(frame[0]).checked_sub(1).map(i64::from);
-        (whole.0.chunks(4).map(spelt).collect(), whole.1)
+    fn play(&self) -> Played {
+        play(&self.bytes(), &Selection::default()).unwrap()
+    }
+
+    /// Checks that the file is refused, unless it plays just as it does without these slots' frames, which is given.
+    #[track_caller]
+    fn play_without(&self, wrong: &[Range<i64>]) -> Played {
+        let others = 40 * u64::from(self.threads - 1);
+        let byte =
+            |slot: i64| self.turns[..slot as usize].iter().map(|it| it.len() as u64 + others).sum::<u64>();
+        let leave_out = wrong.iter().map(|it| [byte(it.start), byte(it.end) - others]).collect();
+        let ruled = Selection { ruling: Ruling { leave_out, reordered: false }, ..Selection::default() };
+        let played = play(&self.bytes(), &ruled).unwrap();
+        assert!(
+            play(&self.bytes(), &Selection::default()).ok().is_none_or(|it| it.0 == played.0),
+            "{wrong:?}"
+        );
+        played
     }
 
     /// Checks that these slots are gaps, or left off an end, and that all others have their own frames.
     #[track_caller]
     fn assert_loses(&self, lost: Range<i64>, what: &str) -> Faults {
-        let (played, faults) = self.play();
+        self.assert_lacks(self.play(), lost, what)
+    }
+
+    #[track_caller]
+    fn assert_mistimed(&self, wrong: Range<i64>, what: &str) {
+        self.assert_lacks(self.play_without(std::slice::from_ref(&wrong)), wrong, what);
+    }
+
+    #[track_caller]
+    fn assert_lacks(&self, (played, faults): Played, lost: Range<i64>, what: &str) -> Faults {
         let mut expected = Vec::from_iter((0..FRAMES).map(|slot| (!lost.contains(&slot)).then_some(slot)));
         if played.len() < expected.len() && (lost.start == 0 || lost.end == FRAMES) {
             expected.retain(Option::is_some);
@@ -104,9 +137,7 @@ fn frames_that_are_lost_in_any_way_anywhere_cost_only_themselves() {
     ];
     for (what, damage) in damages {
         for (threads, length) in [(1, 1), (1, 5), (3, 1), (1, 200)] {
-            // Alone at an end of the file, a frame cannot vouch for a long gap.
-            let is_alone = |lost: &Range<i64>| length > 5 && (lost.start == 1 || lost.end == FRAMES - 1);
-            for lost in places(length).into_iter().filter(|lost| !is_alone(lost)) {
+            for lost in places(length) {
                 Night::new(threads).with(lost.clone(), damage).assert_loses(lost, what);
             }
         }
@@ -120,20 +151,14 @@ fn a_wrong_time_displaces_no_frame_and_stretches_no_recording() {
     {
         for (threads, length) in [(1, 1), (3, 1), (1, 3), (1, 150), (1, 600)] {
             for wrong in places(length) {
-                // These are the very bytes of a file with a gap near one end, or with some frames sent again.
-                let is_outward = if error > 0 { wrong.end >= FRAMES - 1 } else { wrong.start <= 1 };
-                let is_gap = is_outward
-                    && (error.abs() <= 16 * length || length > 32 && error.abs() < 60 * PER_SECOND);
-                // A clock that steps only once, by less than the run is long, may be wrong on either side.
-                let is_small = error.abs() < length
-                    && (wrong.start <= 1 || wrong.end >= FRAMES - 1 && error < PER_SECOND);
-                let is_alone = length > 3 && (wrong.start == 1 || wrong.end == FRAMES - 1);
-                if is_gap || is_small || is_alone {
+                // These are the very bytes of a file with a gap near one end.
+                let is_outward = if error > 0 { wrong.end == FRAMES } else { wrong.start == 0 };
+                if is_outward && error.abs() < 60 * PER_SECOND {
                     continue;
                 }
                 let night =
                     Night::new(threads).with(wrong.clone(), |slot| frame(timed(0, slot + error), slot));
-                night.assert_loses(wrong, &format!("an error of {error}"));
+                night.assert_mistimed(wrong, &format!("an error of {error}"));
             }
         }
     }
@@ -203,8 +228,8 @@ fn a_file_that_is_mostly_corrupt_is_refused() {
     let (folder, mut random) = (Folder::new(), Random(5));
     let junk = Night::new(1).with(500..2400, |_| vec![9; 40]);
     let mistimed = Night::new(1).with(500..2400, |slot| frame(timed(0, random.below(1 << 20) as i64), slot));
-    for night in [junk, mistimed] {
-        assert_refused(&folder.file("a", &night.bytes()), &Selection::default(), "mostly corrupt");
+    for (night, cause) in [(junk, "mostly corrupt"), (mistimed, "`leave_out = [[20000, 96000]]`")] {
+        assert_refused(&folder.file("a", &night.bytes()), &Selection::default(), cause);
     }
     let shared = |slot| frame(FrameHeader { station: slot as u16 % 2, ..timed(0, slot / 2) }, slot);
     let bytes = Night::new(1).with(0..FRAMES, shared).bytes();
@@ -243,7 +268,7 @@ fn a_thread_that_starts_late_or_comes_in_runs_is_still_the_first() {
 }
 
 #[test]
-fn a_long_run_of_junk_is_searched_only_as_its_time_is_played() {
+fn a_long_run_of_junk_costs_only_the_frames_that_it_replaces() {
     const FRAME_BYTES: usize = 8032;
     let (folder, samples) = (Folder::new(), crate::noise(4000 * 4000));
     let whole = std::fs::read(folder.recording("a.vdif", &samples)).unwrap();
@@ -256,16 +281,14 @@ fn a_long_run_of_junk_is_searched_only_as_its_time_is_played() {
         let (mut played, mut expected) = (samples.clone(), samples.clone());
         expected[500 * 4000..][..replaced * 4000].fill(Sample::default());
         for block in played.chunks_mut(250_000) {
-            let earlier = position.faults().junk_bytes;
             reader.read(&mut position, block).unwrap();
-            assert!(replaced == 0 || position.faults().junk_bytes - earlier < 7 << 20);
         }
         assert!(played == expected && position.faults().junk_bytes == junk.len() as u64);
     }
 }
 
 #[test]
-fn a_wrong_clock_is_known_though_frames_are_lost_during_it() {
+fn a_wrong_clock_is_noticed_though_frames_are_lost_during_it() {
     for error in [20, -20, 100, -100, PER_SECOND, -PER_SECOND] {
         let scattered = Vec::from_iter((1010..1600).step_by(70));
         for lost in
@@ -274,16 +297,16 @@ fn a_wrong_clock_is_known_though_frames_are_lost_during_it() {
             let mistimed =
                 |slot| if lost.contains(&slot) { Vec::new() } else { frame(timed(0, slot + error), slot) };
             let night = Night::new(1).with(1000..1600, mistimed);
-            night.assert_loses(1000..1600, &format!("an error of {error}, and the loss of {lost:?}"));
+            night.assert_mistimed(1000..1600, &format!("an error of {error}, and the loss of {lost:?}"));
         }
     }
 }
 
 #[test]
-fn a_wrong_clock_is_known_though_its_times_pass_an_end() {
+fn a_wrong_clock_is_noticed_though_its_times_pass_an_end() {
     for (wrong, error) in [(2300..2900, PER_SECOND), (100..700, -PER_SECOND)] {
         let night = Night::new(1).with(wrong.clone(), |slot| frame(timed(0, slot + error), slot));
-        night.assert_loses(wrong, &format!("an error of {error}"));
+        night.assert_mistimed(wrong, &format!("an error of {error}"));
     }
 }
 
@@ -317,7 +340,10 @@ fn a_gap_is_not_taken_for_an_end_of_a_wrong_clock_elsewhere() {
                 .with(wrong.clone(), |slot| frame(timed(0, slot + error), slot));
             let expected =
                 (0..FRAMES).map(|slot| (!gap.contains(&slot) && !wrong.contains(&slot)).then_some(slot));
-            assert!(night.play().0.into_iter().eq(expected), "an error of {error}, and the loss of {gap:?}");
+            assert!(
+                night.play_without(std::slice::from_ref(&wrong)).0.into_iter().eq(expected),
+                "an error of {error}, and the loss of {gap:?}"
+            );
         }
     }
 }
@@ -340,12 +366,7 @@ fn frames_that_change_places_cost_no_others() {
             let block = Vec::from_iter(night.turns.drain(moved.start as usize..moved.end as usize));
             let place = (start + distance) as usize;
             night.turns.splice(place..place, block);
-            let (played, is_near) = (night.play().0, i64::abs(distance) <= 128);
-            let is_right = |(slot, it): (i64, &Option<i64>)| {
-                *it == Some(slot) || it.is_none() && moved.contains(&slot) && !is_near
-            };
-            let wrong = (0..).zip(&played).filter(|&it| !is_right(it)).count();
-            assert_eq!((played.len(), wrong), (FRAMES as usize, 0), "{moved:?} moved by {distance}");
+            night.assert_loses(1..1, &format!("{moved:?} moved by {distance}"));
         }
     }
 }
@@ -392,17 +413,19 @@ fn no_other_fault_hides_a_wrong_clock() {
         lost.iter().for_each(|gap| errors[gap.clone()].fill(None));
         let stamped =
             |slot| errors[slot as usize].map_or(Vec::new(), |error| frame(timed(0, slot + error), slot));
-        let played = Night::new(1).with(0..FRAMES, stamped).play().0;
+        let present = wrong.iter().filter(|run| errors[(*run).clone()].iter().any(Option::is_some));
+        let runs = Vec::from_iter(present.map(|run| run.start as i64..run.end as i64));
+        let played = Night::new(1).with(0..FRAMES, stamped).play_without(&runs).0;
         let expected = (0..FRAMES).map(|slot| (errors[slot as usize] == Some(0)).then_some(slot));
         assert!(played.into_iter().eq(expected), "seed {seed}: {wrong:?} are mistimed, and {lost:?} lost");
     }
 }
 
 #[test]
-fn a_wrong_clock_is_known_though_its_error_changes() {
+fn a_wrong_clock_is_noticed_though_its_error_changes() {
     for errors in [[17, 9], [9, 17], [-17, -9], [-9, -17], [20, -5], [-20, 5]] {
         let stamped = |slot| frame(timed(0, slot + errors[usize::from(slot >= 1300)]), slot);
-        Night::new(1).with(1000..1600, stamped).assert_loses(1000..1600, &format!("errors of {errors:?}"));
+        Night::new(1).with(1000..1600, stamped).assert_mistimed(1000..1600, &format!("errors of {errors:?}"));
     }
 }
 
@@ -418,34 +441,6 @@ fn frequent_repeats_cost_nothing_behind_a_gap_or_beside_a_late_thread() {
     }
 }
 
-/// A frame that states no rate.
-fn unrated(slot: i64) -> FrameHeader {
-    FrameHeader { extended: [0; 4], ..timed(0, slot) }
-}
-
-#[test]
-fn reordered_frames_do_not_change_a_counted_rate() {
-    let unstated = || Night::new(1).with(0..FRAMES, |slot| frame(unrated(slot), slot));
-    for seed in 0..40 {
-        let (mut night, mut random) = (unstated(), Random(seed));
-        for window in night.turns.chunks_mut([3, 5, 12, 60][seed as usize % 4]) {
-            (1..window.len()).for_each(|last| window.swap(last, random.below(last + 1)));
-        }
-        night.assert_loses(0..0, &format!("seed {seed}"));
-    }
-    let mut night = unstated();
-    for first in (PER_SECOND - 17..FRAMES).step_by(PER_SECOND as usize) {
-        night.turns.swap(first as usize - 1, first as usize);
-    }
-    night.assert_loses(0..0, "swaps at the ends of seconds");
-    let is_last_but_one = |slot: i64| (slot + 17) % PER_SECOND == PER_SECOND - 2;
-    let night = unstated()
-        .with(0..FRAMES, |slot| if is_last_but_one(slot) { Vec::new() } else { frame(unrated(slot), slot) });
-    assert!(night.play().0.into_iter().eq((0..FRAMES).map(|slot| (!is_last_but_one(slot)).then_some(slot))));
-    let beyond = |slot| frame(FrameHeader { number: PER_SECOND as u32, ..unrated(slot) }, slot);
-    unstated().with(200..201, beyond).assert_loses(200..201, "a damaged number");
-}
-
 #[test]
 fn a_slow_clock_neither_fills_a_gap_before_it_nor_contradicts_the_frames_between() {
     for (error, lost) in [(100, 900), (100, 910), (20, 983), (5, 996), (50, 990)] {
@@ -454,6 +449,9 @@ fn a_slow_clock_neither_fills_a_gap_before_it_nor_contradicts_the_frames_between
             .with(lost..lost + 1, |_| Vec::new())
             .with(wrong.clone(), |slot| frame(timed(0, slot - error), slot));
         let expected = (0..FRAMES).map(|slot| (slot != lost && !wrong.contains(&slot)).then_some(slot));
-        assert!(night.play().0.into_iter().eq(expected), "an error of {error}, and the loss of {lost}");
+        assert!(
+            night.play_without(std::slice::from_ref(&wrong)).0.into_iter().eq(expected),
+            "an error of {error}, and the loss of {lost}"
+        );
     }
 }

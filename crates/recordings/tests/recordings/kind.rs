@@ -92,6 +92,9 @@ fn what_cannot_be_an_antenna_is_refused_when_declared() {
         (json!({ "path": good, "sample_rate": 1e6 }), "but `sample_rate` is 1000000"),
         (json!({ "path": good, "pace": 0 }), "`pace` must be positive"),
         (json!({ "path": good, "thread": 1 }), "DADA has no `thread`"),
+        (json!({ "path": good, "reordered": true }), "DADA has no frames"),
+        (json!({ "path": good, "leave_out": [[9, 9]] }), "`leave_out` has [9, 9]"),
+        (json!({ "path": good, "leave_out": [[90000, 99999]] }), "give a first byte, below"),
         (json!({ "path": good, "chanel": 1 }), "unknown field `chanel`"),
     ];
     for (params, cause) in refusals {
@@ -174,21 +177,11 @@ fn another_file_in_its_place_is_never_spliced_on() {
 }
 
 #[test]
-fn long_junk_between_two_frames_takes_many_firings() {
+fn long_junk_between_two_frames_costs_nothing() {
     let (folder, samples) = (Folder::new(), noise(100 * BLOCK_SAMPLES));
     let whole = std::fs::read(folder.recording("a.vdif", &samples)).unwrap();
     let (before, after) = whole.split_at(500 * 8032);
     let junk = 0x1122_3344_u32.to_le_bytes().repeat(10 << 20);
     let path = folder.file("b.vdif", &[before, &junk, after].concat());
-    let (mut process, mut played, mut searches) = (start(&json!({ "path": path })).unwrap(), Vec::new(), 0);
-    while let Ok(block) = fire(&mut *process, Duration::MAX) {
-        searches += usize::from(block.is_empty());
-        played.extend(block);
-        if searches == 3 {
-            let saved = process.save().unwrap();
-            process = start(&json!({ "path": path })).unwrap();
-            process.restore(&saved).unwrap();
-        }
-    }
-    assert!(played == samples && searches > 8, "{searches} firings searched it");
+    assert!(play(json!({ "path": path })) == samples);
 }

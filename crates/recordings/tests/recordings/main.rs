@@ -4,6 +4,7 @@ mod dada;
 mod damage;
 mod fuzz;
 mod kind;
+mod timestamps;
 mod vdif;
 
 use std::path::{Path, PathBuf};

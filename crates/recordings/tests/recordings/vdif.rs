@@ -80,11 +80,12 @@ fn threads_stay_in_step_in_any_order() {
 }
 
 #[test]
-fn the_length_of_a_second_is_counted_unless_it_is_given() {
+fn the_length_of_a_second_must_be_given() {
     let times = [(7, 1), (8, 0), (8, 1), (8, 2), (9, 0)];
     let bytes = frames(&times.map(|(second, number)| header(0, second, number)));
-    assert_plays(&bytes, thread(0), &[1, 0, 2, 3, 4, 5]);
+    assert_refused(&Folder::new().file("a", &bytes), &thread(0), "`sample_rate = 12`");
     let at_rate = |rate| Selection { sample_rate: Some(rate), ..thread(0) };
+    assert_plays(&bytes, at_rate(12.0), &[1, 0, 2, 3, 4, 5]);
     assert_plays(&bytes, at_rate(16.0), &[1, 0, 0, 2, 3, 4, 0, 5]);
     let folder = Folder::new();
     assert_refused(&folder.file("a", &bytes), &at_rate(8.0), "a second has 2 frames");
@@ -129,7 +130,7 @@ fn a_recording_runs_on_into_2032() {
     let bytes =
         frames(&times.map(|(epoch, second, number)| FrameHeader { epoch, ..header(0, second, number) }));
     let selection = Selection { sample_rate: Some(8.0), near: Some(1_956_528_000), ..thread(0) };
-    assert_plays(&bytes, selection, &[1, 2, 3, 4]);
+    assert_plays(&bytes, selection.clone(), &[1, 2, 3, 4]);
     let folder = Folder::new();
     let reader = Reader::open(&folder.file("a", &bytes[80..]), &selection).unwrap();
     assert_eq!(reader.description().start, Some(1_956_528_000_000_000_000));
