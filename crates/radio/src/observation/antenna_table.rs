@@ -33,9 +33,26 @@ const COLUMNS: &[&[&str]] = &[
     &["recording_x"],
     &["recording_y"],
     &["sender"],
+    &["sender_x"],
+    &["sender_y"],
     &["listeners"],
+    &["listeners_x"],
+    &["listeners_y"],
+    &["group"],
+    &["group_x"],
+    &["group_y"],
     &["station"],
+    &["station_x"],
+    &["station_y"],
     &["notes", "note", "comment", "comments"],
+];
+
+/// The keys of a live `input`. Each has a column for both polarisations, for X and for Y.
+const LIVE: [[&str; 3]; 4] = [
+    ["sender", "sender_x", "sender_y"],
+    ["listeners", "listeners_x", "listeners_y"],
+    ["group", "group_x", "group_y"],
+    ["station", "station_x", "station_y"],
 ];
 
 pub fn read(path: &Path) -> Result<Vec<Antenna>> {
@@ -261,14 +278,27 @@ impl<'a> Row<'a> {
                 == 1,
             "give its place once: as east, north and up; as x, y and z; or as latitude, longitude and height"
         );
-        if self.has_any(&["sender", "listeners", "station"]) {
+        if self.has_any(LIVE.as_flattened()) {
             ensure!(antenna.input.is_none(), "it has both a recording and a sender");
-            let listeners: Vec<_> =
-                self.cells.get("listeners").iter().flat_map(|cell| cell.split_whitespace()).collect();
-            let (sender, station) = (self.cells.get("sender"), self.cells.get("station"));
-            antenna.input =
-                Some(json!({ "kind": "live", "sender": sender, "listeners": listeners, "station": station }));
+            antenna.input = Some(self.live_input()?);
         }
         Ok(antenna)
+    }
+
+    /// One for all polarisations, or a list if any column is for one of them.
+    fn live_input(&self) -> Result<Value> {
+        let (mut x, mut y, mut is_split) = (json!({ "kind": "live" }), json!({ "kind": "live" }), false);
+        for columns @ [key, ..] in LIVE {
+            let value = |column: &str| {
+                let cell = self.cells[column];
+                Ok(if key == "listeners" { cell.split_whitespace().collect() } else { cell.into() })
+            };
+            let Some(given) = self.polarised(columns, value)? else { continue };
+            let is_shared = self.has_any(&[key]);
+            [x[key], y[key]] =
+                [0, 1].map(|index| if is_shared { given.clone() } else { given[index].clone() });
+            is_split |= !is_shared;
+        }
+        Ok(if is_split { json!([x, y]) } else { x })
     }
 }

@@ -48,6 +48,10 @@ impl Input {
 
     /// Makes it that of one of two polarisations, where the array has one `input` for both.
     pub fn of_polarisation(mut self, polarisation: usize) -> Result<Self> {
+        ensure!(
+            !matches!(&self, Self::Live(sending) if sending.station.is_some()),
+            "X and Y each need their own station; give a list of two inputs, or a table's `station_x` and `station_y`"
+        );
         if let Some(recording) = self.recording_mut() {
             ensure!(
                 recording.thread.is_none() && recording.polarization == 0,

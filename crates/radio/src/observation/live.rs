@@ -28,7 +28,7 @@ pub struct Sending {
     /// The multicast group that it sends to, as `ADDRESS:PORT`.
     pub group: Option<String>,
     /// A number, or two letters.
-    station: Option<serde_json::Value>,
+    pub(super) station: Option<serde_json::Value>,
 }
 
 impl Sending {
@@ -76,7 +76,8 @@ pub(super) fn heard(inputs: &[Input], labels: &[u32], is_played: bool) -> Result
         let Some(station) = station else { continue };
         ensure!(
             !is_renumbered || is_played || sending.station.is_some(),
-            "the antenna numbered {} needs a `station`, since the antennas' numbers are not their places in the list",
+            "the antenna numbered {} needs a `station`, since the antennas' numbers are not their places in the list. \
+             With two polarisations, a table has `station_x` and `station_y`",
             labels[number]
         );
         if let Some(other) = numbers.insert(station, number) {

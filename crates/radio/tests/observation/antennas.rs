@@ -116,3 +116,32 @@ fn an_antenna_is_flagged_by_its_number_or_its_name() {
     );
     assert_eq!(["1", "C", "7"].map(flagged), [None, None, None]);
 }
+
+#[test]
+fn a_table_gives_each_polarisation_its_own_station_and_route() {
+    let heard = |table: &str| {
+        let directory = tempfile::tempdir()?;
+        let keys =
+            "centre_frequency = 60e6\npolarisations = 2\nbeams = [{ ra = 1, dec = 2 }]\nantennas = 'a.csv'";
+        std::fs::write(directory.path().join("array.toml"), format!("{SITE}{keys}"))?;
+        std::fs::write(directory.path().join("a.csv"), format!("number,e,n,u,{table}"))?;
+        Observation { array: Some(directory.path().join("array.toml")), ..Observation::default() }.heard()
+    };
+    let table =
+        "sender_x,sender_y,listeners,group,Station X,Station Y\n11,0,0,0,a,b,c:1 d:2,239.0.0.1:5,22,Ab";
+    let found = heard(table)
+        .unwrap()
+        .0
+        .into_iter()
+        .map(|it| (it.station, it.sending.sender, it.sending.listeners, it.sending.group));
+    let expected = [(22, "a"), (0x4162, "b")].map(|(station, sender)| {
+        (station, Some(sender.into()), vec!["c:1".into(), "d:2".into()], Some("239.0.0.1:5".into()))
+    });
+    assert_eq!(Vec::from_iter(found), expected);
+    for table in ["sender\n11,0,0,0,a", "sender,station\n11,0,0,0,a,2", "sender,station_x\n11,0,0,0,a,2"] {
+        assert!(
+            format!("{:#}", heard(table).unwrap_err()).contains("`station_x` and `station_y`"),
+            "{table}"
+        );
+    }
+}
