@@ -96,7 +96,7 @@ impl Band {
             "`sample_rate` is complex samples a second, from 10e3 to 10e9, not {sample_rate}"
         );
         ensure!(
-            centre_frequency > sample_rate / 2.0 && centre_frequency <= 1e12,
+            centre_frequency >= sample_rate / 2.0 && centre_frequency <= 1e12,
             "`centre_frequency` is in hertz, from half the sample rate ({}) to 1e12, not {centre_frequency}",
             sample_rate / 2.0
         );
@@ -155,7 +155,7 @@ impl Band {
             + (channel as f64 - (self.channels / 2) as f64) * self.sample_rate / self.channels as f64
     }
 
-    /// How many seconds after the top channel a pulse reaches `channel`.
+    /// How many seconds after the top channel a pulse reaches `channel`. It never reaches one at 0 Hz.
     pub fn dispersion_delay(self, measure: f64, channel: usize) -> f64 {
         let [frequency, top] = [channel, self.channels - 1].map(|channel| self.channel_frequency(channel));
         DISPERSION * measure * (1.0 / (frequency * frequency) - 1.0 / (top * top))

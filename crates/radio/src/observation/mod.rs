@@ -307,6 +307,7 @@ impl Observation {
             !(has_generator && instrument.field.catalogue().wideband),
             "generators give no wideband phases; remove `wideband = true` from the array file"
         );
+        doubts.extend(instrument.search.limitation(band));
         if self.seconds.is_none() && has_generator && has_live {
             let seconds = DEFAULT_BLOCKS as f64 * band.of_sources().block_seconds();
             doubts.push(format!("the array's generators end the observation after {seconds:.1} s; give --seconds for a longer one"));

@@ -40,6 +40,7 @@ impl Site {
 
     /// Where J2000 coordinates, in degrees, appear at the start, to an arcsecond. It applies precession (IAU 1976),
     /// annual aberration, the four largest terms of nutation, and apparent sidereal time, but no refraction.
+    /// The Python package's `stated.py` undoes just these steps.
     pub fn direction(self, right_ascension: f64, declination: f64) -> Direction {
         let days = (self.start - J2000) / 86_400.0;
         let centuries = days / 36_525.0;

@@ -111,6 +111,7 @@ impl Kind for Baseline {
             }
             // A bright pulse would pass through it twice.
             baseline[ALIASED_CHANNEL] = 0.0;
+            baseline[..self.search.first_channel].fill(0.0);
             let powers = waiting.pop_front().context("no block is waiting")?;
             writes.write(DEVIATIONS, deviations(self.band, &powers, &baseline));
         }

@@ -2,7 +2,7 @@ use kahn_dsp::beamform::POWERS;
 use kahn_dsp::{Isa, sum_rows};
 use kahn_process::prelude::*;
 
-use super::settings::{delay, sweep_shares};
+use super::settings::delay;
 use super::subband::SUBBAND_CHANNELS;
 use super::{Grid, Search, block_values};
 use crate::band::Band;
@@ -127,7 +127,8 @@ impl Kind for Dedisperser {
         let bytes = trials.div_ceil(groups) * POWERS * size_of::<i32>();
         declare.input(DEVIATIONS);
         declare.output_row(SERIES, groups, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
-        declare.state_bytes = Tree::new(&grid, &sweep_shares(self.band)).history_len() * size_of::<i16>();
+        declare.state_bytes =
+            Tree::new(&grid, &self.search.sweep_shares(self.band)).history_len() * size_of::<i16>();
         declare.table_bytes = (groups * self.band.channels + trials * self.band.channels / SUBBAND_CHANNELS)
             * size_of::<usize>();
         declare.cost = self.band.wide_cost(4.0 * groups as f64);
@@ -135,7 +136,7 @@ impl Kind for Dedisperser {
     }
 
     fn open(&mut self) -> Result<()> {
-        self.tree = Tree::new(&self.search.grid(self.band)?, &sweep_shares(self.band));
+        self.tree = Tree::new(&self.search.grid(self.band)?, &self.search.sweep_shares(self.band));
         Ok(())
     }
 

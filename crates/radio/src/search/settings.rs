@@ -7,7 +7,7 @@ use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
 use super::DEVIATION_STEPS;
-use crate::band::Band;
+use crate::band::{Band, is};
 
 /// These bound the memory of a beam's search, in beam values.
 const LONGEST_SWEEP: f64 = 16_384.0;
@@ -15,6 +15,9 @@ const WIDEST_BOXCAR: f64 = 4096.0;
 
 /// Every antenna's raw samples wait for as long as the sweep, so by default it takes no more seconds than this.
 const DEFAULT_SWEEP_SECONDS: f64 = 2.0;
+
+/// About that of the nearest pulsars. A search that ends below it finds nothing.
+const LEAST_USEFUL_MEASURE: f64 = 3.0;
 
 /// A beam's trials are shared among this many boxcar filters.
 const GROUPS: usize = 48;
@@ -34,6 +37,9 @@ pub struct Search {
     pub dump_blocks: Option<u32>,
     /// Pulses of one measure that follow each other within this many seconds are one candidate.
     pub echo_gap: f64,
+    /// The channels below this one are not searched.
+    #[serde(default, skip_serializing_if = "is::<0>")]
+    pub first_channel: usize,
 }
 
 /// The `search` table of an array file: [`Search`], with any key left out.
@@ -45,6 +51,8 @@ pub struct SearchRequest {
     threshold: Option<f64>,
     dump_blocks: Option<u32>,
     echo_gap: Option<f64>,
+    /// In hertz.
+    lowest_frequency: Option<f64>,
 }
 
 /// Exactly two numbers. As an array, TOML's reader would ignore a third.
@@ -62,13 +70,35 @@ impl TryFrom<Vec<f64>> for Limits {
 
 impl SearchRequest {
     /// The seeded sky's: two blocks are dumped for a pulse and all its echoes.
-    pub const SEEDED: Self =
-        Self { measures: None, widths: None, threshold: None, dump_blocks: Some(2), echo_gap: Some(0.8) };
+    pub const SEEDED: Self = Self {
+        measures: None,
+        widths: None,
+        threshold: None,
+        dump_blocks: Some(2),
+        echo_gap: Some(0.8),
+        lowest_frequency: None,
+    };
 
     /// Fills in the defaults for a band, and checks the result.
     pub fn settle(self, band: Band) -> Result<Search> {
         let seconds = DEFAULT_SWEEP_SECONDS.min((LONGEST_SWEEP - 1.0) * band.power_seconds());
-        let greatest = (seconds / band.dispersion_delay(1.0, 0)).min(300.0);
+        let last = highest_first_channel(band);
+        let first_channel = match (self.lowest_frequency, self.measures) {
+            (Some(lowest), _) => {
+                let [least, most] = [0, last].map(|channel| band.channel_frequency(channel));
+                let first = (0..=last).find(|&channel| band.channel_frequency(channel) >= lowest);
+                first.filter(|_| lowest >= least && lowest > 0.0).with_context(|| {
+                    format!(
+                        "`lowest_frequency` is in hertz, above 0, and from {least} to {most} in this band"
+                    )
+                })?
+            }
+            (None, Some(_)) => 0,
+            (None, None) => (0..last)
+                .find(|&channel| band.dispersion_delay(LEAST_USEFUL_MEASURE, channel) <= seconds)
+                .unwrap_or(last),
+        };
+        let greatest = (seconds / band.dispersion_delay(1.0, first_channel)).min(300.0);
         let widest = ((WIDEST_BOXCAR - 1.0) * band.power_seconds()).min(0.2);
         let search = Search {
             measures: self.measures.map_or([greatest / 15.0, greatest], |given| given.0),
@@ -76,20 +106,46 @@ impl SearchRequest {
             threshold: self.threshold.unwrap_or(8.0),
             dump_blocks: self.dump_blocks,
             echo_gap: self.echo_gap.unwrap_or(0.0),
+            first_channel,
         };
         search.grid(band).map(|_| search)
     }
 }
 
+/// A search has at least a sixteenth of the band.
+fn highest_first_channel(band: Band) -> usize {
+    band.channels - band.channels / 16
+}
+
 impl Search {
+    /// What its user should know, if it is of only a part of the band, or of no use.
+    pub fn limitation(&self, band: Band) -> Option<String> {
+        let (lowest, greatest) = (band.channel_frequency(self.first_channel) / 1e6, self.measures[1]);
+        (self.first_channel > 0 || greatest < LEAST_USEFUL_MEASURE).then(|| {
+            format!(
+                "pulses are sought only from {lowest:.3} MHz up, and at dispersion measures of up to {greatest:.2}; the \
+                 array file's `search.lowest_frequency` and `search.measures` set that"
+            )
+        })
+    }
+
+    /// For each channel, the share of a sweep that it takes a pulse to reach it, or else the first that is searched.
+    pub(super) fn sweep_shares(&self, band: Band) -> Vec<f64> {
+        let delay = |channel: usize| band.dispersion_delay(1.0, channel.max(self.first_channel));
+        (0..band.channels).map(|channel| delay(channel) / delay(0)).collect()
+    }
+
     /// Checks the settings, and works out their trials.
     pub fn grid(&self, band: Band) -> Result<Grid> {
         let ([least, greatest], [narrowest, widest]) = (self.measures, self.widths);
+        let last = highest_first_channel(band);
+        ensure!(self.first_channel <= last, "`first_channel` is at most {last}");
         let (value, values_per_measure) =
-            (band.power_seconds(), band.dispersion_delay(1.0, 0) / band.power_seconds());
+            (band.power_seconds(), band.dispersion_delay(1.0, self.first_channel) / band.power_seconds());
         ensure!(
             0.0 <= least && least <= greatest && greatest * values_per_measure <= LONGEST_SWEEP,
-            "`measures` is the least and the greatest dispersion measure, from 0 to {:.4} in this band",
+            "`measures` is the least and the greatest dispersion measure, from 0 to {:.4} in this band; a higher \
+             `lowest_frequency` allows more",
             LONGEST_SWEEP / values_per_measure
         );
         ensure!(
@@ -131,7 +187,7 @@ fn sweep_step(channels: usize, sweep: i32, narrowest: i32) -> i32 {
 /// The trials of a search. Times are in beam values.
 #[derive(Clone, Debug, Default)]
 pub struct Grid {
-    /// For each trial, how much later it reaches channel 0 than the top channel. They rise from 0.
+    /// For each trial, how much later it reaches the search's first channel than the top channel. They rise from 0.
     pub sweeps: Vec<i32>,
     /// The boxcars' widths, rising.
     pub widths: Vec<i32>,
@@ -198,13 +254,6 @@ impl Grid {
         let kept = 1.0 - f64::from(width.min(self.widest())) / baseline_values;
         DEVIATION_STEPS * (channels as f64 * f64::from(width) * kept).sqrt()
     }
-}
-
-/// For each channel, the share of a sweep that it takes a pulse to reach it.
-pub fn sweep_shares(band: Band) -> Vec<f64> {
-    (0..band.channels)
-        .map(|channel| band.dispersion_delay(1.0, channel) / band.dispersion_delay(1.0, 0))
-        .collect()
 }
 
 /// The whole values by which a sweep delays a channel with this share of it.

@@ -4,7 +4,7 @@ use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
 use super::Boxcar;
-use super::settings::{HIT_SHARE, sweep_shares};
+use super::settings::HIT_SHARE;
 use super::waterfall::Waterfall;
 use super::{Grid, Search, block_values};
 use crate::band::Band;
@@ -62,7 +62,7 @@ impl Verifier {
         if due.is_empty() {
             return Vec::new();
         }
-        let shares = sweep_shares(self.band);
+        let shares = self.search.sweep_shares(self.band);
         let mut waterfall = Waterfall::new(&self.grid, &shares, (*first_block * POWERS) as i64, blocks);
         // A later hit matters only if its sweep catches up with one that is due.
         let last = due.iter().map(|hit| hit.end() + i64::from(hit.sweep)).fold(i64::MIN, i64::max);

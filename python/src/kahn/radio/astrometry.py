@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .manifest import Manifest, Site
+from .stated import as_stated
 
 UNIX_EPOCH_MJD = 40_587
 
@@ -51,12 +52,12 @@ def direction_at(manifest: Manifest, direction: NDArray[np.float64], seconds: fl
 
 def equatorial(site: Site, direction: NDArray[np.float64]) -> tuple[float, float]:
     """The J2000 right ascension and declination, in degrees, of one of the manifest's directions."""
-    celestial = direction @ _celestial_axes(site, 0)
-    if site.ut1_offset is not None:
-        _, earth = erfa.epv00(erfa.DJM0, modified_julian_date(site, 0))
-        celestial -= earth["v"] / erfa.DC
-    right_ascension, declination = np.degrees(erfa.c2s(celestial))
-    return right_ascension % 360, declination
+    celestial = (
+        direction @ _celestial_axes(site, 0) if site.ut1_offset is None else as_stated(site, direction)
+    )
+    # Rounding gives back the very numbers that were stated. A pole has no right ascension, and gets 0.
+    right_ascension, declination = (round(float(angle), 9) for angle in np.degrees(erfa.c2s(celestial)))
+    return round(right_ascension % 360, 9) * (abs(declination) < 90), declination
 
 
 def phase_frame(manifest: Manifest, seconds: float) -> tuple[NDArray[np.float64], float, float, float]:

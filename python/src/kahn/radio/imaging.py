@@ -94,7 +94,9 @@ def sky_image(observation: Observation, integration: int) -> SkyImage:
 def waterfall(observation: Observation, beam: int, time: float, measure: float) -> Waterfall:
     """A beam around a pulse that reaches the top channel at `time` seconds."""
     manifest = observation.manifest
-    delays = DISPERSION * measure * (manifest.frequencies**-2 - manifest.frequencies[-1] ** -2)
+    first = manifest.first_searched
+    frequencies = manifest.frequencies.clip(manifest.frequencies[first])
+    delays = DISPERSION * measure * (frequencies**-2 - frequencies[-1] ** -2)
     ends = (time - MARGIN_SECONDS, time + delays[0] + MARGIN_SECONDS)
     start, stop = (max(0, round(end / manifest.value_seconds)) for end in ends)
     power = observation.beam(beam, start, stop).astype(np.float64)
@@ -112,7 +114,7 @@ def waterfall(observation: Observation, beam: int, time: float, measure: float) 
         )
 
     profile = np.zeros(len(power))
-    for channel, shift in enumerate(np.rint(delays / manifest.value_seconds).astype(int)):
+    for channel, shift in enumerate(np.rint(delays[first:] / manifest.value_seconds).astype(int), first):
         profile[: max(0, len(power) - shift)] += power[shift:, channel]
     times = (start + np.arange(len(power), dtype=np.float64) + 0.5) * manifest.value_seconds
-    return Waterfall(power, profile / np.sqrt(manifest.channels), times, delays)
+    return Waterfall(power, profile / np.sqrt(manifest.channels - first), times, delays)

@@ -75,6 +75,8 @@ class Manifest:
     """If so the site is `NOMINAL_SITE`, and the sky does not turn."""
     masked: tuple[int, ...]
     """The channels that never have weight."""
+    first_searched: int
+    """The lowest channel in which pulses are sought."""
     names: tuple[str, ...]
     numbers: tuple[int, ...]
     delays: tuple[float, ...]
@@ -100,6 +102,7 @@ class Manifest:
             "delays": tuple(json.get("delays", ())),
             "phase_centre": np.array(json["phase_centre"], float) if "phase_centre" in json else None,
             "site": Site(*(site.get(field.name) for field in fields(Site))) if site else NOMINAL_SITE,
+            "first_searched": (json.get("search") or {}).get("first_channel", 0),
             "is_seeded": site is None,
             "masked": (0, *json["flagging"]["masked"]) if "flagging" in json else (),
             "positions": np.array(json["positions"], float),

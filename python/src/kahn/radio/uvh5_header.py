@@ -1,5 +1,6 @@
 """The `Header` group of UVH5 version 1.2."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -55,7 +56,7 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         "instrument": "kahn",
         "telescope_frame": "itrs",
         "latitude": site.latitude,
-        "longitude": (site.longitude + 180) % 360 - 180,
+        "longitude": math.remainder(site.longitude, 360),
         "altitude": site.height,
         "Nants_telescope": manifest.antennas,
         "Nants_data": manifest.antennas,
@@ -78,7 +79,8 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         "vis_units": "uncalib",
         "Nphase": 1,
         **{f"phase_center_catalog/0/cat_{key}": value for key, value in centre.items()},
-        "extra_keywords/WIDEBAND": manifest.wideband,
+        # Miriad has no booleans.
+        "extra_keywords/WIDEBAND": int(manifest.wideband),
     }
     for name, value in fields.items():
         header[name] = np.bytes_(value.encode()) if isinstance(value, str) else value
