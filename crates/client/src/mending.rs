@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures_util::future::{Either, select};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_network::{Graph, Network, ProcessId};
-use kahn_process::Registry;
+use kahn_process::{FileSum, Registry};
 use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot, twin_of};
 use kahn_protocol::ledger::{Change, Checkpoint, Job, JobChange, JobState, Submission};
 use kahn_protocol::limits::LONGEST_PAUSE;
@@ -48,8 +48,9 @@ impl Client {
         let bad_file = |why| bad_input(format!("{why:#}"));
         let network = network.with_pinned_files(registry).map_err(bad_file)?.unwrap_or(network);
         let kept = earlier.processes.iter().filter(|process| !is_afresh(&process.name));
-        let mut network =
-            network.with_file_sums(kept.clone(), registry).map_err(bad_file)?.unwrap_or(network);
+        // An earlier release's files are summed now.
+        let summed = kept.clone().filter(|process| process.params.contains_key(FileSum::PARAMETER));
+        let mut network = network.with_file_sums(summed, registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
         spell_as(kept, &mut network, registry);
         let (old, json) = (&job.submission, Bytes::from(network.to_json()));

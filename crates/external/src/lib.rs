@@ -12,7 +12,7 @@ mod python;
 mod standard_error;
 
 pub use command::Command;
-pub use files::{ReadLines, ReadRecords, WriteFile};
+pub use files::{Encoding, ReadLines, ReadRecords, WriteFile};
 use kahn_process::{Environment, Kind, Registry};
 pub use python::Python;
 pub use standard_error::Log;

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use kahn_external::{Command, ReadLines, ReadRecords, WriteFile};
+use kahn_external::{Command, Encoding, ReadLines, ReadRecords, WriteFile};
 use kahn_network::{ByteSize, Outcome, Trial};
 use kahn_process::{Declaration, Kind, Result};
 use tempfile::TempDir;
@@ -86,31 +86,42 @@ fn assert_is_not_read_as_lines(bytes: Vec<u8>) {
     assert!(Trial::new(ReadLines::new(path)).run().is_err(), "UTF-16 is cut into lines");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "UTF-16 is cut into lines")]
 fn wide_text_after_a_narrow_start_is_refused() {
     let wide = "wide\n".encode_utf16().flat_map(u16::to_le_bytes);
     assert_is_not_read_as_lines("narrow\n".repeat(1000).bytes().chain(wide).collect());
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "UTF-16 is cut into lines")]
 fn wide_text_with_a_long_east_asian_first_line_is_refused() {
     let text = "天文台的观测记录".repeat(300) + "\n天线已经开始工作\n";
     assert_is_not_read_as_lines(text.encode_utf16().flat_map(u16::to_le_bytes).collect());
 }
 
+fn assert_is_read_as_it_is(bytes: &[u8], encoding: Encoding) {
+    let (_directory, path) = file_of(bytes);
+    let mut kind = ReadLines::new(path);
+    kind.encoding = encoding;
+    let tokens = &Trial::new(kind).run().unwrap().outputs[0];
+    assert_eq!(Vec::from_iter(tokens.iter().flat_map(|token| token.iter().copied())), bytes);
+}
+
 #[test]
-fn narrow_text_with_zeros_is_read_as_it_is() {
+fn latin_1_and_stray_bytes_are_read_as_they_are() {
+    for bytes in [&b"caf\xE9 1\ncaf\xE9 2\n"[..], b"\x1B[0m\xFF\xC3\n", b"1%\r2%\rdone\n", b"\n", b"1\n2\n"] {
+        assert_is_read_as_it_is(bytes, Encoding::Text);
+    }
+}
+
+#[test]
+fn zeros_are_read_only_as_bytes() {
     let after_hole = [&[0; 5001][..], b"rotated\n"].concat();
-    for bytes in
-        [&after_hole[..], b"caf\xE9 1\n\0\0\0\0\0caf\xE9 2\n", b"from C\0\nfrom C\0\n", b"\n", b"1\n2\n"]
+    for (bytes, line) in
+        [(&after_hole[..], 1), (b"caf\xE9 1\n\0\0\0\0\0caf\xE9 2\n", 2), (b"from C\0\nfrom C\0\n", 1)]
     {
         let (_directory, path) = file_of(bytes);
-        let tokens = &Trial::new(ReadLines::new(path)).run().unwrap().outputs[0];
-        assert_eq!(Vec::from_iter(tokens.iter().flat_map(|token| token.iter().copied())), bytes);
+        assert_refused(Trial::new(ReadLines::new(path)).run(), &format!("line {line} has a zero byte"));
+        assert_is_read_as_it_is(bytes, Encoding::Bytes);
     }
 }
 
@@ -231,9 +242,8 @@ fn no_other_file_is_deleted_whatever_its_date() -> Result<()> {
     Ok(())
 }
 
-/// A known issue. An earlier release pinned only an identity, which samples a long file.
+/// An earlier release pinned only an identity, which samples a long file.
 #[test]
-#[should_panic(expected = "the change is read")]
 fn a_change_to_the_input_of_an_earlier_releases_job_is_refused() {
     let mut bytes = vec![1; 8 << 20];
     let (_directory, path) = file_of(&bytes);
@@ -243,5 +253,5 @@ fn a_change_to_the_input_of_an_earlier_releases_job_is_refused() {
     kind.identity = Some(serde_json::from_value(declaration.pinned["identity"].clone()).unwrap());
     bytes[75_000] = 2;
     fs::write(&path, bytes).unwrap();
-    assert!(Trial::new(kind).run().is_err(), "the change is read");
+    assert_refused(Trial::new(kind).run(), "--mend");
 }

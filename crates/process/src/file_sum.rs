@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 const PIECE_BYTES: u64 = 1 << 20;
 const BUFFER_BYTES: u64 = 64 << 10;
 const MOST_KNOWN: usize = 256;
-/// tmpfs, ramfs and hugetlbfs, where no page is ever clean, so that a write through a mapping changes no stamp.
-const IN_MEMORY: [u32; 3] = [0x0102_1994, 0x8584_58f6, 0x9584_58f6];
+/// ext4, XFS, Btrfs, ZFS, NFS and Lustre. On others, such as tmpfs or an overlay of it, a write through a mapping need not
+/// change a stamp.
+const STAMPING: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x6969, 0x0bd0_0bd0];
 
 /// While this stays the same, a file has been neither written nor replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
@@ -58,8 +59,8 @@ impl FileSum {
     pub fn guard(&self, file: &File) -> io::Result<FileGuard> {
         let stamp = file.metadata()?.into();
         let checked = (stamp, 0..if self.stamp == stamp { self.length } else { 0 });
-        if IN_MEMORY.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)) {
-            let parts = Some(self.verified_parts(file)?);
+        if !STAMPING.contains(&(rustix::fs::fstatfs(file)?.f_type as u32)) {
+            let parts = Some(shared((stamp, self.length, Some(self.sum)), || self.verified_parts(file))?);
             return Ok(FileGuard { sum: self.clone(), pieces: Vec::new(), checked, parts });
         }
         let mut guard = FileGuard { sum: self.clone(), pieces: Vec::new(), checked, parts: None };
@@ -93,7 +94,7 @@ pub struct FileGuard {
     /// Bytes that are right while the file has this stamp.
     checked: (Stamp, Range<u64>),
     /// If its stamp proves nothing: a CRC-32 of each buffer's worth, with which every read is compared.
-    parts: Option<Vec<u32>>,
+    parts: Option<Arc<[u32]>>,
 }
 
 fn changed<T>() -> io::Result<T> {
@@ -128,7 +129,7 @@ impl FileGuard {
             false => first * PIECE_BYTES..end.next_multiple_of(PIECE_BYTES).min(length),
         };
         let found = if span == (0..length) {
-            shared_pieces(file, stamp, length)?
+            shared((stamp, length, None), || all_pieces(file, length))?.to_vec()
         } else {
             pieces_of(file, span.clone(), PIECE_BYTES)?
         };
@@ -142,20 +143,23 @@ impl FileGuard {
     }
 }
 
+/// A file, how much of it is summed, and the sum with which that has been compared.
+type Summed = (Stamp, u64, Option<u32>);
+
 /// Many of a worker's processes may read one file. The first sums it, while the others wait.
-fn shared_pieces(file: &File, stamp: Stamp, length: u64) -> io::Result<Vec<u32>> {
-    type Known = HashMap<(Stamp, u64), Arc<Mutex<Vec<u32>>>>;
+fn shared(key: Summed, sum: impl FnOnce() -> io::Result<Vec<u32>>) -> io::Result<Arc<[u32]>> {
+    type Known = HashMap<Summed, Arc<Mutex<Arc<[u32]>>>>;
     static KNOWN: LazyLock<Mutex<Known>> = LazyLock::new(Mutex::default);
     let entry = {
         let mut known = KNOWN.lock().expect("no holder panics");
         if known.len() >= MOST_KNOWN {
             known.clear();
         }
-        known.entry((stamp, length)).or_default().clone()
+        known.entry(key).or_default().clone()
     };
     let mut pieces = entry.lock().expect("no holder panics");
     if pieces.is_empty() {
-        *pieces = all_pieces(file, length)?;
+        *pieces = sum()?.into();
     }
     Ok(pieces.clone())
 }

@@ -37,6 +37,11 @@ impl Identity {
         Ok((file, own))
     }
 
+    /// Whether a file of data is too long for this to cover all of it.
+    pub(crate) fn is_of_a_sample(self) -> bool {
+        self.length > SAMPLED_PIECES * PIECE_BYTES
+    }
+
     fn of(file: &File, length: u64, most_pieces: u64) -> Result<Self> {
         let (mut crc, mut piece) = (crc32fast::Hasher::new(), vec![0; PIECE_BYTES.min(length) as usize]);
         let (count, last) = (length.div_ceil(PIECE_BYTES).min(most_pieces), length - piece.len() as u64);

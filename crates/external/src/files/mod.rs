@@ -3,9 +3,11 @@
 mod identity;
 mod label;
 mod read;
+mod text;
 mod write;
 
 pub use identity::Identity;
 pub use read::{ReadLines, ReadRecords};
+pub use text::Encoding;
 pub use write::WriteFile;
 pub(crate) use write::is_alike;

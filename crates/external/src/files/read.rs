@@ -2,14 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read as _, Seek, SeekFrom, Take};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use kahn_network::ByteSize;
 use kahn_process::prelude::*;
-use kahn_process::{FileGuard, FileSum};
+use kahn_process::{FileGuard, FileSum, Params};
 
-use super::Identity;
+use super::{Encoding, Identity, text};
 
 const BUFFER_BYTES: usize = 64 << 10;
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
@@ -27,6 +26,15 @@ fn declare_file(
     declare.sum_files(vec![(path.into(), identity.length)], sums);
     declare.table_bytes = BUFFER_BYTES;
     Ok(identity.length)
+}
+
+/// The first releases that read files pinned only an identity. A mend opens such a file too, so this waits for the start.
+fn check_is_summed(pinned: Option<Identity>, sums: &[FileSum], start: Start) -> Result<()> {
+    ensure!(
+        !sums.is_empty() || start == Start::Reference || !pinned.is_some_and(Identity::is_of_a_sample),
+        "an earlier release summed only parts of its file; if that has not changed since, submit the job with --mend"
+    );
+    Ok(())
 }
 
 /// A file that gives bytes only while it is the one that it was.
@@ -105,6 +113,9 @@ pub struct ReadLines {
     /// Lines to leave out at the start, such as a heading.
     #[serde(default)]
     pub skip: u64,
+    /// A file with zero bytes is refused, unless this is `bytes`.
+    #[serde(default, skip_serializing_if = "Encoding::is_text")]
+    pub encoding: Encoding,
     /// What the file must be on every worker. It is filled in when the job is submitted.
     pub identity: Option<Identity>,
     /// A checksum of all of it, which is filled in then too.
@@ -140,6 +151,7 @@ impl ReadLines {
             lines: 1,
             size: usual_size(),
             skip: 0,
+            encoding: Encoding::Text,
             identity: None,
             file_sums: Vec::new(),
             reader: None,
@@ -169,33 +181,13 @@ impl ReadLines {
     }
 
     fn check_text(&self) -> Result<()> {
-        let mut start = [0; 4096];
-        let length = File::open(&self.path)?.read_at(&mut start, 0)?;
-        let (start, path) = (&start[..length], self.path.display());
-        ensure!(!is_wide_text(start), "{path} is UTF-16 or UTF-32; save it as UTF-8");
-        ensure!(
-            start.contains(&b'\n') || !start.split_last().is_some_and(|(_, rest)| rest.contains(&b'\r')),
-            "the lines of {path} end in a carriage return alone; save it with line feeds"
-        );
-        Ok(())
+        let (file, identity) = Identity::of_data(&self.path, self.identity)?;
+        if self.encoding.is_text() { text::check(file.take(identity.length)) } else { Ok(()) }
     }
-}
 
-/// Whether a file that starts so is UTF-16 or UTF-32. Zeros alone don't tell, since a log may have some after a crash.
-fn is_wide_text(start: &[u8]) -> bool {
-    /// Below this are the Latin, Greek, Cyrillic, Hebrew and Arabic letters. Each has a byte that narrow text lacks.
-    const ALPHABETS_END: u16 = 0x900;
-    let is_utf8 = str::from_utf8(start).err().is_none_or(|error| error.error_len().is_none());
-    let line_feeds = start.iter().filter(|&&byte| byte == b'\n').count();
-    [u16::from_le_bytes, u16::from_be_bytes].into_iter().any(|unit| {
-        let units = Vec::from_iter(start.as_chunks().0.iter().copied().map(unit));
-        let letters = units.iter().filter(|unit| (1..ALPHABETS_END).contains(unit)).count();
-        // Other scripts show by their line ends, though some of their letters have that byte too.
-        let wide_line_feeds = units.iter().filter(|&&unit| unit == u16::from(b'\n')).count();
-        units.first() == Some(&0xFEFF)
-            || letters > 0 && 2 * letters >= units.len()
-            || !is_utf8 && !units.contains(&0) && 4 * wide_line_feeds > line_feeds
-    })
+    fn survey(params: &Params) -> Result<Option<serde_json::Value>> {
+        Self::deserialize(params)?.check_text().map(|()| None)
+    }
 }
 
 impl Kind for ReadLines {
@@ -207,17 +199,23 @@ impl Kind for ReadLines {
         ensure!(self.lines > 0, "`lines` must be at least 1");
         ensure!(self.size.0 > 0, "`size` must be at least 1");
         declare_file(&self.path, self.identity, &self.file_sums, declare)?;
-        if self.identity.is_none() {
-            self.check_text()?;
-        }
+        declare.survey = Some(Self::survey);
         declare.output(Self::OUT, Size::AtMost(self.size.0 as usize));
         declare.scratch_bytes = self.size.0.saturating_mul(4) as usize;
         Ok(())
     }
 
     fn open(&mut self) -> Result<()> {
+        // A trial or a reference run has had no survey.
+        if self.file_sums.is_empty() {
+            self.check_text().with_context(|| format!("{} cannot be read", self.path.display()))?;
+        }
         self.reader = Some(Reader::open(&self.path, self.identity, &self.file_sums)?);
         Ok(())
+    }
+
+    fn start(&mut self, _: &Place, start: Start) -> Result<()> {
+        check_is_summed(self.identity, &self.file_sums, start)
     }
 
     fn read(&self, place: &Place, reads: &mut Reads) -> Read<()> {
@@ -312,6 +310,10 @@ impl Kind for ReadRecords {
     fn open(&mut self) -> Result<()> {
         self.reader = Some(Reader::open(&self.path, self.identity, &self.file_sums)?);
         Ok(())
+    }
+
+    fn start(&mut self, _: &u64, start: Start) -> Result<()> {
+        check_is_summed(self.identity, &self.file_sums, start)
     }
 
     fn read(&self, written: &u64, reads: &mut Reads) -> Read<()> {
