@@ -74,7 +74,6 @@ impl Client {
         let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
         let mut submission = Submission::new(folder, network, &json, graph, registry);
         if !self.ledger().jobs.contains_key(name) {
-            submission.leftovers = self.leftovers(graph, None, registry).await;
             for (object, bytes) in
                 [submission.attach_graph(graph), (submission.network.object.clone(), json.clone())]
             {

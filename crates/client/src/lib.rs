@@ -24,7 +24,6 @@ mod export;
 mod freeing;
 mod history;
 mod jobs;
-mod leftovers;
 mod mending;
 mod output;
 mod removal;

@@ -66,7 +66,6 @@ impl Client {
         let objects = [new.attach_graph(&graph), (new.network.object.clone(), json)];
         (new.folder, new.can_stop, new.can_set) = (old.folder.clone(), old.can_stop, old.can_set);
         let old_graph = self.graph(&job, registry).await?;
-        new.leftovers = self.leftovers(&graph, Some((&old_graph, old)), registry).await;
         let versions =
             [Version { graph: &old_graph, submission: old }, Version { graph: &graph, submission: &new }];
         let mut has_asked = false;
@@ -136,7 +135,11 @@ impl Client {
                         mend.seam.sinks.extend(offsets_in_files.clone());
                         JobChange::Mend(mend.into())
                     };
-                    let is_same = |now: &Job| footing(now) == footing(&job) && !now.state.is_final();
+                    let is_same = |now: &Job| {
+                        footing(now) == footing(&job)
+                            && now.started_run == job.started_run
+                            && !now.state.is_final()
+                    };
                     let decide = |now: &Job| Ok(is_same(now).then(|| Change::Job(name.clone(), mend(now))));
                     if self.try_to_change_job(name, decide).await? {
                         return Ok(());

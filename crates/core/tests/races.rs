@@ -109,7 +109,6 @@ fn submit(folder: &str) -> Change {
         lockstep: false,
         can_stop: true,
         can_set: true,
-        leftovers: Default::default(),
         tails: vec![],
     };
     Change::Submit(JOB.into(), submission, JobOptions::default())

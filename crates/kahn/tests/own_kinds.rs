@@ -1,5 +1,7 @@
 //! A binary with faulty kinds of its own. This program is both the test and that binary, so it has no harness.
 
+#[path = "own_kinds/destinations.rs"]
+mod destinations;
 #[path = "own_kinds/fencing.rs"]
 mod fencing;
 #[path = "own_kinds/heaps.rs"]
@@ -285,6 +287,7 @@ fn main() -> ExitCode {
         registry.add::<mending::Total>();
         heaps::register(&mut registry);
         retries::register(&mut registry);
+        destinations::register(&mut registry);
         fencing::register(&mut registry);
         mistakes::register(&mut registry);
         views::register(&mut registry);
@@ -388,6 +391,19 @@ fn main() -> ExitCode {
         test(
             "a_sink_that_is_paused_as_it_starts_clears_nothing_later",
             fencing::a_sink_that_is_paused_as_it_starts_clears_nothing_later,
+        ),
+        test(
+            "a_sink_without_a_start_fails_before_it_writes",
+            destinations::a_sink_without_a_start_fails_before_it_writes,
+        ),
+        test("output_elsewhere_is_not_read_as_empty", destinations::output_elsewhere_is_not_read_as_empty),
+        test(
+            "a_destination_can_refuse_an_earlier_run",
+            destinations::a_destination_can_refuse_an_earlier_run,
+        ),
+        test(
+            "a_trial_of_the_whole_input_finds_a_late_field",
+            mistakes::a_trial_of_the_whole_input_finds_a_late_field,
         ),
         test("a_slow_start_is_no_pause", fencing::a_slow_start_is_no_pause),
         test("a_sink_that_fails_is_mended", fencing::a_sink_that_fails_is_mended),

@@ -117,12 +117,6 @@ impl<'a> NamedFiles<'a> {
         Self(files)
     }
 
-    /// Those that are regular files, and not empty.
-    pub fn with_bytes(&self) -> impl Iterator<Item = &Path> {
-        let has_bytes = |path: &&Path| path.metadata().is_ok_and(|it| it.is_file() && it.len() > 0);
-        self.0.keys().map(PathBuf::as_path).filter(has_bytes)
-    }
-
     /// A process that names this file.
     pub fn user_of(&self, path: &Path) -> Option<&'a str> {
         self.0.get(&path.canonicalize().ok()?).copied()

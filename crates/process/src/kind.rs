@@ -133,6 +133,7 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
 
     /// For a sink that uses `left_to_replay`: whether the [job](crate::engine::JobRun::job) has put more in its output
     /// than this state has, or `None` if that cannot be seen from here. A mend asks on the client, with no `open` or `start`.
+    /// The [current run](crate::engine::Scope::run) is then the job's last, which may be cut off and must write no more.
     fn has_gone_beyond(&self, _state: &Self::State, _job: &str) -> Option<bool> {
         Some(false)
     }

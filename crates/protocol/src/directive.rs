@@ -134,9 +134,8 @@ pub enum Notice {
     Surveyed(Survey),
     /// A shard waits for this to be in the log.
     AskFor(Permit),
-    /// This sink writes outside the store, and has no `start` to clear away what is there. Of the files that its
-    /// parameters name, it writes to these.
-    ClearsNothing(ProcessId, Vec<String>),
+    /// This sink of a user's has a `sync`, so it writes outside the store.
+    WritesOutside(ProcessId),
 }
 
 /// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.

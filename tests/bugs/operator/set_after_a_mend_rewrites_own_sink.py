@@ -30,7 +30,7 @@ impl Kind for Rows {
         declare.sink(Size::AtMost(1));
         Ok(())
     }
-    fn open(&mut self) -> Result<()> {
+    fn start(&mut self, _: &u64, _: Start) -> Result<()> {
         self.file = Some(std::fs::File::options().write(true).create(true).open(&self.path)?);
         Ok(())
     }

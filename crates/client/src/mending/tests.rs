@@ -235,9 +235,8 @@ async fn a_new_build_may_not_swap_named_ports() -> Result<()> {
     client.mend(&two_pairs(2), &[], &old).await
 }
 
-/// A known issue. The first release stored neither a graph nor fingerprints.
+/// The first release stored neither a graph nor fingerprints.
 #[tokio::test]
-#[should_panic(expected = "the ports are crossed")]
 async fn a_new_build_may_not_swap_named_ports_in_a_job_of_the_first_release() {
     let (old, network, directory) = (build_with_pair::<0>(), two_pairs(1), tempfile::tempdir().unwrap());
     let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await.unwrap();
@@ -247,5 +246,9 @@ async fn a_new_build_may_not_swap_named_ports_in_a_job_of_the_first_release() {
     client.put((submission.network.object.clone(), json.into())).await.unwrap();
     let change = Change::Submit("job".into(), submission, JobOptions::default());
     client.commit(|_| Ok(Some(change.clone()))).await.unwrap();
-    client.mend(&two_pairs(2), &[], &build_with_pair::<1>()).await.expect_err("the ports are crossed");
+    let why =
+        client.mend(&two_pairs(2), &[], &build_with_pair::<1>()).await.expect_err("the ports are crossed");
+    assert!(why.to_string().contains("--accept-new-build"), "{why}");
+    client.submit_with_new_build(&network, &graph, &old, JobOptions::default()).await.unwrap();
+    client.mend(&two_pairs(2), &[], &old).await.unwrap();
 }

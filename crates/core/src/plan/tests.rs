@@ -44,7 +44,6 @@ fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
         lockstep: false,
         can_stop: true,
         can_set: true,
-        leftovers: Default::default(),
         tails: vec![],
     };
     let mut ledger = Ledger::default();

@@ -100,6 +100,6 @@ fn word(file: &File, offset: usize) -> io::Result<u64> {
     file.read_exact_at(&mut word, offset as u64).map(|()| u64::from_le_bytes(word))
 }
 
-fn path_beside(written: &Path, suffix: &str) -> PathBuf {
+pub fn path_beside(written: &Path, suffix: &str) -> PathBuf {
     written.with_file_name(format!(".{}.kahn{suffix}", written.file_name().unwrap_or_default().display()))
 }

@@ -1,5 +1,6 @@
 //! Kinds that read and write files.
 
+mod fence;
 mod identity;
 mod label;
 mod read;

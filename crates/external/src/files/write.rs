@@ -11,6 +11,7 @@ use kahn_process::prelude::*;
 use kahn_process::{Params, SAVED, Temporary};
 use rustix::fs::{Advice, fadvise};
 
+use super::fence;
 use super::label::Label;
 
 /// So much of the end of what was written is compared at a restore.
@@ -220,6 +221,20 @@ impl WriteFile {
         Ok(Output { found: noted.max(output.file.metadata()?.len()), ..output })
     }
 
+    /// Whether the job has written more than this so far, if that can be seen.
+    fn is_beyond(&self, progress: &Progress, job: &str) -> Option<bool> {
+        let real_path = kahn_network::real_path(&self.path);
+        match Label::of(&real_path).ok()? {
+            Some(label) if label.run.job == job => Some(
+                label.end().ok()?.max(real_path.metadata().map_or(0, |file| file.len())) > progress.written,
+            ),
+            Some(_) => Some(false),
+            None if real_path.metadata().is_ok_and(|file| file.len() == progress.written) => Some(false),
+            // Nothing is written before the label is there, if this machine would see one.
+            None => (progress.has_only_compared() && real_path.with_file_name("").is_dir()).then_some(false),
+        }
+    }
+
     /// Keeps only what has proved equal. The file is not truncated, since a process that was thought dead may still be writing there.
     fn replace_file(&self, progress: &Progress) -> Result<()> {
         if progress.written == 0 {
@@ -260,6 +275,7 @@ impl Output {
         if !label.is_in_place()? {
             return Err(self.displacement(run));
         }
+        fence::check(&self.real_path, run)?;
         self.file.write_all_at(token, offset)?;
         if let Some((expected, at)) = self.witness {
             let mut byte = [0];
@@ -431,16 +447,11 @@ impl Kind for WriteFile {
     }
 
     fn has_gone_beyond(&self, progress: &Progress, job: &str) -> Option<bool> {
-        let real_path = kahn_network::real_path(&self.path);
-        match Label::of(&real_path).ok()? {
-            Some(label) if label.run.job == job => Some(
-                label.end().ok()?.max(real_path.metadata().map_or(0, |file| file.len())) > progress.written,
-            ),
-            Some(_) => Some(false),
-            None if real_path.metadata().is_ok_and(|file| file.len() == progress.written) => Some(false),
-            // Nothing is written before the label is there, if this machine would see one.
-            None => (progress.has_only_compared() && real_path.with_file_name("").is_dir()).then_some(false),
+        let last = Scope::current().run();
+        if last.job == job && !self.is_beyond(progress, job)? {
+            fence::put(&kahn_network::real_path(&self.path), &last).ok()?;
         }
+        self.is_beyond(progress, job)
     }
 
     fn offset_in_file(&self, progress: &Progress) -> Option<u64> {
@@ -460,18 +471,43 @@ impl Kind for WriteFile {
 
 #[cfg(test)]
 mod tests {
+    use kahn_process::engine::ScopeOwner;
+
     use super::*;
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "the mend has missed a write")]
-    fn a_run_that_is_cut_off_writes_nothing_after_a_mend_has_looked() {
-        let (directory, progress) = (tempfile::tempdir().unwrap(), Progress::default());
-        let mut sink = WriteFile::new(directory.path().join("file"));
-        sink.open().unwrap();
-        let mut cut_off = sink.open_output(&progress).unwrap();
-        let is_ruled_out = sink.has_gone_beyond(&progress, &sink.run.job) == Some(false);
-        let has_written = cut_off.write(&sink.run, 0, b"late").is_ok();
-        assert!(!(is_ruled_out && has_written), "the mend has missed a write");
+    fn a_run_that_is_cut_off_writes_nothing_after_a_mend_has_looked() -> Result<()> {
+        // A run that only compares has no label yet.
+        for found in ["", "la"] {
+            let (directory, progress) = (tempfile::tempdir()?, Progress::default());
+            let mut sink = WriteFile::new(directory.path().join("file"));
+            fs::write(&sink.path, found)?;
+            sink.open()?;
+            let mut cut_off = sink.open_output(&progress)?;
+            let mend = ScopeOwner::new(sink.run.clone());
+            assert_eq!(mend.scope().enter(|| sink.has_gone_beyond(&progress, &sink.run.job)), Some(false));
+            assert!(cut_off.write(&sink.run, 0, b"late").is_err());
+            assert_eq!(fs::read_to_string(&sink.path)?, found);
+
+            sink.run.number += 1;
+            sink.open_output(&progress)?.write(&sink.run, 0, b"last")?;
+            assert_eq!(fs::read(&sink.path)?, b"last");
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_compared_file_that_is_moved_away_has_a_remedy() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (path, sum) = (directory.path().join("file"), crc32fast::hash(b"ab"));
+        let tail = Tail::Whole { length: 2, checksum: sum, is_compared: true, whole: sum };
+        let (mut sink, progress) = (WriteFile::new(&path), Progress { written: 2, tail, has_ended: false });
+        assert_eq!(sink.open_output(&progress).unwrap_err().to_string(), BEGINNING_GONE);
+
+        fs::write(&path, "abXYZ")?;
+        (sink.replace, sink.replaced) = (true, Replaced::at(&path));
+        sink.open_output(&progress)?.write(&sink.run, 2, b"cd")?;
+        assert_eq!(fs::read(&path)?, b"abcd");
+        Ok(())
     }
 }

@@ -44,22 +44,30 @@ impl ByteRange {
     }
 }
 
-/// The selected sinks whose output is all in a file of their own, each with words that say so.
+/// The selected sinks whose output is all outside the store, each with words that say so.
 async fn written_elsewhere(
     client: &Client,
     job: &Job,
     selection: &Selection,
 ) -> Result<BTreeMap<ProcessId, String>> {
-    let empty = selection.sinks.iter().filter(|&id| job.sinks[id].position.bytes == 0);
-    let empty = BTreeMap::from_iter(empty.map(|&id| (&job.sinks[&id].name, id)));
-    if empty.is_empty() || !job.submission.kinds.contains_key(WriteFile::NAME) {
-        return Ok(BTreeMap::new());
+    let sinks = selection.sinks.iter().map(|id| (*id, &job.sinks[id]));
+    let empty = Vec::from_iter(sinks.filter(|(_, sink)| sink.position.bytes == 0));
+    let mut files = BTreeMap::new();
+    if !empty.is_empty() && job.submission.kinds.contains_key(WriteFile::NAME) {
+        let writers =
+            client.network(job).await?.processes.into_iter().filter(|it| it.kind == WriteFile::NAME);
+        files.extend(
+            writers.filter_map(|it| Some((it.name, PathBuf::from(it.params.get("path")?.as_str()?)))),
+        );
     }
-    let network = client.network(job).await?;
-    let writers = network.processes.iter().filter(|process| process.kind == WriteFile::NAME);
-    let described = writers.filter_map(|process| {
-        let (name, path) = (&process.name, process.params.get("path")?.as_str()?);
-        Some((*empty.get(name)?, format!("sink `{name}` writes {path}, and has nothing in the store")))
+    let described = empty.into_iter().filter_map(|(id, sink)| {
+        let place = match files.get(&sink.name).or(sink.left_file.as_ref()) {
+            Some(path) => path.display().to_string(),
+            // Until its end, a user's sink may save something too.
+            None if sink.writes_outside && sink.ending.is_some() => "its output elsewhere".into(),
+            None => return None,
+        };
+        Some((id, format!("sink `{}` writes {place}, and has nothing in the store", sink.name)))
     });
     Ok(described.collect())
 }
@@ -90,7 +98,7 @@ impl Cat {
             )));
         }
         if let Some((_, place)) = written_elsewhere(&client, job, &selection).await?.pop_first() {
-            return Err(bad_input(format!("{place}; read that file")));
+            return Err(bad_input(format!("{place}; read it there")));
         }
         let mut output = Output::open()?;
         output.widen_pipe();

@@ -45,6 +45,10 @@ impl Kind for Blocking {
         Ok(())
     }
 
+    fn start(&mut self, (): &(), _: Start) -> Result<()> {
+        Ok(())
+    }
+
     fn read(&self, (): &(), reads: &mut Reads) -> Read<()> {
         self.enter(Call::Read);
         reads.read(IN).map(drop)

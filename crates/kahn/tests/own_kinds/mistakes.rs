@@ -206,3 +206,43 @@ pub fn another_build_needs_accepting() {
     scene.expect(0, "wait job");
     assert_eq!(scene.expect(0, "cat job out").out, [0u64, 1, 2].map(u64::to_le_bytes).concat());
 }
+
+/// Keeps a sum outside its state, and writes it only after the token `last`.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct LateSum {
+    last: u64,
+    #[serde(skip)]
+    sum: u64,
+}
+
+impl Kind for LateSum {
+    const NAME: &str = "late_sum";
+    type State = ();
+    type Input = u64;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(IN);
+        declare.output(OUT, Size::Exactly(8));
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<u64> {
+        Ok(reads.read(IN)?[0])
+    }
+
+    fn fire(&mut self, (): &mut (), value: u64, writes: &mut Writes) -> Result<()> {
+        self.sum += value;
+        if value == self.last {
+            writes.write(OUT, Token::from_slice(&[self.sum]));
+        }
+        Ok(())
+    }
+}
+
+/// A worker's own trial ends long before that token.
+pub fn a_trial_of_the_whole_input_finds_a_late_field() {
+    let trial =
+        |tokens: u64| Trial::new(LateSum { last: 19_999, sum: 0 }).feed(IN, (0..tokens).map(|it| [it]));
+    assert!(trial(19_999).check().is_ok() && trial(20_000).run().is_ok());
+    assert!(trial(20_000).check().is_err());
+}

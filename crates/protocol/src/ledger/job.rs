@@ -147,6 +147,12 @@ pub struct Sink {
     /// How far it has read, if it may write outside the store.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub consumed: Option<super::Consumed>,
+    /// Whether it is a user's sink that has been seen to write outside the store.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub writes_outside: bool,
+    /// The file that it wrote, once a mend has taken it out of the network.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_file: Option<std::path::PathBuf>,
     /// The offset below which it has let go of its output, as a tail.
     #[serde(default)]
     pub freed: u64,
@@ -163,6 +169,8 @@ impl Sink {
             first_output: 0,
             ending: None,
             consumed: None,
+            writes_outside: false,
+            left_file: None,
             freed: 0,
             tail: None,
         }
@@ -507,6 +515,11 @@ impl Job {
                     if let Some(sink) = self.sinks.get_mut(&self.sink_number(*id)) {
                         sink.consumed = Some(consumed.clone());
                     }
+                }
+            }
+            RunChange::WritesOutside(id) => {
+                if let Some(sink) = self.sinks.get_mut(&self.sink_number(*id)) {
+                    sink.writes_outside = true;
                 }
             }
             RunChange::EndSink { sink, at, ending } => {

@@ -5,7 +5,6 @@
 mod archive;
 mod event;
 mod job;
-mod leftovers;
 mod mend;
 mod record;
 mod requests;
@@ -22,7 +21,6 @@ use serde::{Deserialize, Serialize};
 pub use self::archive::Archive;
 pub use self::event::*;
 pub use self::job::{Chapter, Job, Sink};
-pub use self::leftovers::{Leftovers, RemovedSink};
 pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;
 pub use self::requests::Requests;
@@ -80,9 +78,6 @@ pub struct Ledger {
     /// The same for jobs that the log lost when it was restored. Their objects stay until they are removed by name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub forgotten: BTreeMap<String, String>,
-    /// The last few that users' own kinds have had.
-    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
-    pub removed_sinks: VecDeque<RemovedSink>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,7 +132,6 @@ impl Ledger {
                 }
                 Change::Remove(name) if self.jobs.get(name).is_some_and(|job| job.state.has_stopped()) => {
                     let job = self.jobs.remove(name);
-                    job.iter().for_each(|job| RemovedSink::note_all(&mut self.removed_sinks, name, job));
                     self.removed.extend(job.map(|job| (job.submission.folder, name.clone())));
                 }
                 Change::Remove(name) if !self.jobs.contains_key(name) => {

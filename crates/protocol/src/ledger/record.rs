@@ -142,6 +142,8 @@ pub enum RunChange {
     Save(SavedObject),
     /// Sinks that may write outside the store have read this far.
     Consumed(Vec<(ProcessId, Consumed)>),
+    /// As in [`Sink::writes_outside`](super::Sink::writes_outside).
+    WritesOutside(ProcessId),
     /// A sink has saved all that it ever will.
     EndSink {
         /// The sink.
@@ -219,9 +221,6 @@ pub struct Submission {
     /// The same for the processes that have settings.
     #[serde(default)]
     pub can_set: bool,
-    /// By name, the user's sinks, each with the signs that it will find earlier output where it writes.
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub leftovers: BTreeMap<String, super::Leftovers>,
 }
 
 /// Names those of a job's kinds of which a build has another version, if there are any.
@@ -260,7 +259,6 @@ impl Submission {
             lockstep: network.lockstep,
             can_stop: true,
             can_set: true,
-            leftovers: BTreeMap::new(),
         }
     }
 

@@ -174,6 +174,20 @@ impl<'a> Difference<'a> {
         let is_rebuilt = self.old.submission.code.get(&old.kind) != self.new.submission.code.get(&new.kind);
         let is_only_resized =
             !is_rebuilt && old.params == new.params && old.port_counts() != new.port_counts();
+        let is_unknown = self.old.submission.graph.is_none()
+            || self.old.graph.channels.iter().all(|channel| channel.port_names.is_none());
+        let can_swap = [(&new.inputs, 1), (&new.outputs, 0)].into_iter().any(|(channels, end)| {
+            let name = |&id: &ChannelId| Some(self.new.graph.channel(id).port_names?[end]);
+            channels.iter().any(|channel| name(channel) != name(&channels[0]))
+        });
+        // A new version cannot be accepted, and starts afresh.
+        let has_its_version =
+            self.old.submission.kinds.get(&old.kind) == self.new.submission.kinds.get(&new.kind);
+        ensure!(
+            !(is_unknown && is_rebuilt && can_swap && has_its_version),
+            "an earlier release did not store its ports' names; if they have their old numbers, first submit the old network \
+             with --accept-new-build"
+        );
         match self.old.graph.moved_port(before, self.new.graph, id) {
             Some(moved) if !is_only_resized => anyhow::bail!(moved),
             _ => Ok(()),
@@ -257,6 +271,8 @@ impl<'a> Difference<'a> {
         let (mut sinks, mut sink_numbers) = (job.sinks.clone(), BTreeMap::new());
         for sink in sinks.values_mut().filter(|sink| seam.removed.contains(&sink.name)) {
             sink.ending = Some(Ending::Ended);
+            sink.left_file =
+                self.old.graph.find(&sink.name).and_then(|id| self.written_file(self.old.graph.process(id)));
         }
         for id in self.new.graph.sinks() {
             let unused = || sinks.keys().next_back().map_or(0, |last| last + 1);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use kahn_network::{GraphProcess, ProcessId, real_path};
-use kahn_process::engine::{Process, guarded};
+use kahn_process::engine::{JobRun, Process, ScopeOwner, guarded};
 use kahn_process::{Declaration, Role};
 
 use super::Difference;
@@ -45,31 +45,38 @@ impl Difference<'_> {
     pub(super) fn check_written_file(&self, job: &Job, new: &GraphProcess) -> Result<()> {
         let file = |process| self.written_file(process).map(|path| real_path(&path));
         let Some(path) = file(new) else { return Ok(()) };
+        // This machine may not see the file, nor tell an empty folder from one that is not mounted.
+        let was_left =
+            job.sinks.values().flat_map(|sink| &sink.left_file).any(|left| real_path(left) == path);
+        let is_labelled =
+            || self.ask(new, None, |it| it.has_gone_beyond(&job.submission.folder)) == Some(Some(true));
         match self.old.graph.processes.iter().find(|old| file(old).as_ref() == Some(&path)) {
             Some(old) => bail!(
                 "{} has the output of `{}`; keep that process with its name and its state, or use another file",
                 path.display(),
                 old.name
             ),
-            None if self.has_gone_beyond(job, new, None) == Some(true) => bail!(
-                "{} has the output of a sink that this job has had; move it away with its label, or use another file",
-                path.display()
-            ),
+            None if was_left || is_labelled() => {
+                bail!("{} has the output of a sink that this job has had; use another file", path.display())
+            }
             None => Ok(()),
         }
     }
 
-    /// A sink that cannot read the state is refused elsewhere, with better advice.
+    /// The sink first keeps the runs so far from writing more. One that cannot read the state is refused elsewhere, with better advice.
     pub(super) fn has_gone_beyond(
         &self,
         job: &Job,
         sink: &GraphProcess,
         state: Option<&[u8]>,
     ) -> Option<bool> {
-        self.ask(sink, state, |it| it.has_gone_beyond(&job.submission.folder)).unwrap_or(Some(false))
+        let folder = &job.submission.folder;
+        let last = JobRun { job: folder.clone(), number: job.run.max(job.started_run), ..JobRun::default() };
+        let ask = || self.ask(sink, state, |it| it.has_gone_beyond(folder));
+        ScopeOwner::new(last).scope().enter(ask).unwrap_or(Some(false))
     }
 
-    fn written_file(&self, process: &GraphProcess) -> Option<PathBuf> {
+    pub(super) fn written_file(&self, process: &GraphProcess) -> Option<PathBuf> {
         self.declared(process)?.writes_file
     }
 

@@ -6,7 +6,6 @@ mod saving;
 mod settings;
 mod sources;
 mod stage;
-mod written;
 
 use std::ops::Index;
 
@@ -52,8 +51,6 @@ pub(crate) struct Process {
     pub is_own_sink: bool,
     /// And it has an `open`.
     has_own_open: bool,
-    /// The files that such a sink's parameters name, unless it has been found to have a `start` or no `sync`.
-    named: Option<Box<written::Named>>,
     /// As in [`Directive::GuardEndings`](kahn_protocol::directive::Directive::GuardEndings). So are all its readers.
     pub is_guarded: bool,
     /// What a sink last said that it has yet to write again outside the store. It is not 0 before the sink has started.
@@ -184,7 +181,6 @@ impl Processes {
                 runs_users_code: false,
                 is_own_sink: false,
                 has_own_open: false,
-                named: None,
                 is_guarded: false,
                 left_outside: 0,
                 gaps_told: 0,

@@ -12,7 +12,6 @@ use kahn_protocol::directive::Notice;
 use kahn_protocol::plan::ProcessPlan;
 use kahn_protocol::time::Time;
 
-use super::written::Named;
 use super::{Processes, Wait};
 use crate::index::ProcessIndex;
 
@@ -86,7 +85,6 @@ impl Processes {
         process.instance = Some(guarded(|| {
             let (params, heap) =
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
-            process.named = process.is_own_sink.then(|| Named::of(&params).into());
             let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
             process.has_own_open = is_defined(|| instance.open())?;
             Ok(instance)
@@ -132,18 +130,19 @@ impl Processes {
         let has_own_start = self.call(index, |instance, _| is_defined(|| instance.start(start)))?;
         self.review_replay(index)?;
         let &super::Process { id, is_own_sink, has_own_open, .. } = &self.all[index];
-        let named = self.all[index].named.take();
-        if !is_own_sink || has_own_start {
-            return Ok(is_own_sink);
+        if !is_own_sink {
+            return Ok(false);
         }
         let has_own_sync = self.call(index, |instance, _| is_defined(|| instance.sync()))?;
-        if let Some(named) = named.filter(|_| has_own_open && has_own_sync) {
-            if start == Start::Fresh {
-                self.notices.push(Notice::ClearsNothing(id, named.written()));
-            }
-            self.all[index].named = Some(named);
+        if has_own_sync {
+            ensure!(
+                has_own_start || start != Start::Fresh,
+                "it would keep any earlier output, since it has no `start` to clear that away; give its kind one, which may be \
+                 empty if that output is to stay"
+            );
+            self.notices.push(Notice::WritesOutside(id));
         }
-        Ok(has_own_open || has_own_sync)
+        Ok(has_own_open || has_own_start || has_own_sync)
     }
 
     /// After a sink's firings.
@@ -262,13 +261,8 @@ impl Processes {
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
         self.review_damage(index, 1)?;
         self.all[index].excess = None;
-        let process = &mut self.all[index];
-        let Some(mut instance) = process.instance.take() else { return Ok(()) };
-        guarded(move || instance.sync())?;
-        // It may have opened its file only later.
-        let written = process.named.take().map(|named| named.written()).filter(|files| !files.is_empty());
-        self.notices.extend(written.map(|files| Notice::ClearsNothing(process.id, files)));
-        Ok(())
+        let Some(mut instance) = self.all[index].instance.take() else { return Ok(()) };
+        guarded(move || instance.sync())
     }
 
     /// Drops a process that has nothing to sync, because it ended in an earlier run or this run has stopped.

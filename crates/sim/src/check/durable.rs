@@ -172,6 +172,7 @@ impl Checker<'_> {
             | RunChange::Taken(_)
             | RunChange::SettingsReached(_)
             | RunChange::Consumed(_)
+            | RunChange::WritesOutside(_)
             | RunChange::Aged(_)
             | RunChange::Paced
             | RunChange::Stalled(_)

@@ -317,15 +317,8 @@ impl Run {
             }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
-            Notice::ClearsNothing(sink, written) => {
-                let (sink, leftovers) = scope.job.submission.leftovers.get_key_value(&name(sink))?;
-                let sign = leftovers.sign(&written)?;
-                let cause = format!(
-                    "sink `{sink}` would keep earlier output, since it has no `start` to clear that away, and {sign}; give \
-                     its kind one, which may be empty if that output is to stay"
-                );
-                return Some(Outcome::Failed { cause, is_temporary: false, is_sink: false });
-            }
+            Notice::WritesOutside(sink) if scope.job.sink(sink).writes_outside => {}
+            Notice::WritesOutside(sink) => scope.commit(RunChange::WritesOutside(sink)),
             Notice::Damaged(source, lost, cause) => {
                 let (told, name) = (self.gaps_told.entry(source).or_default(), name(source));
                 *told = scope.job.gaps_told.get(&name).map_or(*told, |&logged| logged.max(*told));
