@@ -17,6 +17,7 @@ import pytest
 
 import kahn
 from kahn.stages.instance import Instance
+from kahn.stages.likeness import is_alike
 from kahn.stages.shipping import pack
 
 
@@ -132,7 +133,6 @@ def test_print_options_reach_each_way_of_making_text(text):
     assert np.frombuffer(Instance(code).fire_apart([])[0][1]).tolist() == [6]
 
 
-@pytest.mark.xfail(reason="only the stage's own code is searched", raises=AssertionError, strict=True)
 def test_print_options_reach_text_that_a_package_makes():
     from string import Formatter
 
@@ -146,15 +146,23 @@ def test_print_options_are_no_part_of_a_stage_that_makes_no_text():
     stage = stage_of(lambda: np.arange(3.0) % 2)
     with np.printoptions(precision=2):
         code = pack(stage)[0]
-    assert code == pack(stage)[0]
+    assert is_alike(code, pack(stage)[0])
 
 
-@pytest.mark.xfail(reason="a pickle copies a float", raises=AssertionError, strict=True)
 def test_a_scripts_own_nan_is_itself_in_a_stage():
     missing = float("nan")
     marks = {missing: 1}
     instance = Instance(pack(stage_of(lambda: [marks.get(missing, 0)]))[0])
     assert np.frombuffer(instance.fire_apart([])[0][1])[0] == 1
+
+
+def test_any_nan_is_itself_after_a_restore():
+    stage = stage_of(list)
+    stage.missing = float("nan")
+    old, new, own = Instance(pack(stage)[0]), Instance(pack(stage)[0]), float("nan")
+    old.state.marks, old.state.own = {old.stage.missing: 1, own: 2, float("nan"): 3}, own
+    new.restore(old.save())
+    assert [new.state.marks[it] for it in (new.stage.missing, new.state.own)] == [1, 2]
 
 
 def test_a_modules_nan_is_itself_in_a_stage_and_after_a_restore():
@@ -286,7 +294,6 @@ def test_a_restored_view_of_a_dict_follows_it():
     assert list(instance.state.values) == [1, 2]
 
 
-@pytest.mark.xfail(reason="a script's texts have other hashes than a worker's", strict=True)
 def test_a_set_of_texts_lines_up_with_what_the_script_made_from_it():
     names = {f"antenna {number}" for number in range(100)}
     order = list(names)

@@ -9,6 +9,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from .reflection import mark_unsent, with_inner
+from .script_sets import quietly_sorted
 from .unpacking import unpack
 
 Name = tuple[Any, ...]
@@ -27,8 +28,12 @@ class Code:
         self.classes = unpacker.classes
         """By the id with which each was packed."""
         self.functions = [made for made in unpacker.made if isinstance(made, FunctionType)]
+        self.nans, self.sets = unpacker.nans.made(), list(unpacker.sets.values())
         for function in self.functions:
             mark_unsent(function.__globals__, self.classes.values())
+            # Numba knows only Python's own.
+            if self.sets and "numba" not in self.imports:
+                function.__globals__.setdefault("sorted", quietly_sorted)
         self._parts: dict[Name, Any] = {}
         # No `id` among the names may pass to another object.
         self._kept: list[object] = []

@@ -17,6 +17,7 @@ import numpy as np
 from .arrays import owner_of
 from .code import Code
 from .outside import attributes_of, values_of
+from .script_sets import Scripted
 
 Place = tuple[str | int, ...]
 """The name of a global or an attribute, and then the keys and numbers that lead from there to an object."""
@@ -197,6 +198,10 @@ class Contents(pickle.Pickler):
         self._bytes += more
         if self._bytes > MOST_BYTES:
             raise OverflowError
+
+    def reducer_override(self, value: object) -> Any:
+        """The script's order of a set may be another after a mend."""
+        return (list, (value.steady_items(),)) if isinstance(value, Scripted) else NotImplemented
 
     def persistent_id(self, value: object) -> object:
         if type(value) is str:

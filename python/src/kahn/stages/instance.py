@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import StageError
-from . import saving, settings
+from . import saving, script_sets, settings
 from .code import Code
 from .constants import Constants
 from .ports import Bytes, In, Out, Port
@@ -37,7 +37,12 @@ class Instance:
     """Unpacks a stage, which gets ports of its own, and gives it its first state."""
 
     def __init__(self, code: str) -> None:
-        self.code = Code(code)
+        self._text = code
+        self._unpack({})
+
+    def _unpack(self, notes: script_sets.Notes) -> None:
+        self.code = Code(self._text)
+        script_sets.follow(self.code.sets, notes)
         stage, self.imports = self.code.stage, self.code.imports
         self.stage, self.name = stage, type(stage).__name__
         self._call = settings.caller(self.code.settings)
@@ -211,7 +216,8 @@ class Instance:
 
     def save(self) -> bytes:
         try:
-            whole = vars(self.state), self._longest_read, self.reads, self.code.identity
+            notes = script_sets.notes_of(self.code.sets)
+            whole = vars(self.state), self._longest_read, self.reads, self.code.identity, notes
             return saving.dumps(whole, self.code, self._constants)
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
@@ -238,7 +244,14 @@ class Instance:
     def restore(self, saved: bytes) -> None:
         # The old state goes first, so that there are never two.
         self.state = State()
-        self.state, self._longest_read, self.reads, *identity = self._load(saved)
+        self.state, longest_read, reads, *later = self._load(saved)
+        identity, notes = later[:1], later[1] if later[1:] else script_sets.earlier_notes(self.code.sets)
+        if self._follows_other_orders(notes):
+            # What `open` has built may follow the first ones.
+            self._unpack(notes)
+            self.open()
+            self.state, *_ = self._load(saved)
+        self._longest_read, self.reads = longest_read, reads
         if self.reads is None:
             return
         if not self._chooses:
@@ -246,6 +259,15 @@ class Instance:
         elif identity != [self.code.identity]:
             # The first format does not say what code saved it.
             self._read_as_mended(saved)
+
+    def _follows_other_orders(self, notes: script_sets.Notes) -> bool:
+        try:
+            return script_sets.follow(self.code.sets, notes)
+        except script_sets.Reordered as order:
+            raise self.mistake(
+                "it goes through a set that has another order in this run of its script, and its new values may follow "
+                f"that; mend it again, with this in place of the set: {order}"
+            ) from None
 
     def _read_as_mended(self, saved: bytes) -> None:
         before = hashlib.sha256(self.save()).digest()

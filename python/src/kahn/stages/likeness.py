@@ -2,14 +2,16 @@
 
 cloudpickle lists with each function those submodules that it names and that happen to be imported, such as `numpy.fft`.
 So one stage has several texts, and the ids of its classes, which are made from those, differ with them.
+Nor does the script's order of a set count, or print options that are sent only in case a package needs them.
 """
 
 import base64
+import hashlib
 import io
 import pickletools
 import struct
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from .unpacking import CLASS_MAKERS
@@ -40,8 +42,32 @@ def _outline(code: str) -> list[object]:
     """A stage's pickle may be followed by that of its settings."""
     file, outline = io.BytesIO(packed := zlib.decompress(base64.b64decode(code))), list[object]()
     while file.tell() < len(packed):
-        outline += _walk(*_parsed(file))
+        root, identity = _parsed(file)
+        if [key.value for key in root.parts[0].parts[::2]] != ["printing"]:
+            outline += _walk(root, identity)
     return outline
+
+
+def digest_of_values(pickled: bytes) -> bytes:
+    """Of all that could follow the order of a set. Code cannot, nor can a float by itself."""
+    digest = hashlib.sha256()
+    for step in _walk(*_parsed(io.BytesIO(pickled)), _values_in):
+        digest.update(ascii(step).encode())
+    return digest.digest()[:8]
+
+
+def _values_in(node: _Node) -> list[_Node]:
+    if node.step == "REDUCE" and (maker := node.parts[0]).called() == "_builtin_type":
+        return [] if maker.parts[1].parts[0].value == "CodeType" else node.parts
+    if node.step == "EMPTY_DICT":
+        return [it for at, it in enumerate(node.parts) if not (at % 2 and it.step == "BINFLOAT")]
+    return node.parts
+
+
+def _persistent(stand_in: _Node) -> _Node:
+    if isinstance(stand_in.value, bytes):
+        return _Node("BINFLOAT", struct.unpack("d", stand_in.value)[0], [])
+    return _Node("BINPERSID", None, [stand_in.parts[0] if stand_in.step == "TUPLE2" else stand_in])
 
 
 def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
@@ -70,6 +96,8 @@ def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
             elif step.name == "BUILD":
                 parts[0].parts.append(_Node(step.name, None, parts[1:]))
                 stack.append(parts[0])
+            elif step.name == "BINPERSID":
+                stack.append(_persistent(*parts))
             elif step.stack_after:
                 stack.append(node := _Node(step.name, value, parts))
                 if node.called() in CLASS_MAKERS:
@@ -80,7 +108,9 @@ def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
     return _Node("STOP", None, [*stack, *dropped]), identity
 
 
-def _walk(root: _Node, identity: str | None) -> Iterator[object]:
+def _walk(
+    root: _Node, identity: str | None, parts_of: Callable[[_Node], list[_Node]] = lambda node: node.parts
+) -> Iterator[object]:
     waiting, numbers = [root], dict[int, int]()
     while waiting:
         node = waiting.pop()
@@ -92,7 +122,7 @@ def _walk(root: _Node, identity: str | None) -> Iterator[object]:
             yield numbers[id(node)]
         else:
             numbers[id(node)] = len(numbers)
-            parts = list(_without_submodules(node.parts))
+            parts = list(_without_submodules(parts_of(node)))
             # A float's bits tell apart what its `==` does not.
             value = struct.pack("d", node.value) if isinstance(node.value, float) else node.value
             yield node.step, value, len(parts)

@@ -1,6 +1,7 @@
-"""A NaN equals nothing, so `is`, `in` and a dict find NumPy's or `math`'s only if it is that very object. A pickle would copy it."""
+"""A NaN equals nothing, so `is`, `in` and a dict find one only if it is that very object. A pickle would copy it."""
 
 import math
+import struct
 from typing import Any
 
 import numpy as np
@@ -16,3 +17,25 @@ class _Nan:
 
 STAND_INS = {id(module.nan): _Nan(module) for module in (math, np)}
 """For a pickler's `persistent_id`, by the `id` of each."""
+
+
+def is_nan(value: object) -> bool:
+    return type(value) is float and math.isnan(value)
+
+
+class Nans:
+    """The others of one pickle. Each is there as a `bytes` of its own, which a pickle does not copy."""
+
+    def __init__(self) -> None:
+        # Each is kept beside its `id`, which could otherwise pass to another object.
+        self._bits: dict[int, tuple[object, bytes]] = {}
+        self._made: dict[int, tuple[bytes, float]] = {}
+
+    def bits(self, nan: object) -> bytes:
+        return self._bits.setdefault(id(nan), (nan, struct.pack("d", nan)))[1]
+
+    def nan(self, bits: bytes) -> float:
+        return self._made.setdefault(id(bits), (bits, struct.unpack("d", bits)[0]))[1]
+
+    def made(self) -> list[float]:
+        return [nan for _, nan in self._made.values()]

@@ -19,6 +19,7 @@ import numpy as np
 from .arrays import Array
 from .code import Code
 from .reflection import Unsent
+from .script_sets import Scripted
 
 WATCHED_BYTES = 1 << 20
 """Of a larger value, only so much and its length are watched."""
@@ -28,6 +29,7 @@ DATA = (
     *(dict, list, tuple, set, collections.deque, array.array, SimpleNamespace, itertools.count),
     *(complex, np.generic, np.dtype, random.Random, np.random.Generator, np.random.BitGenerator),
     np.random.RandomState,
+    Scripted,
 )
 
 
@@ -150,7 +152,9 @@ class _Digest(pickle.Pickler):
             key
             for key, (_, it) in self.memo.copy().items()
             if key not in self._names
-            and (self._is_own(it) or isinstance(it, DATA) and not isinstance(it, tuple | np.dtype))
+            and (
+                self._is_own(it) or isinstance(it, DATA) and not isinstance(it, tuple | frozenset | np.dtype)
+            )
         }
 
     def _is_own(self, value: object) -> bool:

@@ -151,6 +151,10 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file)
         self._copied = copied
         self.stand_ins: dict[int, object] = {**nans.STAND_INS}
+        self._nans = nans.Nans()
+        self.stand_ins |= {
+            id(it): (at, len(code.nans), self._nans.bits(it)) for at, it in enumerate(code.nans)
+        }
         self._referred: list[int] = []
         self._names, self._constants, self._arrays = code.names, constants, arrays
         self._unchanged: dict[int, tuple[Place, int | None]] | None = None
@@ -177,7 +181,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             return stand_in
         if (type(value) is set or type(value) is frozenset) and needs_layout(value):
             return self._sets.setdefault(id(value), Ordered(value))
-        return None
+        return self._nans.bits(value) if type(value) is float and nans.is_nan(value) else None
 
     def reducer_override(self, value: Any) -> Any:
         if name := self._names.get(id(value)):
@@ -269,10 +273,15 @@ class _Restorer(pickle.Unpickler):
     ) -> None:
         super().__init__(file)
         self._code, self._constants, self._numbered = code, constants, numbered or {}
-        self._earlier = earlier
+        self._earlier, self._nans = earlier, nans.Nans()
 
-    def persistent_load(self, built: object) -> object:
-        return built
+    def persistent_load(self, built: Any) -> object:
+        if type(built) is tuple:
+            # Only their order tells the code's NaNs apart.
+            index, count, built = built
+            if count == len(self._code.nans):
+                return self._code.nans[index]
+        return self._nans.nan(built) if type(built) is bytes else built
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)

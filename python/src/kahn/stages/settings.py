@@ -47,12 +47,16 @@ def changed(modules: set[str], makes_text: bool) -> Settings:
         "numpy": {error: "raise" for error, mode in np.geterr().items() if mode == "raise"},
         "decimal": context if context != _of_decimal(decimal.Context()) else {},
     }
-    printing = {name: it for name, it in np.get_printoptions().items() if it != PRINTING_DEFAULTS[name]}
-    if printing and makes_text:
-        settings["printing"] = printing
+    if makes_text:
+        settings |= printing()
     if "astropy" in modules and (states := _of_astropy()):
         settings["astropy"] = states
     return settings if any(settings.values()) else {}
+
+
+def printing() -> Settings:
+    options = {name: it for name, it in np.get_printoptions().items() if it != PRINTING_DEFAULTS[name]}
+    return {"printing": options} if options else {}
 
 
 def _of_decimal(context: decimal.Context) -> dict[str, Any]:

@@ -25,12 +25,13 @@ import cloudpickle
 import numpy as np
 
 from ..errors import StageError
-from . import environment, nans, settings
+from . import environment, likeness, nans, settings
 from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
 from .outside import checksums
 from .reflection import reflected, texts_of
+from .script_sets import NOTE_BYTES, Scripted, in_steady_order
 from .sets import Ordered, is_hashed_alike
 from .stage import Stage
 
@@ -49,7 +50,8 @@ def process_of(stage: Stage) -> dict[str, Any]:
     code, modules = pack(stage)
     instance = _started(code)
     needs, variables = environment.needed(modules | instance.imports, stage.avx512)
-    usual_state_bytes = 2 * instance.first_bytes() + SPARE_STATE_BYTES
+    notes_bytes = sum(len(it.order) + NOTE_BYTES for it in instance.code.sets)
+    usual_state_bytes = 2 * instance.first_bytes() + notes_bytes + SPARE_STATE_BYTES
     program = {
         "code": code,
         "inputs": [
@@ -150,12 +152,15 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
 
 
 def pack(stage: Stage) -> tuple[str, set[str]]:
-    """The stage as text, and the installed modules that it uses. The same stage gives the same text."""
+    """The stage as text, and the installed modules that it uses. The same stage gives a text that `is_alike`."""
     pickled, packer = _packed(stage, f"`{type(stage).__name__}`", texts_of(stage))
-    modules = packer.modules
-    if changed := settings.changed(modules, packer.makes_text):
+    modules, makes_text = packer.modules, packer.makes_text
+    if changed := settings.changed(modules, makes_text):
         more, packer = _packed(changed, "a setting of the script's", set())
         pickled, modules = pickled + more, modules | packer.modules
+    if not makes_text and (printing := settings.printing()):
+        # A package may still make text. In a pickle of their own, they don't make it another stage.
+        pickled += _packed(printing, "a print option of the script's", set())[0]
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
@@ -166,8 +171,12 @@ def pack(stage: Stage) -> tuple[str, set[str]]:
 
 def _packed(value: object, title: str, texts: set[str]) -> tuple[bytes, "_Packer"]:
     survey = _Packer("", Arrays(), Needs(), texts)
-    identity = hashlib.sha256(survey.pack(value, title)).hexdigest()
-    packer = _Packer(identity, survey.arrays.again() or Arrays(), survey.found, texts)
+    surveyed = survey.pack(value, title)
+    packer = _Packer(
+        hashlib.sha256(surveyed).hexdigest(), survey.arrays.again() or Arrays(), survey.found, texts
+    )
+    if survey.scripted:
+        packer.values = likeness.digest_of_values(surveyed)
     return packer.pack(value, title), packer
 
 
@@ -216,7 +225,11 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         self._needs, self.found = needs, Needs()
         self._compiled: dict[int, int] = {}
         self._sets: dict[int, _SortedSet | Ordered] = {}
-        self._texts = texts
+        self._texts, self._nans = texts, nans.Nans()
+        self._literals: set[int] = set()
+        self.scripted: dict[int, Scripted] = {}
+        self.values: bytes | None = None
+        """As in `Scripted`. Until it is known, sets are packed without the script's order."""
         self.makes_text = False
 
     def pack(self, value: object, title: str) -> bytes:
@@ -244,13 +257,23 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         """The only hook that sees a set, whose own order differs from one run of a script to the next."""
         self.makes_text = self.makes_text or settings.may_make_text(value)
         if type(value) not in (set, frozenset):
-            return nans.STAND_INS.get(id(value))
+            return nans.STAND_INS.get(id(value)) or self._nans.bits(value) if nans.is_nan(value) else None
         assert isinstance(value, set | frozenset)
         is_plain = len(value) < 2 or all(isinstance(item, int | float) for item in value)
         # What the script has made by going through a set must line up with it on a worker.
-        if is_hashed_alike(value) and list(value) != list(set(iter(value) if is_plain else _sorted(value))):
+        if is_hashed_alike(value) and list(value) != list(
+            set(iter(value) if is_plain else in_steady_order(value))
+        ):
             return self._sets.setdefault(id(value), Ordered(value))
-        return None if is_plain else self._sets.setdefault(id(value), _SortedSet(value))
+        if is_plain:
+            return None
+        steady = self._sets.setdefault(id(value), _SortedSet(value))
+        if is_hashed_alike(value) or id(value) in self._literals:
+            return steady
+        if id(value) not in self.scripted:
+            self.scripted[id(value)] = Scripted.of(value, self.values or b"")
+        # Stages are compared by the first, and get the second.
+        return steady if self.values is None else (steady, self.scripted[id(value)])
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, np.ndarray | np.void):
@@ -265,6 +288,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return make, arguments if make is getattr else (*arguments[:-1], None)
         if isinstance(value, CodeType):
             self._note_imports(value)
+            self._literals.update(map(id, value.co_consts))
             self.found.words.update(value.co_names)
             return self._with_file_name(value)
         if isinstance(value, ModuleType):
@@ -336,16 +360,12 @@ def _is_numbas(value: object) -> bool:
     return isinstance(value, getattr(sys.modules.get("numba.core.dispatcher"), "Dispatcher", ()))
 
 
-def _sorted(items: set[Any] | frozenset[Any]) -> list[Any]:
-    return sorted(items, key=lambda it: sorted(map(repr, it if isinstance(it, frozenset) else [it])))
-
-
 class _SortedSet:
     def __init__(self, items: set[Any] | frozenset[Any]) -> None:
         self._items = items
 
     def __reduce__(self) -> tuple[Any, ...]:
-        items = _sorted(self._items)
+        items = in_steady_order(self._items)
         return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
 
 

@@ -11,6 +11,8 @@ from typing import Any
 import cloudpickle
 
 from ..errors import StageError
+from .nans import Nans
+from .script_sets import Scripted
 from .settings import Settings
 from .stage import Stage
 
@@ -68,8 +70,16 @@ class _Empty:
 
 
 class _Plain(pickle.Unpickler):
-    def persistent_load(self, built: object) -> object:
-        return built
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.nans = Nans()
+        self.sets: dict[int, Scripted] = {}
+
+    def persistent_load(self, built: Any) -> object:
+        if type(built) is tuple:
+            _, scripted = built
+            return self.sets.setdefault(id(scripted), scripted)
+        return self.nans.nan(built) if type(built) is bytes else built
 
 
 class Unpacker(_Plain):
@@ -82,7 +92,9 @@ class Unpacker(_Plain):
         self._modules: dict[tuple[object, object], ModuleType] = {}
         self._first_globals: dict[ModuleType, dict[str, Any]] = {}
         self.stage: Stage = self.load()
-        self.settings: Settings = _Plain(file).load() if file.tell() < len(packed) else {}
+        self.settings: Settings = {}
+        while file.tell() < len(packed):
+            self.settings |= _Plain(file).load()
 
     def lost_key(self) -> type | None:
         """The type of a key that its own dict or set does not find."""

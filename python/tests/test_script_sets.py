@@ -1,0 +1,106 @@
+"""A script's set of texts, when the job is resumed or mended from a run with another hash seed."""
+
+import functools
+import os
+import pickle
+import subprocess
+import sys
+
+import pytest
+
+import kahn
+from kahn.stages.instance import Instance
+from kahn.stages.likeness import is_alike
+
+SCRIPT = """
+import kahn
+from kahn.stages.shipping import pack
+
+NAMES = {kind}("abcdefghij")
+VALUE = {value}
+
+class Names(kahn.Stage):
+    out = kahn.Out("u1", most=64)
+    def start(self, state):
+        state.first = {use}
+    def open(self):
+        self.first = {use}
+    def fire(self, state):
+        self.out.write([state.first == self.first == {use}, {more}])
+
+print(pack(Names())[0])
+"""
+
+
+@functools.cache
+def packed(seed, kind="set", value="1", use="list(NAMES)", more="bool(VALUE)"):
+    script = SCRIPT.format(kind=kind, value=value, use=use, more=more)
+    environment = os.environ | {"PYTHONHASHSEED": str(seed)}
+    return subprocess.check_output([sys.executable, "-c", script], text=True, env=environment)
+
+
+def opened(code, saved=None):
+    (instance := Instance(code)).open()
+    if saved:
+        instance.restore(saved)
+    return instance
+
+
+def lines_up(*codes, saved=None):
+    """Whether the state, `open` and `fire` agree, with each code in turn."""
+    for code in codes:
+        if (instance := opened(code, saved)).fire_apart([]) != [(0, b"\1\1")]:
+            return False
+        saved = instance.save()
+    return True
+
+
+@pytest.mark.parametrize("kind", ["set", "frozenset"])
+def test_the_stage_has_the_order_from_which_the_script_made_a_value(kind):
+    code = packed(1, kind, value="list(NAMES)", more="VALUE == state.first")
+    assert lines_up(code, code)
+
+
+def test_the_order_does_not_make_another_stage():
+    assert opened(packed(1)).state.first != opened(packed(2)).state.first
+    assert is_alike(packed(1), packed(2))
+
+
+@pytest.mark.parametrize("value", ["1", "0.5"])
+def test_a_mend_of_code_or_a_float_keeps_the_order_that_the_state_follows(value):
+    mended = packed(2, value=value.replace("5", "7"), more="VALUE > 0")
+    assert lines_up(packed(1, value=value), mended, mended)
+
+
+def test_a_mend_whose_values_may_follow_another_order_names_the_old_one():
+    old, new = (packed(seed, value="list(NAMES)") for seed in (1, 2))
+    with pytest.raises(kahn.StageError) as refusal:
+        lines_up(old, new)
+    advised = str(refusal.value).partition("in place of the set: ")[2]
+    assert lines_up(
+        old, packed(2, f"(lambda _: {advised})", value="list(NAMES)", more="VALUE == state.first")
+    )
+
+
+@pytest.mark.parametrize("use", ["('a' in NAMES)", "sorted(NAMES)", "list(NAMES - {'a'})"])
+def test_any_value_may_be_mended_if_the_order_is_not_used(use):
+    assert lines_up(packed(1, use=use), packed(2, use=use, value="2"))
+
+
+def test_a_state_of_an_earlier_release_keeps_the_workers_order():
+    saved = pickle.dumps(({"first": list(set("abcdefghij"))}, 0, [], b"another"))
+    assert lines_up(packed(1), packed(1), saved=saved)
+
+
+def test_such_a_set_goes_on_in_a_state_as_it_would_without_a_restore():
+    def taken(restores):
+        instance, items = opened(packed(1)), []
+        (instance.state.left,) = instance.code.sets
+        for letter in "klamnb":
+            items += [instance.state.left.pop(), instance.state.left.pop()]
+            instance.state.left.add(letter)
+            instance = opened(packed(1), instance.save()) if restores else instance
+        return [*items, *instance.state.left]
+
+    assert taken(restores=True) == taken(restores=False)
+    assert taken(restores=True)[:2] == opened(packed(1)).state.first[:2]
