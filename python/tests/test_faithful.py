@@ -194,14 +194,15 @@ def test_a_cosmology_of_a_stages_own_is_no_other_stages():
     assert written == [50, cosmology.Planck18.H0.value]
 
 
-@pytest.mark.xfail(reason="only the settings that kahn knows of are sent", strict=True)
-def test_a_setting_that_kahn_does_not_know_is_sent():
+def test_a_trial_lacks_a_setting_that_workers_would_lack_unless_open_makes_it():
     from astropy import coordinates
 
+    stage = stage_of(lambda: [coordinates.Galactocentric().galcen_distance.value])
+    usual = coordinates.Galactocentric().galcen_distance.value
     with coordinates.galactocentric_frame_defaults.set("pre-v4.0"):
-        stage = stage_of(lambda: [coordinates.Galactocentric().galcen_distance.value])
-        code = pack(stage)[0]
-    assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == 8.3
+        assert tried(stage) == [usual] != [8.3]
+    type(stage).open = lambda self: coordinates.galactocentric_frame_defaults.set("pre-v4.0")
+    assert tried(stage) == [8.3]
 
 
 @pytest.mark.parametrize("module", [random, np.random])

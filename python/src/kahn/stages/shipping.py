@@ -81,10 +81,11 @@ def _started(code: str) -> Instance:
     before, instance = _generators(), Instance(code)
     if (after := _generators()) != before:
         Instance(code)
-        if _generators() != after and _follows_draws(code, instance, before):
+        if _generators() != after and (name := _follower_of_draws(code, instance, before)):
             raise instance.mistake(
-                "`start` draws from a global random generator, which workers have not seeded; "
-                "seed it in `start`, or make one there, as in `np.random.default_rng(42)`"
+                f"`start` draws from a global random generator, which workers have not seeded, and {name} differs with "
+                "that; seed it in `start`, or make one there, as in `np.random.default_rng(42)`. Make scratch space with "
+                "`np.zeros`, since `np.empty` may hold earlier draws"
             )
     return instance
 
@@ -93,8 +94,8 @@ def _generators() -> bytes:
     return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
 
 
-def _follows_draws(code: str, first: Instance, generators: bytes) -> bool:
-    """Whether other draws than those of `first`, which began with `generators`, leave anything else behind."""
+def _follower_of_draws(code: str, first: Instance, generators: bytes) -> str | None:
+    """The name of something that differs after other draws than those of `first`, which began with `generators`."""
     saved, outside, differing = first.save(), checksums(first.code), set[str]()
 
     def differences(twin: Instance) -> set[str]:
@@ -102,7 +103,7 @@ def _follows_draws(code: str, first: Instance, generators: bytes) -> bool:
 
     for _ in range(TWINS):
         if (twin := Instance(code)).save() != saved:
-            return True
+            return "its state"
         differing |= differences(twin)
     # What differs after the same draws too, as scratch space may, does not come from them.
     for _ in range(TWINS):
@@ -112,7 +113,7 @@ def _follows_draws(code: str, first: Instance, generators: bytes) -> bool:
         random.setstate(pythons)
         np.random.set_state(numpys)
         differing -= differences(Instance(code))
-    return bool(differing)
+    return min(differing, default=None)
 
 
 def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:

@@ -1,7 +1,12 @@
 """Testing one stage, with no network and no cluster."""
 
-from collections import deque
+import os
+import pickle
+import subprocess
+import sys
+import tempfile
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any, Self
 
 import numpy as np
@@ -16,7 +21,7 @@ Outputs = dict[str, list[NDArray[Any]]]
 
 
 class Trial:
-    """A stage whose inputs end after the tokens fed to them. It is made as on a worker, and left unchanged.
+    """A stage whose inputs end after the tokens fed to them. It runs in a fresh Python, as on a worker, and is left unchanged.
 
     An endless stage is stopped after `most_firings`.
     """
@@ -48,29 +53,19 @@ class Trial:
                 raise self._model.unrepeatable(index + 1)
         return self._outputs(plain)
 
-    def _opened(self) -> Instance:
-        instance = Instance(self._program["code"])
-        instance.open()
-        return instance
-
     def _firings(self, restores: bool) -> list[Written]:
-        instance, queues = self._opened(), [deque(tokens) for tokens in self._fed]
-        firings: list[Written] = []
-        while instance.reads is not None and len(firings) < self._most_firings:
-            tokens = []
-            for number in instance.reads:
-                if queues[number]:
-                    tokens.append((number, queues[number].popleft()))
-                elif not instance.inputs[number].may_end:
-                    break
-            firings.append(instance.fire_apart(tokens))
-            if restores:
-                saved = instance.save()
-                instance.check_size(len(saved), self._program["state_bytes"])
-                instance.check_saved(saved)
-                instance = self._opened()
-                instance.restore(saved)
-        return firings
+        settings = {"PYTHONHASHSEED": "0", "OMP_NUM_THREADS": "1", **self._program["settings"]}
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(folder, "trial")
+            file.write_bytes(pickle.dumps((self._program, self._fed, self._most_firings, restores)))
+            line = [sys.executable, "-P", "-m", "kahn.stages.trial_host", file, file.with_name("answer")]
+            status = subprocess.call(list(map(str, line)), env=os.environ | settings)
+            if not file.with_name("answer").exists():
+                raise self._model.mistake(f"it ended Python, with status {status}", "fire")
+            firings, error = pickle.loads(file.with_name("answer").read_bytes())
+        if error is not None:
+            raise error
+        return list(firings)
 
     def _outputs(self, firings: list[Written]) -> Outputs:
         ports = self._model.outputs
