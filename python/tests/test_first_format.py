@@ -110,14 +110,12 @@ def machine(file, text):
     return Instance(pack(runpy.run_path(str(file), run_name="__stage__")["Machine"]())[0])
 
 
-@pytest.mark.xfail(reason="nothing tells it from a function that is gone", raises=AssertionError, strict=True)
 def test_a_function_that_the_first_mend_renames_does_not_keep_its_old_code(tmp_path):
     old = machine(tmp_path / "old.py", STAGE.format(step="scaled", gain=1, offset=0))
     text = STAGE.format(step="scaled", gain=1, offset=5).replace("scaled", "shifted")
     assert_old_code_is_not_run(machine(tmp_path / "new.py", text), (vars(old.state), 0, old.reads))
 
 
-@pytest.mark.xfail(reason="nothing tells it from one that `exec` made", raises=AssertionError, strict=True)
 def test_a_function_that_the_second_release_saved_again_does_not_keep_its_old_code(tmp_path):
     old = machine(tmp_path / "old.py", STAGE.format(step="scaled", gain=1, offset=0))
     new = machine(tmp_path / "new.py", STAGE.format(step="scaled", gain=1, offset=5))

@@ -98,12 +98,12 @@ def test_a_slice_of_a_mapped_file_is_still_shared(tmp_path):
 
 
 @pytest.mark.parametrize("mended", [[1.0, 2.0, 3.0], [4, 5, 6], [1], [1, 2, 3, 4]])
-def test_a_state_keeps_its_values_when_a_mend_changes_the_attribute(mended):
+def test_a_restore_fails_by_name_when_a_mend_changes_the_attribute(mended):
     old, new = opened(lambda: np.array([1, 2, 3])), opened(lambda: np.array(mended))
-    new.restore(saved_with(old, lambda it: (it, it[1:])))
-    change(new.state.part[1])
-    assert new.state.part[0].tolist() == [1, 3, 4]
-    assert new.state.holder.held.tolist() == mended
+    saved = saved_with(old, lambda it: (it, it[1:]))
+    with pytest.raises(kahn.StageError, match="a part of `Holder.held`"):
+        new.restore(saved)
+    assert new.stage.holder.held.tolist() == mended
 
 
 def test_a_restore_brings_back_the_rows_that_the_object_does_not_see():
@@ -117,19 +117,25 @@ def test_a_restore_brings_back_the_rows_that_the_object_does_not_see():
 
 def test_a_restore_does_not_write_over_the_rows_that_a_mend_has_changed():
     old, new = opened(lambda: np.array([[0, 0], [1, 1]])[0]), opened(lambda: np.array([[0, 0], [2, 2]])[0])
-    new.restore(saved_with(old, lambda it: it.base))
-    assert new.state.part.tolist() == [[0, 0], [1, 1]]
+    saved = saved_with(old, lambda it: it.base)
+    with pytest.raises(kahn.StageError, match="a part of `Holder.held`"):
+        new.restore(saved)
     assert new.stage.holder.held.base.tolist() == [[0, 0], [2, 2]]
 
 
-@pytest.mark.xfail(reason="nothing tells a new clock time from new data", strict=True)
 def test_a_part_of_an_attribute_that_open_never_makes_alike_is_still_shared():
     old, new = (opened(lambda: [time.time(), [0]]) for _ in range(2))
     new.restore(saved_with(old, last))
     assert new.state.part is new.state.holder.held[-1]
 
 
-@pytest.mark.xfail(reason="no view is laid over locked memory", raises=AssertionError, strict=True)
+def test_a_restore_fails_by_name_if_open_never_makes_the_part_itself_alike():
+    old, new = (opened(lambda: [[time.time()]]) for _ in range(2))
+    saved = saved_with(old, last)
+    with pytest.raises(kahn.StageError, match="a part of `Holder.held`"):
+        new.restore(saved)
+
+
 def test_a_view_of_a_read_only_array_is_still_shared():
     def locked():
         view = (base := np.zeros(4))[1:]
@@ -142,14 +148,13 @@ def test_a_view_of_a_read_only_array_is_still_shared():
     assert new.state.holder.held.tolist() == [0, 1, 1]
 
 
-@pytest.mark.xfail(reason="a table with an index copies its columns", raises=AssertionError, strict=True)
-def test_a_column_of_an_indexed_table_is_still_shared():
+def test_a_column_of_an_indexed_table_fails_the_save_by_name():
     from astropy.table import Table
 
-    old, new, table = opened(list), opened(list), Table({"key": [1, 2], "total": [0, 0]})
+    old, table = opened(list), Table({"key": [1, 2], "total": [0, 0]})
     table.add_index("key")
     old.state.table, old.state.part = table, table["total"]
-    old.check_saved(saved := old.save())
-    new.restore(saved)
-    change(new.state.part)
-    assert new.state.table["total"].tolist() == [1, 1]
+    with pytest.raises(kahn.StageError, match="the column `total`"):
+        old.save()
+    old.state.part = table["total"].copy(), table[0]
+    old.check_saved(old.save())

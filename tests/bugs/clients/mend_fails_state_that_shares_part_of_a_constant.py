@@ -1,5 +1,5 @@
 """A state has the stage's object of settings, and a part of that. A mend changes a setting. The job must go on with its
-state, and a view must not read another type's bytes as its own."""
+state. If the mend changes that very part, the job must fail by name before it writes more."""
 
 import numpy as np
 from _clients import Site, conclude, until
@@ -54,13 +54,13 @@ def last_after_mend(part, **parameters):
         site.kahn("feed", "job", "n", "--offset", 80, input=bytes(80))
         code, last = site.kahn("wait", "job").returncode, np.frombuffer(site.must("cat", "job", "out"))[-1]
         print(f"{part}, {parameters}: exit {code}, last {last}", site.status("job").get("cause") or "")
-        return None if code else last
+        return site.status("job")["cause"] if code and site.saved("job") == 80 else None if code else last
 
 
 control(last_after_mend("[1, 2]", gain=2) == 6)
 wrong = []
 if last_after_mend("self.settings.bands['low']", gain=2) != 6:
     wrong.append("a new gain failed the job")
-if (last := last_after_mend("self.settings.taps[:2]", taps=[1.0, 2.0, 3.5])) != 3:
-    wrong.append("new taps failed the job" if last is None else f"taps 1 and 2 add up to {last}")
+if "`Settings.taps`" not in str(last := last_after_mend("self.settings.taps[:2]", taps=[1.0, 2.0, 3.5])):
+    wrong.append(f"new taps give {last}")
 conclude("; ".join(wrong), "each went on with its state")

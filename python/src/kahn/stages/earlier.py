@@ -4,6 +4,8 @@ or a mend would never reach them."""
 import collections
 import functools
 import gc
+import importlib.util
+import sys
 import weakref
 from collections.abc import Callable
 from types import CodeType, FunctionType, MethodType
@@ -15,7 +17,7 @@ from .reflection import with_inner
 
 class Earlier:
     """For one restore. A later format may have inherited such functions, but has those that `exec` has made too. So
-    only in the first is a function that has changed found `by_name`."""
+    a function that has changed is found `by_name` only in the state of an earlier release, under other code."""
 
     def __init__(self, code: Code, by_name: bool) -> None:
         self._code, self._by_name, self._has_stage = code, by_name, False
@@ -35,7 +37,7 @@ class Earlier:
         )
 
     def unmatched(self) -> str | None:
-        """A function in the state whose name the code has, but which was not found there. Those of the old classes are garbage."""
+        """A function of the user's in the state that was not found in the code. Those of the old classes are garbage."""
         if self._unmatched:
             gc.collect()
         return next((it.__qualname__ for reference in self._unmatched if (it := reference())), None)
@@ -62,7 +64,7 @@ class Earlier:
             named = self._code.find(("function", code.co_qualname, names.get("__name__")))
             return named if getattr(named, "__code__", None) is own[0] else make(*own, *rest)
         made = make(code, names, *rest)
-        if found:
+        if found or _is_written(code) and _is_users(names):
             self._unmatched.append(weakref.ref(made))
         return made
 
@@ -82,6 +84,12 @@ class Earlier:
 
 def _name(code: CodeType, names: dict[str, Any]) -> tuple[object, ...]:
     return code.co_qualname, names.get("__name__"), code.co_freevars
+
+
+def _is_users(names: dict[str, Any]) -> bool:
+    """Whether these are the globals of a script or of a module beside it, which workers don't have."""
+    top = str(names.get("__name__") or "builtins").partition(".")[0]
+    return top == "__main__" or top not in sys.modules and importlib.util.find_spec(top) is None
 
 
 def _is_written(code: CodeType) -> bool:

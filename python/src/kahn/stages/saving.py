@@ -1,6 +1,5 @@
 """A state as bytes. It holds only data: the stage's own code is named, and looked up again at a restore."""
 
-import contextlib
 import enum
 import functools
 import gc
@@ -15,7 +14,7 @@ import cloudpickle
 import numpy as np
 
 from . import nans, tables
-from .arrays import Arrays, owning
+from .arrays import Arrays, owner_of, owning
 from .code import Code, Name
 from .constants import Attribute, Constants, Place, kind_of
 from .earlier import Earlier
@@ -25,7 +24,6 @@ from .stage import State
 from .unpacking import CLASS_MAKERS
 
 FUNCTION_ATTRIBUTES = ["__name__", "__qualname__", "__module__", "__defaults__", "__kwdefaults__", "__dict__"]
-FIRST_FORMATS_ITEMS = 3
 DICT_VIEWS = tuple(map(type, [{}.keys(), {}.values(), {}.items()]))
 
 
@@ -43,16 +41,35 @@ def dumps(value: object, code: Code, constants: Constants) -> bytes:
     if again := arrays.again():
         del saver
         (saver := _Saver(file := io.BytesIO(), code, constants, arrays := again, copied)).dump(value)
+    if found := saver.copying_tables:
+        _check_copying_tables(value, found, _Saver(io.BytesIO(), code, constants, Arrays(), copied))
     if not (attributes := saver.shared_attributes()):
         return file.getvalue()
     objects = saver.objects()
     del saver, file
     new_saver = functools.partial(_Saver, code=code, constants=constants, copied=copied)
-    with contextlib.suppress(Exception):
+    try:
         return _dumps_sharing(value, code, Shared(constants, attributes), objects, arrays, new_saver)
-    # Not everything can be laid over a constant's memory. The state then has only its copies.
-    new_saver(file := io.BytesIO(), arrays=arrays.over([], set())).dump(value)
-    return file.getvalue()
+    except Exception as error:
+        raise pickle.PicklingError(
+            f"a recovery would part it from {_named(attributes)}, since {error}; make that object in `start`"
+        ) from error
+
+
+def _named(attributes: list[Attribute]) -> str:
+    return " or ".join(dict.fromkeys(f"`{type(holder).__name__}.{name}`" for holder, name in attributes))
+
+
+def _check_copying_tables(value: object, found: list[Any], saver: "_Saver") -> None:
+    """Such a table is restored with new columns, so nothing else may lead to its old ones."""
+    saver.stand_ins |= dict.fromkeys(map(id, found), "table")
+    saver.dump(value)
+    saved = saver.saved()
+    for name, column in (it for table in found for it in table.columns.items()):
+        if id(owner_of(np.asarray(column))[0] if isinstance(column, np.ndarray) else column) in saved:
+            raise pickle.PicklingError(
+                f"a recovery would part the column `{name}` from its table; drop the table's index, or look the column up in `fire`"
+            )
 
 
 def _dumps_sharing(
@@ -84,33 +101,39 @@ def _dumps_sharing(
     return file.getvalue()
 
 
+def _is_earlier_codes(state: Any, code: Code) -> bool:
+    """Whether an earlier release saved it, under other code. The first format doesn't say under which."""
+    match state:
+        case tuple((_, _, _)):
+            return True
+        case tuple((_, _, _, identity)):
+            return bool(identity != code.identity)
+    return False
+
+
 def loads(saved: bytes, code: Code, constants: Constants) -> Any:
     first = _Restorer(file := io.BytesIO(saved), code, constants, earlier := Earlier(code, False)).load()
-    if type(first) is tuple and len(first) == FIRST_FORMATS_ITEMS and earlier.unmatched():
+    if _is_earlier_codes(first, code) and earlier.unmatched():
         del first
         first = _Restorer(io.BytesIO(saved), code, constants, earlier := Earlier(code, True)).load()
         if name := earlier.unmatched():
             raise Gone(f"`{name}`")
     if not isinstance(first, _Sharing):
         return first
-    shared = _as_saved(first, code, constants)
-    memories = {
-        number: shared.memories[number] if shared else np.zeros(size, np.uint8)
-        for number, size in first.sizes.items()
-    }
-    copies = _Restorer(file, code, constants, earlier, {_memory: memories}).load()
-    if shared:
-        shared.take(copies)
-    numbered = {_memory: memories, _shared_part: shared.parts if shared else copies}
-    return _Restorer(file, code, constants, earlier, numbered).load()
-
-
-def _as_saved(heading: "_Sharing", code: Code, constants: Constants) -> Shared | None:
+    attributes = loads(first.attributes, code, constants)
     try:
-        shared = Shared(constants, loads(heading.attributes, code, constants))
-    except Exception:  # noqa: BLE001
-        return None
-    return shared if shared.fits(heading.outline, heading.values, heading.identity != code.identity) else None
+        shared, is_mended = Shared(constants, attributes), first.identity != code.identity
+        is_same = shared.fits(first.outline, first.values, is_mended)
+        memories = {number: shared.memories[number] for number in first.sizes}
+        if not is_same and is_mended or first.sizes != {number: it.nbytes for number, it in memories.items()}:
+            raise ValueError
+        copies = _Restorer(file, code, constants, earlier, {_memory: memories}).load()
+        if not (is_same or shared.has(copies)):
+            raise ValueError
+    except (LookupError, OverflowError, TypeError, ValueError):
+        raise Gone(f"a part of {_named(attributes)}") from None
+    shared.take(copies)
+    return _Restorer(file, code, constants, earlier, {_memory: memories, _shared_part: shared.parts}).load()
 
 
 class _Sharing(NamedTuple):
@@ -155,6 +178,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
         self.stand_ins |= {
             id(it): (at, len(code.nans), self._nans.bits(it)) for at, it in enumerate(code.nans)
         }
+        self.copying_tables: list[object] = []
         self._referred: list[int] = []
         self._names, self._constants, self._arrays = code.names, constants, arrays
         self._unchanged: dict[int, tuple[Place, int | None]] | None = None
@@ -163,16 +187,16 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def copied_parts(self) -> set[int]:
         """What it has saved, though a function that is a constant holds it too."""
         parts = self._constants.parts(self._unchanged or {})
-        return parts and parts & self._saved()
+        return parts and parts & self.saved()
 
     def shared_attributes(self) -> list[Attribute]:
         """Where the constants that it has referred to hold something that it has saved."""
-        return self._constants.attributes_with(self._referred, self._saved()) if self._referred else []
+        return self._constants.attributes_with(self._referred, self.saved()) if self._referred else []
 
     def objects(self) -> set[int]:
         return {*self.memo.copy(), *self._sets}
 
-    def _saved(self) -> set[int]:
+    def saved(self) -> set[int]:
         return self.objects() | self._arrays.owners()
 
     def persistent_id(self, value: Any) -> object:
@@ -207,6 +231,8 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
                 gc.get_referents(value)[0],
             )
         if tables.is_table(value):
+            if not tables.can_share(value):
+                self.copying_tables.append(value)
             return tables.reduce(value)
         if isinstance(value, CellType):
             # Closures that share a variable must go on sharing it.

@@ -1,7 +1,7 @@
 """The arrays and containers that a state has in common with its constants.
 
-Their values are saved like any others. A restore then gives the state the constants' own in place of the copies, if
-the attributes that they lie in are all exactly as they were.
+Their values are saved like any others. A restore then gives the state the constants' own in place of the copies, or
+fails. After a mend, the attributes that they lie in must be exactly as they were.
 """
 
 import array
@@ -15,14 +15,14 @@ from .arrays import Array, owner_of
 from .constants import Attribute, Constants
 
 MOST_COMPARED_BYTES = 16 << 20
-"""Of the arrays that those were cut from. With more, a mend leaves the state its copies."""
+"""Of the arrays that those were cut from. With more, a mend cannot be told to have left them alone."""
 
 
 class Shared:
     """What lies in these attributes. It raises if one is gone, or cannot be compared."""
 
     def __init__(self, constants: Constants, attributes: list[Attribute]) -> None:
-        self.attributes = attributes
+        self.attributes, self._constants = attributes, constants
         contents = [constants.contents_of(it) for it in attributes]
         self.parts: list[Any] = list(
             {key: part for it in contents for key, part in it.parts.items()}.values()
@@ -55,6 +55,16 @@ class Shared:
         write over what a mend has put there."""
         return self.outline == outline and (not is_mended or values is not None and self.values() == values)
 
+    def has(self, copies: dict[int, Any]) -> bool:
+        """Whether the state's own parts are as they were. `open` may have put a clock's time or scratch space beside them."""
+
+        def outline(part: Any) -> object:
+            if isinstance(part, np.ndarray) and not part.dtype.hasobject:
+                return type(part), part.dtype, part.shape, part.strides, part.ctypes.data
+            return self._constants.checksum_of(part)
+
+        return all(outline(copy) == outline(self.parts[number]) for number, copy in copies.items())
+
     def take(self, copies: dict[int, Any]) -> None:
         """Python's buffers are saved whole. An array's values have been written as its copy was made."""
         for number, copy in copies.items():
@@ -63,7 +73,10 @@ class Shared:
 
 
 def _memory_of(owner: Array) -> Array:
+    # A view that was cut before its base was made read-only can still be written.
+    is_writeable, owner.flags.writeable = owner.flags.writeable, True
     dense = np.asarray(owner).transpose(np.argsort(owner.strides)[::-1])
-    if not (dense.flags.c_contiguous and dense.flags.writeable):
+    owner.flags.writeable = is_writeable
+    if not dense.flags.c_contiguous:
         raise ValueError("views cannot be laid over it")
     return dense.reshape(-1).view(np.uint8)

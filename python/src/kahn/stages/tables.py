@@ -17,14 +17,14 @@ def is_table(value: object) -> bool:
     )
 
 
-def _can_share(table: Any) -> bool:
+def can_share(table: Any) -> bool:
     """An index is tied to its very columns, and a subclass may take other arguments."""
     plain = sys.modules["astropy.table"].Table
     return is_table(table) and not table.indices and type(table).__init__ is plain.__init__
 
 
 def reduce(table: Any) -> tuple[Any, ...]:
-    if not _can_share(table):
+    if not can_share(table):
         return (
             object.__new__,
             (type(table),),
@@ -45,7 +45,7 @@ def _is_column(value: object) -> bool:
 def own_attributes(view: Any) -> dict[str, object]:
     """Those of an array. A column's weak links are made again, unless its table would copy it: then they fail the save."""
     attributes = dict(getattr(view, "__dict__", {}))
-    if _is_column(view) and (view.parent_table is None or _can_share(view.parent_table)):
+    if _is_column(view) and (view.parent_table is None or can_share(view.parent_table)):
         attributes.pop("info", None)
         attributes["_parent_table"] = None
     if isinstance(view, np.memmap):
