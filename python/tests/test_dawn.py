@@ -9,7 +9,7 @@ import pytest
 from conftest import wait_until
 
 import kahn
-from kahn.radio import CANDIDATE, Tap, observation_network
+from kahn.radio import CANDIDATE, Observation, Tap, observation_network
 from kahn.radio.dawn import end_night, write_all
 
 
@@ -79,7 +79,9 @@ def running(empty):
     """A night that goes on until it is stopped, and has saved something of its tap."""
     taps = [Tap("levels", "rfi_filter.levels")]
     with empty.local_workers(1):
-        job = empty.submit(observation_network(empty, antennas=2, seconds=3000, pace=1, taps=taps))
+        job = empty.submit(
+            observation_network(empty, antennas=2, seconds=3000, pace=1, integration=10, taps=taps)
+        )
         wait_until(
             lambda: all(job.status().sinks[sink].saved_bytes for sink in ("levels_0", "manifest", "beam_0"))
         )
@@ -97,13 +99,14 @@ def test_freed_sinks_replace_no_file_and_what_is_left_of_them_is_kept(running, t
     assert dawn(running, tmp_path / "out") == first
 
 
-@pytest.mark.parametrize("obstacle", ["manifest", "beam_0", "folder", "room"])
+@pytest.mark.parametrize("obstacle", ["weights_0", "visibilities_3", "folder", "room"])
 def test_a_night_whose_products_cannot_be_written_is_not_stopped(running, tmp_path, monkeypatch, obstacle):
     if obstacle == "folder":
         (tmp_path / "raw").touch()
     elif obstacle == "room":
         monkeypatch.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=1000))
     else:
+        wait_until(lambda: Observation(running).integrations)
         running.export(tmp_path / "early", [obstacle], free=True)
     with pytest.raises((kahn.KahnError, OSError)):
         end_night(running, tmp_path)

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
+use kahn_network::ProcessId;
 use kahn_protocol::ledger::{Change, Chapter, Job, JobChange};
 
 use crate::archive::Archive;
@@ -29,11 +30,13 @@ pub struct Freed {
 impl Client {
     /// Adds what the selected sinks have saved to their files in a directory, and frees it. A damaged sink is freed up to
     /// the damage, which is an error once the others are done. A selection that starts just after it gives those bytes up.
+    /// A sink's bytes from its offset in `needed` on are exported, but stay in the store.
     pub async fn export_and_free(
         &mut self,
         name: &str,
         selection: Selection,
         directory: &Path,
+        needed: &BTreeMap<ProcessId, u64>,
     ) -> Result<Freed> {
         self.refresh().await?;
         let job = self.job(name)?.clone();
@@ -48,7 +51,10 @@ impl Client {
             error.downcast().map_or_else(|other| other, |OtherOutput(sink)| archive.differs(sink))
         });
         let damage = Damage::of(read).context("nothing is freed")?;
-        let (exported, offsets) = archive.finish(&damage).context("nothing is freed")?;
+        let (exported, mut offsets) = archive.finish(&damage).context("nothing is freed")?;
+        offsets
+            .iter_mut()
+            .for_each(|(sink, offset)| *offset = needed.get(sink).map_or(*offset, |&from| from.min(*offset)));
 
         let is_news = |now: &Job| {
             now.submission.folder == job.submission.folder

@@ -6,7 +6,7 @@ use super::*;
 async fn a_copy_that_lacks_any_needed_object_is_not_whole() -> Result<()> {
     let (store, mut client) = with_job(1).await?;
     let freed = save(&mut client, &["freed"]).await?;
-    client.export_and_free(JOB, Selection::all(client.job(JOB)?), TempDir::new()?.path()).await?;
+    client.export_and_free(JOB, Selection::all(client.job(JOB)?), TempDir::new()?.path(), &[].into()).await?;
     save(&mut client, &["in a chapter"]).await?;
     close_chapter(&mut client).await?;
     save(&mut client, &["recent"]).await?;

@@ -7,7 +7,7 @@ use crate::{Durability, SinkFiles};
 
 async fn free(client: &mut Client, directory: &Path) -> Result<u64> {
     let selection = Selection::all(client.job(JOB)?);
-    Ok(client.export_and_free(JOB, selection, directory).await?.exported)
+    Ok(client.export_and_free(JOB, selection, directory, &[].into()).await?.exported)
 }
 
 fn held(directory: &TempDir) -> String {
@@ -139,7 +139,7 @@ async fn freeing_stops_at_damage_and_skips_nothing_else() -> Result<()> {
     }
     let mut free_from = async |start, directory: &TempDir| {
         let selection = Selection { bytes: start..u64::MAX, ..Selection::all(client.job(JOB).unwrap()) };
-        let error = client.export_and_free(JOB, selection, directory.path()).await.err();
+        let error = client.export_and_free(JOB, selection, directory.path(), &[].into()).await.err();
         let job = client.job(JOB).unwrap();
         (error.map(|error| error.is::<BadInput>()), job.freed.values().sum::<u64>())
     };

@@ -6,8 +6,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytemuck::Pod;
 use clap::Args;
+use kahn_client::ledger::Job;
 use kahn_client::{Client, Cursor, Selection, bad_input};
-use kahn_network::Network;
+use kahn_network::{Network, ProcessId};
 use kahn_process::Registry;
 use kahn_radio::elements::{Candidate, Quality, Sample};
 use kahn_radio::units::SOLUTION_DELAY;
@@ -122,6 +123,17 @@ impl Observe {
 /// An observation's array, band and sky, or `None` for any other network.
 pub fn instrument(network: &Network) -> Option<Instrument> {
     Instrument::deserialize(&instrument_of(network)?.params).ok()
+}
+
+/// If the job is an observation: for each sink, the offset from which later products need its output.
+pub async fn needed_by_products(client: &Client, job: &Job) -> Result<BTreeMap<ProcessId, u64>> {
+    let saved = Vec::from_iter(job.sinks.values().map(|sink| (sink.name.as_str(), sink.position.bytes)));
+    if saved.iter().all(|&(sink, _)| sink != "manifest") {
+        return Ok(BTreeMap::new());
+    }
+    let has_ended = job.sinks.values().all(|sink| sink.ending.is_some());
+    let needed = instrument(&client.network(job).await?).map(|it| it.needed_from(&saved, has_ended));
+    Ok(job.sinks.keys().copied().zip(needed.unwrap_or_default()).collect())
 }
 
 /// What an observation's antennas sample.

@@ -159,8 +159,12 @@ impl Export {
             }
             sinks.sinks.retain(|sink| !job.sinks[sink].is_tail());
             sinks.bytes.start = self.range.offset.map_or(0, |offset| offset.0);
+            #[cfg(feature = "radio")]
+            let needed = super::observe::needed_by_products(&client, job).await?;
+            #[cfg(not(feature = "radio"))]
+            let needed = Default::default();
             let Freed { exported, lingering } =
-                client.export_and_free(&self.job.name, sinks, &self.directory).await?;
+                client.export_and_free(&self.job.name, sinks, &self.directory, &needed).await?;
             note(format!("{} is exported and freed", ByteSize(exported)));
             if lingering > 0 {
                 note(format!(

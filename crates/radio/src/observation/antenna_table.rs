@@ -44,7 +44,7 @@ const COLUMNS: &[&[&str]] = &[
     &["station"],
     &["station_x"],
     &["station_y"],
-    &["notes", "note", "comment", "comments"],
+    &["notes", "note", "comment", "comments", "remarks"],
 ];
 
 /// The keys of a live `input`. Each has a column for both polarisations, for X and for Y.

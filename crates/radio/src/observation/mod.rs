@@ -5,6 +5,7 @@ mod antenna_table;
 mod antennas;
 mod array_file;
 mod changes;
+mod freeing;
 mod geodesy;
 mod inputs;
 mod live;

@@ -10,6 +10,7 @@ import numpy as np
 
 from ..cluster import Cluster
 from ..errors import BadInput, KahnError
+from . import freed
 from .dawn import end_night, write_all
 from .filterbank import write_filterbanks
 from .manifest import SOLUTION_DELAY
@@ -24,6 +25,7 @@ def main() -> int:
     try:
         job, is_dawn = Cluster(arguments.store).job(arguments.job), arguments.write is _everything
         observation = end_night(job, arguments.output) if is_dawn else Observation(job)
+        _report_freed(observation)
         arguments.write(observation, arguments)
         _report_gaps(observation)
     except (KahnError, OSError) as error:
@@ -59,7 +61,10 @@ def _parser() -> argparse.ArgumentParser:
     filterbank.set_defaults(write=_filterbank)
     for timed in (uvh5, filterbank):
         timed.add_argument(
-            "--start", type=_seconds, default=0, metavar="S", help="from S seconds into the job"
+            "--start",
+            type=_seconds,
+            metavar="S",
+            help="from S seconds into the job (default: all that is not freed)",
         )
         timed.add_argument("--stop", type=_seconds, metavar="S", help="until S seconds into the job")
     plot = command("plot", "draw the sky and a pulse's waterfall", "FILE", "a .png, .pdf or .svg")
@@ -80,12 +85,12 @@ def _seconds(text: str) -> float:
     raise argparse.ArgumentTypeError(f"`{text}` is not a number of seconds from the observation's start")
 
 
-def _overlapping(arguments: argparse.Namespace, row_seconds: float) -> tuple[int, int | None]:
+def _overlapping(arguments: argparse.Namespace, row_seconds: float) -> tuple[int | None, int | None]:
     """The rows that overlap the chosen time."""
-    if arguments.stop is not None and arguments.stop <= arguments.start:
+    if arguments.stop is not None and arguments.stop <= (arguments.start or 0):
         raise BadInput("--stop must be after --start")
     # A time that is meant to be on a boundary must not take in the neighbour by a rounding error.
-    start = math.floor(round(arguments.start / row_seconds, 6))
+    start = None if arguments.start is None else math.floor(round(arguments.start / row_seconds, 6))
     return start, None if arguments.stop is None else math.ceil(round(arguments.stop / row_seconds, 6))
 
 
@@ -98,6 +103,7 @@ def _everything(observation: Observation, arguments: argparse.Namespace) -> None
 def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
     manifest = observation.manifest
     start, stop = _overlapping(arguments, manifest.integration_blocks * manifest.block_seconds)
+    start = freed.first_integration(observation.status, manifest) if start is None else start
     count = write_uvh5(observation, arguments.output, start, stop, telescope=arguments.telescope)
     print(f"{arguments.output}: integrations {start} to {start + count - 1}, {manifest.baselines} baselines")
     _report_calibration(observation, range(start, start + count))
@@ -112,10 +118,17 @@ def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None
     for path, count in written.items():
         print(f"{path}: {count} samples, {count * manifest.value_seconds:.2f} s")
     values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
-    integrations = range(observation.integrations)[
-        start // values : -(-(start + max(written.values())) // values)
-    ]
+    integrations = range(observation.integrations)[(start or 0) // values : stop and -(-stop // values)]
     _report_calibration(observation, integrations)
+
+
+def _report_freed(observation: Observation) -> None:
+    manifest = observation.manifest
+    if first := freed.first_integration(observation.status, manifest):
+        seconds = first * manifest.integration_blocks * manifest.block_seconds
+        print(
+            f"note: output from before {seconds:.9f} s has been freed, and gives no products", file=sys.stderr
+        )
 
 
 def _report_gaps(observation: Observation) -> None:
@@ -140,13 +153,13 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
         seconds = SOLUTION_DELAY * manifest.integration_blocks * manifest.block_seconds
         print(f"note: the observation's first {seconds:.1f} s are uncalibrated", file=sys.stderr)
     later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
-    if freed := later[: max(observation.first_unfreed_integration() - later.start, 0)]:
+    if unknown := later[: max(observation.first_unfreed_integration() - later.start, 0)]:
         print(
-            f"note: whether integrations {freed[0]} to {freed[-1]} were calibrated is not known, since their "
+            f"note: whether integrations {unknown[0]} to {unknown[-1]} were calibrated is not known, since their "
             "weights, gains or events in `rfi_log` have been freed",
             file=sys.stderr,
         )
-        later = later[len(freed) :]
+        later = later[len(unknown) :]
     unsolved = np.zeros(manifest.inputs)
     step = max(1, 16_384 // manifest.inputs)
     for first in later[::step]:

@@ -18,6 +18,7 @@ from ..job import Job
 from ..status import Status
 from .files import replacing
 from .filterbank import write_filterbanks
+from .freed import first_integration, first_value, stranded_sinks
 from .manifest import Manifest
 from .observation import VISIBILITY, Observation
 from .uvh5 import room_for_uvh5, write_uvh5
@@ -27,9 +28,6 @@ UVH5_BYTES = 8 << 30
 
 SINKS_AT_ONCE = 1000
 """A large array has too many for one command line."""
-
-ALSO_READ = {"candidates", "gains", "gain_quality", "rfi_log"}
-"""The sinks that products are made from, but do not hold."""
 
 UNSAVED_INTEGRATIONS = 2
 """The one that is being summed, and the one before, which may be on its way to the store."""
@@ -72,10 +70,9 @@ def _saved_manifest(job: Job, status: Status) -> Manifest | None:
 
 
 def _check_sinks(status: Status, manifest: Manifest | None) -> None:
-    needed = ALSO_READ | _held_by_products(manifest) if manifest else {"manifest"}
-    if freed := sorted(name for name in needed & status.sinks.keys() if status.sinks[name].freed_bytes):
+    if status.sinks["manifest"].freed_bytes or (manifest and stranded_sinks(status, manifest)):
         raise BadInput(
-            f"output of `{freed[0]}` has been freed, and the products cannot be made without it, so the job is left "
+            "only some sinks have been freed, and the others cannot be made into products without them, so the job is left "
             "as it is. To keep the rest, run `kahn stop`, and then `kahn export --free` again"
         )
 
@@ -165,21 +162,24 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
     with replacing(folder / LABEL) as partial:
         partial.write_text(json.dumps(_night(observation.status)))
     failures = _Failures()
-    with failures.noting(path := folder / "candidates.csv"):
-        yield _write_candidates(observation, path)
-    if observation.integrations:
-        with failures.noting(path := folder / "sky.png"):
+    # What an earlier run made from output that has since been freed is not replaced.
+    first = first_integration(observation.status, observation.manifest)
+    suffix = f"_from_{first}" if first else ""
+    with failures.noting(path := folder / f"candidates{suffix}.csv"):
+        yield _write_candidates(observation, path, first)
+    if observation.integrations > first:
+        with failures.noting(path := folder / f"sky{suffix}.png"):
             plots.save(plots.draw(observation), path)
             yield path
     with failures.noting(path := folder / "raw"):
         yield _write_other_sinks(observation, path)
-    if observation.beam_values(0):
+    if beams := _beams_left(observation):
         with failures.noting(path := folder / "beams"):
-            yield _write_beams(observation, path)
+            yield _write_beams(observation, path, beams)
     sinks, channels = observation.status.sinks, range(observation.manifest.channels)
     saved = sum(sinks[f"visibilities_{channel}"].saved_bytes for channel in channels)
     step = max(1, UVH5_BYTES * observation.integrations // max(saved, 1))
-    for start in range(0, observation.integrations, step):
+    for start in range(first, observation.integrations, step):
         with failures.noting(path := folder / f"visibilities_{start:06}.uvh5"):
             write_uvh5(observation, path, start, start + step)
             yield path
@@ -204,13 +204,19 @@ class _Failures:
             raise KahnError("\n".join(self._causes))
 
 
-def _write_beams(observation: Observation, folder: Path) -> Path:
+def _beams_left(observation: Observation) -> list[int]:
+    status, manifest = observation.status, observation.manifest
+    beams = range(len(manifest.beams))
+    return [b for b in beams if observation.beam_values(b)[first_value(status, manifest, [f"beam_{b}"]) :]]
+
+
+def _write_beams(observation: Observation, folder: Path, beams: list[int]) -> Path:
     failures = _Failures()
     try:
-        write_filterbanks(observation, folder)
+        write_filterbanks(observation, folder, beams=beams)
     except KahnError:
         # The first failure has abandoned the other files.
-        for beam in range(len(observation.manifest.beams)):
+        for beam in beams:
             with failures.noting():
                 write_filterbanks(observation, folder, beams=[beam])
     failures.check()
@@ -251,8 +257,9 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
     return folder
 
 
-def _write_candidates(observation: Observation, path: Path) -> Path:
+def _write_candidates(observation: Observation, path: Path, first: int) -> Path:
     candidates = observation.candidates()
+    candidates = candidates[candidates["peak_block"] >= first * observation.manifest.integration_blocks]
     with replacing(path) as partial, partial.open("w", newline="") as file:
         rows = zip(map(tuple, candidates), observation.were_calibrated(candidates), strict=True)
         csv.writer(file).writerow([*(candidates.dtype.names or ()), "calibrated"])

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from ..binary import PathLike
 from ..errors import BadInput
-from . import astrometry
+from . import astrometry, freed
 from .files import replacing
 from .observation import Observation
 from .threads import copying_threads
@@ -25,7 +25,7 @@ LONGEST_TEXT = 79
 def write_filterbanks(
     observation: Observation,
     directory: PathLike,
-    start: int = 0,
+    start: int | None = None,
     stop: int | None = None,
     *,
     beams: Iterable[int] | None = None,
@@ -34,10 +34,15 @@ def write_filterbanks(
     """Writes values `start:stop` of these beams, or of all, as `beam_N.fil`. Returns each file's length.
 
     With `stokes`, a file has four IFs: I, Q, U and V. A file has one direction, so where a beam is pointed
-    elsewhere it goes on in `beam_N_from_VALUE.fil`.
+    elsewhere it goes on in `beam_N_from_VALUE.fil`. With no `start`, it does so too after what has been freed.
     """
     beams = range(len(observation.manifest.beams)) if beams is None else map(operator.index, beams)
-    chosen = {beam: observation.beam_values(beam, stokes=stokes)[start:stop] for beam in beams}
+    chosen = {}
+    for beam in beams:
+        kept = freed.first_value(
+            observation.status, observation.manifest, observation.beam_sinks(beam, stokes=stokes)
+        )
+        chosen[beam] = observation.beam_values(beam, stokes=stokes)[kept if start is None else start : stop]
     for beam, values in chosen.items():
         if not values:
             seconds = len(observation.beam_values(beam)) * observation.manifest.value_seconds
@@ -46,7 +51,7 @@ def write_filterbanks(
     for beam, values in chosen.items():
         for stretch, direction in observation.pointings(beam):
             if part := range(max(stretch.start, values.start), min(stretch.stop, values.stop)):
-                suffix = f"_from_{part.start}" if part.start > values.start else ""
+                suffix = f"_from_{part.start}" if part.start > (0 if start is None else values.start) else ""
                 files[Path(directory, f"beam_{beam}{suffix}.fil")] = beam, part, direction
     abandoned = threading.Event()
 

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from ..errors import BadInput
 from . import astrometry
+from .freed import first_value
 from .manifest import pair_index
 from .observation import Observation
 from .weighting import Coverage
@@ -99,6 +100,7 @@ def waterfall(observation: Observation, beam: int, time: float, measure: float) 
     delays = DISPERSION * measure * (frequencies**-2 - frequencies[-1] ** -2)
     ends = (time - MARGIN_SECONDS, time + delays[0] + MARGIN_SECONDS)
     start, stop = (max(0, round(end / manifest.value_seconds)) for end in ends)
+    start = max(start, first_value(observation.status, manifest, [f"beam_{beam}"]))
     power = observation.beam(beam, start, stop).astype(np.float64)
     if len(power) == 0:
         raise BadInput(f"beam {beam} has saved nothing at {time:.3f} s")

@@ -11,6 +11,7 @@ from ..binary import PathLike
 from ..errors import BadInput
 from . import astrometry
 from .files import replacing
+from .freed import first_value
 from .imaging import sky_image, waterfall
 from .observation import Observation
 
@@ -96,8 +97,12 @@ def _beams_at(observation: Observation, integration: int) -> NDArray[np.float64]
 
 
 def _draw_pulse(figure: SubFigure, observation: Observation, pulse: np.void) -> None:
-    top, bottom = figure.subplots(2, sharex=True, height_ratios=[1, 3])
     beam, time, measure = int(pulse["beam"]), float(pulse["time"]), float(pulse["measure"])
+    manifest = observation.manifest
+    if max(time, 0) < first_value(observation.status, manifest, [f"beam_{beam}"]) * manifest.value_seconds:
+        figure.text(0.5, 0.5, f"Beam {beam} has been freed at the pulse of {time:.3f} s", ha="center")
+        return
+    top, bottom = figure.subplots(2, sharex=True, height_ratios=[1, 3])
     found, megahertz = waterfall(observation, beam, time, measure), observation.manifest.frequencies / 1e6
     extent = (found.times[0], found.times[-1], megahertz[0], megahertz[-1])
     shown = bottom.imshow(found.power.T, origin="lower", aspect="auto", extent=extent, vmin=-1, vmax=4)

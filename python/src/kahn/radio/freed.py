@@ -1,0 +1,44 @@
+"""Which products can still be made of an observation whose earlier output has been freed."""
+
+from collections.abc import Iterable
+
+from ..status import Status
+from .manifest import SOLUTION_DELAY, Manifest
+
+COMPLEX_BYTES, POWER_BYTES = 8, 4
+
+
+def first_integration(status: Status, manifest: Manifest) -> int:
+    """The first of which nothing that UVH5 needs has been freed."""
+    solved = _rows(status, ["gains", "gain_quality"], manifest.inputs * manifest.channels * COMPLEX_BYTES)
+    firsts = (_rows(status, [sink], size) for sink, size in _integration_bytes(status, manifest).items())
+    return max([solved and solved + SOLUTION_DELAY, *firsts])
+
+
+def first_value(status: Status, manifest: Manifest, beam_sinks: Iterable[str]) -> int:
+    """The first that all these sinks still have."""
+    return _rows(status, beam_sinks, manifest.channels * POWER_BYTES)
+
+
+def stranded_sinks(status: Status, manifest: Manifest) -> list[str]:
+    """Those that have output for UVH5, of integrations of which other sinks have been freed."""
+    first, sinks = first_integration(status, manifest), status.sinks
+    sizes = _integration_bytes(status, manifest).items()
+    return [
+        sink for sink, size in sizes if sinks[sink].freed_bytes < min(first * size, sinks[sink].saved_bytes)
+    ]
+
+
+def _rows(status: Status, sinks: Iterable[str], size: int) -> int:
+    return max(
+        (-(-status.sinks[sink].freed_bytes // size) for sink in sinks if sink in status.sinks), default=0
+    )
+
+
+def _integration_bytes(status: Status, manifest: Manifest) -> dict[str, int]:
+    sizes = {f"visibilities_{c}": manifest.input_pairs * COMPLEX_BYTES for c in range(manifest.channels)}
+    for station, first in enumerate(range(0, manifest.inputs, manifest.station_antennas)):
+        inputs = min(manifest.station_antennas, manifest.inputs - first)
+        for stage in "weights", "summed":
+            sizes[f"{stage}_{station}"] = inputs * manifest.channels * manifest.integration_blocks
+    return {sink: size for sink, size in sizes.items() if sink in status.sinks}
