@@ -1,6 +1,7 @@
 //! Who holds which of a station's blocks.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,11 @@ pub struct Epoch {
 impl Epoch {
     pub(crate) fn addresses(&self) -> [SocketAddr; 3] {
         self.holders.map(|holder| holder.address)
+    }
+
+    /// Whether any of these blocks lie before those that it seals.
+    pub fn passes_over(&self, blocks: &Range<Block>) -> bool {
+        self.start < blocks.end && blocks.start < self.first_sealed
     }
 
     /// Whether it passes over the present, to a time that is far ahead of it.

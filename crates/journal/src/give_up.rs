@@ -14,15 +14,10 @@ use crate::{Block, Cluster, Doubt, Epoch, Reply, Request, Station};
 /// has of them is kept.
 pub async fn give_up_absent(cluster: &impl Cluster, station: Station, blocks: Range<Block>) -> Result<()> {
     let history = cluster.history(station).await?;
-    let is_wanted = |epoch: &Epoch| epoch.start < blocks.end && blocks.start < epoch.first_sealed;
-    let mut ends = Vec::new();
-    for (before, epoch) in history.iter().zip(history.iter().skip(1)) {
-        if epoch.doubt == Some(Doubt::Tail) && is_wanted(epoch) {
-            ends.push((epoch.id, Tail::ask(cluster, station, before).await.unconfirmed.end));
-        }
-    }
+    let tails = tails_in_doubt(cluster, station, &history, &blocks).await;
+    let ends = Vec::from_iter(tails.into_iter().map(|(epoch, tail)| (epoch.id, tail.unconfirmed.end)));
     let give_up = |history: &mut Vec<Epoch>| {
-        for epoch in history.iter_mut().filter(|epoch| epoch.doubt.is_some() && is_wanted(epoch)) {
+        for epoch in history.iter_mut().filter(|epoch| epoch.doubt.is_some() && epoch.passes_over(&blocks)) {
             match ends.iter().find(|(id, _)| *id == epoch.id) {
                 Some(&(_, end)) if epoch.doubt == Some(Doubt::Tail) => epoch.follow_tail(end),
                 _ if epoch.doubt == Some(Doubt::Tail) => continue,
@@ -37,7 +32,7 @@ pub async fn give_up_absent(cluster: &impl Cluster, station: Station, blocks: Ra
     Ok(())
 }
 
-/// Those of these blocks that ended epochs released, and of which no machine that answers has a copy.
+/// Those of these blocks that were released, and of which no machine that answers has a copy.
 pub async fn find_lost(
     cluster: &impl Cluster,
     station: Station,
@@ -54,9 +49,10 @@ pub async fn find_lost(
             named(last.addresses())
         );
     }
-    for (index, (epoch, next)) in history.iter().zip(&history[1..]).enumerate() {
-        let within = epoch.first_sealed.max(blocks.start)..next.start.min(blocks.end);
-        if within.is_empty() {
+    for (index, epoch) in history.iter().enumerate() {
+        let end = history.get(index + 1).map(|next| next.start);
+        let within = epoch.first_sealed.max(blocks.start)..end.unwrap_or(Block::MAX);
+        if within.is_empty() || within.start >= blocks.end {
             continue;
         }
         let request = Request::Holdings { station, epoch: epoch.id, within: within.clone() };
@@ -71,8 +67,11 @@ pub async fn find_lost(
             }
         }
         held.sort_by_key(|run| run.start);
+        // The last epoch has released all that lies before its last run.
+        let end = end.or(held.last().map(|run| run.start)).unwrap_or(0).min(blocks.end);
+        held.retain(|run| run.start < end);
         let mut from = within.start;
-        for run in held.into_iter().chain(std::iter::once(within.end..within.end)) {
+        for run in held.into_iter().chain(std::iter::once(end..end)) {
             lost.extend((from < run.start).then_some(from..run.start));
             from = from.max(run.end);
         }
@@ -80,14 +79,50 @@ pub async fn find_lost(
     Ok(lost)
 }
 
+/// The stretches in doubt, among these blocks, that may have been released though no disk that answers says so. `lost` is
+/// what [`find_lost`] has found.
+pub async fn find_unwitnessed(
+    cluster: &impl Cluster,
+    station: Station,
+    blocks: Range<Block>,
+    lost: &[Range<Block>],
+) -> Result<Vec<Range<Block>>> {
+    let (history, mut stretches) = (cluster.history(station).await?, Vec::new());
+    for (epoch, tail) in tails_in_doubt(cluster, station, &history, &blocks).await {
+        // Disks that lack the released blocks before it are old.
+        if tail.fenced.is_empty() || lost.iter().any(|run| run.end == epoch.start) {
+            stretches.push(epoch.start..epoch.first_sealed);
+        }
+    }
+    Ok(stretches)
+}
+
+/// The epochs that leave in doubt whether the one before released some of these blocks, with what its holders say.
+async fn tails_in_doubt<'a>(
+    cluster: &impl Cluster,
+    station: Station,
+    history: &'a [Epoch],
+    blocks: &Range<Block>,
+) -> Vec<(&'a Epoch, Tail)> {
+    let mut tails = Vec::new();
+    for (before, epoch) in history.iter().zip(history.iter().skip(1)) {
+        if epoch.doubt == Some(Doubt::Tail) && epoch.passes_over(blocks) {
+            tails.push((epoch, Tail::ask(cluster, station, before).await));
+        }
+    }
+    tails
+}
+
 /// Makes gaps of what [`find_lost`] has found.
 pub async fn give_up_lost(cluster: &impl Cluster, station: Station, lost: &[Range<Block>]) -> Result<()> {
     let give_up = |history: &mut Vec<Epoch>| {
         for blocks in lost {
             let at = history.partition_point(|epoch| epoch.start <= blocks.start);
-            let has_them =
-                |pair: &&[Epoch]| pair[0].first_sealed <= blocks.start && blocks.end <= pair[1].start;
-            if let Some([epoch, _]) = history.get(at.saturating_sub(1)..at + 1).filter(has_them) {
+            let has_them = |epoch: &&Epoch| {
+                epoch.first_sealed <= blocks.start
+                    && history.get(at).is_none_or(|next| blocks.end <= next.start)
+            };
+            if let Some(epoch) = history[..at].last().filter(has_them) {
                 // The same epoch goes on after the gap.
                 let rest =
                     Epoch { start: blocks.start, first_sealed: blocks.end, doubt: None, ..epoch.clone() };

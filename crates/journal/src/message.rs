@@ -89,8 +89,8 @@ pub enum Request {
     Holdings { station: Station, epoch: u64, within: Range<Block> },
     /// Read the station's log again.
     Amended { station: Station },
-    /// What has it been waiting for, as the owner?
-    Why { station: Station },
+    /// A reader waits for this block. What has it been waiting for, as the owner?
+    Why { station: Station, block: Block },
     /// Which epochs was its disk a holder of?
     Epochs { station: Station },
 }
@@ -142,8 +142,20 @@ pub struct Drafts {
     pub others: Vec<(Block, Digest)>,
     /// The share of recent samples that it got only from the owner.
     pub lacking: f32,
+    pub room: Room,
     /// Whether its machine keeps being held up.
     pub is_starved: bool,
+}
+
+/// What more a disk can take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Room {
+    #[default]
+    Ample,
+    /// Only what others have drafted. It drops what it hears itself.
+    Reserve,
+    /// No samples.
+    None,
 }
 
 /// When, and by what time, a listener judged some frames.

@@ -106,6 +106,7 @@ impl Reader {
         };
         self.learn(last.first_sealed);
         let second = block as f64 / 10.0;
+        let ask_why = || ask(cluster, last.holders[0].address, Request::Why { station, block });
         if block < history[index].first_sealed {
             let Some(doubt) = history[index].doubt_at(cluster.date()) else { return Ok(Some(Bytes::new())) };
             let why = match doubt {
@@ -114,6 +115,8 @@ impl Reader {
                     format!("the disks that {holders} had then. Bring them back, or run `kahn give-up`")
                 }
                 Doubt::Frames => {
+                    // With a full disk, its owner goes on only for a reader.
+                    _ = ask_why().await;
                     "a listener that may have heard it. Bring all back, or run `kahn give-up`".into()
                 }
                 Doubt::Future => {
@@ -139,7 +142,7 @@ impl Reader {
                     return Ok(Some(content.map(|content| content.samples).unwrap_or_default()));
                 }
                 Ok(Reply::NotYet) => {
-                    return match ask(cluster, last.holders[0].address, Request::Why { station }).await {
+                    return match ask_why().await {
                         Ok(Reply::Why(Some(why))) => {
                             bail!("station {station} at Unix second {second} waits: {why}")
                         }

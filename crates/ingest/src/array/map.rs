@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kahn_journal::assembler::Rate;
-use kahn_journal::{Block, Plan, Station, blocks};
+use kahn_journal::{Block, Claim, Kept, Plan, Station, blocks};
 use kahn_protocol::control::Listening;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
@@ -170,10 +170,15 @@ impl Bound {
         !self.unlogged().is_empty()
     }
 
-    /// The first position that the disks must keep for it.
+    /// The first offset that the disks must keep for it.
     pub fn kept_from(&self) -> Option<u64> {
-        let unlogged = self.has_unlogged().then_some(self.logged.to);
-        Some(self.binding.origin() + self.needed.into_iter().chain(unlogged).min()?)
+        self.needed.into_iter().chain(self.has_unlogged().then_some(self.logged.to)).min()
+    }
+
+    /// The blocks from there to its end.
+    pub fn kept(&self) -> Option<Range<Block>> {
+        let first = self.binding.rate().block(self.binding.origin() + self.kept_from()?);
+        Some(first..self.binding.blocks(u64::MAX).end)
     }
 }
 
@@ -293,7 +298,7 @@ impl Array {
         for (&station, route) in self.map.iter().flat_map(|map| &map.routes) {
             self.dropped.entry(station).or_default().extend(route.listeners.iter().map(|&it| (it, date)));
         }
-        let oldest = self.keep().min(date.saturating_sub(blocks(DROPPED_FOR)));
+        let oldest = self.kept().first().min(date.saturating_sub(blocks(DROPPED_FOR)));
         self.dropped.retain(|station, dropped| {
             let listens = |it| next.routes.get(station).is_some_and(|route| route.listeners.contains(&it));
             dropped.retain(|&listener, &mut date| date >= oldest && !listens(listener));
@@ -301,10 +306,11 @@ impl Array {
         });
     }
 
-    /// The first block that any job keeps.
-    pub fn keep(&self) -> Block {
-        let first = |job: &Bound| Some(job.binding.rate().block(job.kept_from()?));
-        self.jobs.values().filter_map(first).min().unwrap_or(Block::MAX)
+    fn kept(&self) -> Kept {
+        self.jobs
+            .values()
+            .filter_map(|job| Some(Claim { blocks: job.kept()?, is_expendable: false }))
+            .collect()
     }
 
     pub fn machines(&self) -> usize {
@@ -318,7 +324,7 @@ impl Array {
             listeners: routes.map(|(&station, route)| (station, route.listeners.clone())).collect(),
             dropped: self.dropped.clone(),
             machines: self.map.iter().flat_map(|map| map.machines()).collect(),
-            keep: self.keep(),
+            kept: self.kept(),
         }
     }
 }

@@ -20,7 +20,8 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
-use kahn_journal::{Cluster, Reader, Station};
+use futures_util::{StreamExt, stream};
+use kahn_journal::{Cluster, Reader, Station, find_lost};
 use kahn_store::Store;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -31,6 +32,7 @@ pub use self::map::{AntennaMap, Binding, Route};
 use self::map::{Bound, Change};
 pub use self::proposal::Proposal;
 pub use self::service::{DiskSettings, Service, is_missing_frames};
+use self::survey::CALLS_AT_ONCE;
 pub use self::survey::DiskStatus;
 use crate::Refused;
 use crate::replica::Replica;
@@ -94,6 +96,15 @@ impl Array {
     /// Refuses a binding that the map cannot serve.
     pub async fn check_binding(&self, binding: &Binding) -> Result<()> {
         fits(binding, &*self.map().await?.ok_or(Refused(NO_MAP.into()))?)
+    }
+
+    /// The Unix second from which the workers hold the rest of what a binding reads, if they no longer hold all of it.
+    /// Nothing is known of a station whose holders are not at work.
+    pub async fn overwritten_until(&self, binding: &Binding) -> Option<u64> {
+        let find = |&station: &Station| find_lost(&self.0.links, station, binding.blocks(u64::MAX));
+        let found = stream::iter(binding.stations.values()).map(find).buffer_unordered(CALLS_AT_ONCE);
+        let runs = found.collect::<Vec<_>>().await.into_iter().flatten().flatten();
+        runs.map(|run| run.end.div_ceil(10)).max()
     }
 
     pub(crate) async fn bind(&self, folder: &str, binding: Binding) -> Result<()> {

@@ -77,7 +77,7 @@ impl Array {
             by_station(&holders).into_iter().filter(|(station, _)| map.routes.contains_key(station));
         let oldest = stations.map(|(_, it)| it.oldest.unwrap_or(it.released)).max().filter(|&it| it > 0);
         let jobs = &log.view().state.jobs;
-        let keepers = jobs.iter().filter_map(|(folder, job)| Some((job.kept_from()?, folder)));
+        let keepers = jobs.iter().filter_map(|(folder, job)| Some((job.kept()?.start, folder)));
         Ok(Some(DiskStatus {
             up: holders.len(),
             down: machines.len() - holders.len(),

@@ -23,9 +23,6 @@ const DRAFT_PATIENCE: Duration = Duration::from_millis(900);
 pub const DEAF_AFTER: Duration = Duration::from_secs(3);
 /// Nor for one that hears too little to learn it in this long.
 const LONGEST_DOUBT: Duration = Duration::from_secs(12);
-/// Even a full disk takes this many blocks from those that jobs keep on, so that they can go on and free it.
-/// A checkpoint can be many seconds behind what its job has read, and is not taken often.
-const REACH: u64 = 1200;
 
 impl<W: World> Holder<W> {
     /// Answers a request. The call may be dropped.
@@ -60,8 +57,11 @@ impl<W: World> Holder<W> {
                 Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
-            Request::Why { station } => {
-                let why = self.lock().shelves.get(&station).and_then(|it| it.why.clone());
+            Request::Why { station, block } => {
+                let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {
+                    shelf.awaited = block;
+                    shelf.why.clone()
+                });
                 Reply::Why(why.filter(|(since, _)| since.elapsed() > DOUBT_AFTER).map(|(_, why)| why))
             }
             Request::Epochs { station } => Reply::Epochs(
@@ -133,6 +133,7 @@ impl<W: World> Holder<W> {
         if term.is_some_and(|term| self.is_out(state.shelf(station), term)) {
             return Reply::Fenced;
         }
+        let room = state.room(self.world.capacity());
         let (over, is_starved, shelf) = (over(state), state.is_starved(), state.shelf(station));
         shelf.asked_at = term.map(|_| Instant::now()).or(shelf.asked_at);
         let (digests, lacking) = (shelf.digests(from), shelf.lacking);
@@ -153,6 +154,7 @@ impl<W: World> Holder<W> {
             others: shelf.others(&digests),
             digests,
             lacking,
+            room,
             is_starved,
         })
     }
@@ -211,14 +213,7 @@ impl<W: World> Holder<W> {
         {
             let (capacity, mut state) = (self.world.capacity(), self.lock());
             ensure!(capacity > 0, "its file system is full");
-            let is_needed = |block: Block| match purpose {
-                Purpose::Acknowledge(_) => {
-                    block < state.plan.keep.saturating_add(REACH) && !planted(Bug::Reserve)
-                }
-                Purpose::Tail => true,
-                Purpose::History => false,
-            };
-            if !state.space.has_room(capacity) && new.first().is_some_and(|(block, _)| !is_needed(*block)) {
+            if matches!(purpose, Purpose::History) && !state.space.has_room(capacity) {
                 return Ok(Reply::Full);
             }
             let lacked = Vec::from_iter(new.iter().map(|(block, _)| *block));
@@ -252,7 +247,7 @@ impl<W: World> Holder<W> {
         let look = |state: &mut State| {
             let shelf = state.shelf(station);
             let (released, seal) = (shelf.released_in(epoch), shelf.seal(block, epoch));
-            let is_in = shelf.named_in == Some(epoch) && !shelf.fenced.contains(&epoch);
+            let is_in = shelf.held_in() == Some(epoch);
             match is_final || block < released {
                 true => Some(seal.map(|seal| (seal, released)).ok_or(Reply::Missing)),
                 false if is_in => None,
@@ -307,12 +302,11 @@ impl<W: World> Holder<W> {
                 gap_bytes: gaps.bytes,
             }
         };
-        let is_held = |shelf: &&Shelf| shelf.named_in.is_some_and(|epoch| !shelf.fenced.contains(&epoch));
-        let held = state.shelves.values().filter(|shelf| shelf.over.is_some() || is_held(shelf)).count();
         HolderStatus {
             capacity_bytes: capacity - space::reserve(capacity),
-            kept_bytes: state.space.kept_bytes(capacity, state.plan.keep),
-            bytes_per_second: held as u64 * state.block_bytes() * 1000 / BLOCK_TIME.as_millis() as u64,
+            kept_bytes: state.space.kept_bytes(capacity, &state.plan.kept),
+            bytes_per_second: state.stations_held() * state.block_bytes() * 1000
+                / BLOCK_TIME.as_millis() as u64,
             stations: state.shelves.iter().map(|(&station, shelf)| (station, status(shelf))).collect(),
         }
     }

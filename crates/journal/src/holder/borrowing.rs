@@ -20,7 +20,7 @@ impl<W: World> Holder<W> {
             sleep(LOOK_EVERY).await;
             let machines = {
                 let state = &mut *self.lock();
-                let is_needed = state.plan.keep < Block::MAX
+                let is_needed = state.plan.kept.first() < Block::MAX
                     && !state.shelves.is_empty()
                     && state.shelves.values().all(|shelf| shelf.over.is_none());
                 if !is_needed {

@@ -122,7 +122,7 @@ impl<W: World> Holder<W> {
             self.world.notice(station, Notice::Changed(epoch.into()));
         }
         if history.len() > MOST_EPOCHS {
-            let keep = self.lock().plan.keep;
+            let keep = self.lock().plan.kept.first();
             self.world.amend(station, |history| forget_spent(history, keep)).await?;
         }
         Ok(())

@@ -208,7 +208,7 @@ impl<W: World> Holder<W> {
                 |state: &mut State| (!Arc::ptr_eq(&state.shelf(station).history, &history)).then_some(());
             let await_amendment = async {
                 while self.wait(station, LOOK_AT_HISTORY_EVERY, is_amended).await.is_none() {
-                    let keep = self.lock().plan.keep;
+                    let keep = self.lock().plan.kept.first();
                     // The news of its end may be lost.
                     if next_doubt(&history, keep).is_some() {
                         _ = self.read_history(station).await;
@@ -229,12 +229,15 @@ impl<W: World> Holder<W> {
         let mut copied_from = history.last().map_or(0, |last| last.start);
         loop {
             let (mut block, mut is_whole) = (copied_from, true);
-            while block > self.lock().plan.keep && !planted(Bug::Recopy) {
+            let last_kept = |end| self.lock().plan.kept.last_before(end).filter(|_| !planted(Bug::Recopy));
+            while let Some(kept) = last_kept(block) {
+                // A later job may keep what is passed over.
+                is_whole &= std::mem::replace(&mut block, kept.end) == kept.end;
                 let Some(index) = epoch_of(history, block - 1) else { break };
                 if block <= history[index].first_sealed {
                     block = history[index].start;
                 } else {
-                    let first = history[index].first_sealed.max(self.lock().plan.keep);
+                    let first = history[index].first_sealed.max(kept.start);
                     let blocks = first.clamp(block.saturating_sub(COPIES_AT_ONCE), block - 1)..block;
                     block = blocks.start;
                     let copies =

@@ -30,10 +30,12 @@ use tokio::time::{Instant, timeout_at};
 pub(crate) use self::shelf::Entry;
 pub use self::shelf::Label;
 use self::shelf::Shelf;
+#[cfg(test)]
+pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
 use crate::assembler::Rate;
 use crate::block::FAR;
-use crate::{Block, Content, Epoch, Heard, Member, Notice, Place, Station, World};
+use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};
 
 /// An owner seals at most this many blocks beyond those that it has released.
 const WINDOW: u64 = 8;
@@ -49,8 +51,8 @@ pub struct Plan {
     pub dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
     /// Every machine that may stand in for a holder.
     pub machines: Vec<SocketAddr>,
-    /// Jobs keep the blocks from this one on.
-    pub keep: Block,
+    /// What jobs keep.
+    pub kept: Kept,
 }
 
 struct State {

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures_util::future::{select_ok, try_join_all};
-use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::change::DOUBT_AFTER;
@@ -13,7 +12,7 @@ use super::hearing::{Hearing, Voice};
 use super::{Holder, WINDOW};
 use crate::block::common;
 use crate::epoch::decided_end;
-use crate::message::{Drafts, Purpose, Record, Supply, Term};
+use crate::message::{Drafts, Purpose, Record, Room, Supply, Term};
 use crate::planted::{Bug, planted};
 use crate::world::SILENCE;
 use crate::{BLOCK_TIME, Block, Content, Digest, Epoch, Member, Notice, Reply, Request, Station, World};
@@ -57,6 +56,8 @@ pub enum Round {
     /// The next block waits for a listener that is out of reach, and later ones may have been heard.
     /// That `may_pass` by itself, if the listener turns out to be lost.
     Awaits { listener: SocketAddr, resumes: bool, may_pass: bool },
+    /// The next block waits for room on this holder's disk.
+    Full(SocketAddr),
     /// The next block may still be heard. It `is_sure` that no frames of long ago wait behind that.
     /// If later blocks do, they end at `latest`.
     Open { is_sure: bool, latest: Option<Block> },
@@ -85,7 +86,7 @@ impl<W: World> Owner<'_, W> {
                     owed.is_some_and(|owed| until >= owed)
                 }
                 Round::Open { is_sure, .. } => is_sure && decided_end(&history, released) == released,
-                Round::Silent { .. } | Round::Awaits { .. } => {
+                Round::Silent { .. } | Round::Awaits { .. } | Round::Full(_) => {
                     owed = None;
                     false
                 }
@@ -96,10 +97,15 @@ impl<W: World> Owner<'_, W> {
                 Round::Open { latest, .. } if is_current => self.lap(&mut lap_end, latest, released),
                 _ => {}
             }
-            match round {
+            let why = match round {
                 Round::Sealed { until, took, .. } => {
                     self.judge_speeds(&took, &mut slow_for)?;
                     released = until;
+                    continue;
+                }
+                Round::Open { .. } => {
+                    sleep(BLOCK_TIME).await;
+                    continue;
                 }
                 Round::Silent { .. } => return Err(Ending::Change(None)),
                 Round::Awaits { resumes: true, .. } if since.elapsed() > DOUBT_AFTER => {
@@ -113,15 +119,16 @@ impl<W: World> Owner<'_, W> {
                         true => "it is paused or cut off, so repair it, end it, or run `kahn give-up`",
                         false => "if it is gone for good, run `kahn give-up`",
                     };
-                    let why =
-                        format!("only {listener} may have heard it, and that is out of reach; {advice}");
-                    self.publish(false, Some((since, why.clone())));
-                    self.holder.world.notice(self.station, Notice::Stalled(why));
-                    awaited_since = Some(since);
-                    sleep(SAY_WHY_EVERY).await;
+                    format!("only {listener} may have heard it, and that is out of reach; {advice}")
                 }
-                Round::Open { .. } => sleep(BLOCK_TIME).await,
-            }
+                Round::Full(holder) => format!(
+                    "the disk of {holder} is full of samples that jobs keep; remove a job, or give it a larger --disk-size"
+                ),
+            };
+            self.publish(false, Some((since, why.clone())));
+            self.holder.world.notice(self.station, Notice::Stalled(why));
+            awaited_since = Some(since);
+            sleep(SAY_WHY_EVERY).await;
         }
     }
 
@@ -188,13 +195,36 @@ impl<W: World> Owner<'_, W> {
             return Ok(listener.map_or(Round::Open { is_sure, latest }, awaits));
         }
         let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
-        if silent_until > from + LONGEST_SEALED_SILENCE {
+        let is_long_silence = silent_until > from + LONGEST_SEALED_SILENCE;
+        let full = || hearing.voices[..3].iter().filter(|holder| holder.drafts.room == Room::None);
+        // Even records of gaps would fill such a disk, so a silence is left to grow until an epoch can record it.
+        if let Some(holder) = full().next()
+            && silent_until >= hearing.over()
+            && !(is_long_silence && self.is_awaited(from))
+        {
+            return Ok(Round::Full(holder.address));
+        } else if is_long_silence {
             return Ok(Round::Silent { until: silent_until });
         }
         let decisions = try_join_all((from..until).map(|block| self.decide(block, &hearing))).await?;
-        let Some(decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
+        let Some(mut decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
             return Ok(Round::Open { is_sure: false, latest: None });
         };
+        let has_no_room = |Decision { block, digest, .. }: &Decision| {
+            full().find(|holder| digest.is_some() && holder.drafts.digests.get(block) != digest.as_ref())
+        };
+        // A job frees a disk only by reading on. Waiting for that costs nothing until no listener keeps new samples.
+        let listeners = self.holder.listeners(self.station);
+        let keeps_new = |it: &Voice| listeners.contains(&it.address) && it.drafts.room == Room::Ample;
+        if !hearing.voices.iter().any(keeps_new) && self.is_awaited(from) {
+            for decision in decisions.iter_mut().filter(|it| has_no_room(it).is_some()) {
+                (decision.digest, decision.content) = (None, None);
+            }
+        } else if let Some(holder) = has_no_room(&decisions[0]) {
+            return Ok(Round::Full(holder.address));
+        }
+        let decisions = Vec::from_iter(decisions.into_iter().take_while(|it| has_no_room(it).is_none()));
+        let until = from + decisions.len() as Block;
         let seals = self.epoch.holders.iter().zip(hearing.drafts());
         let seals = Vec::from_iter(seals.map(|(&to, drafts)| self.seal(to, &decisions, drafts)));
         let took = match planted(Bug::AllThree) {
@@ -202,6 +232,11 @@ impl<W: World> Owner<'_, W> {
             false => try_join_all(seals).await?,
         };
         Ok(Round::Sealed { until, present: hearing.present(), latest: hearing.latest(), took })
+    }
+
+    /// Whether a job has read all that lies before a block, and waits.
+    fn is_awaited(&self, block: Block) -> bool {
+        (block..self.until.unwrap_or(Block::MAX)).contains(&self.holder.lock().shelf(self.station).awaited)
     }
 
     async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {
@@ -297,17 +332,11 @@ impl<W: World> Owner<'_, W> {
         };
         let (mut records, mut is_whole) = (Vec::from_iter(decisions.iter().map(record)), false);
         let (station, epoch, released) = (self.station, self.epoch.id, decisions[0].block);
-        let mut backoff = Backoff::default();
         loop {
             let (purpose, asked) = (Purpose::Acknowledge(holder.process), Instant::now());
             let request = Request::Seal { station, epoch, released, records: records.clone(), purpose };
             match self.ask(holder.address, request).await? {
                 Reply::Done => return Ok(asked.elapsed()),
-                Reply::Full => {
-                    let why = format!("the disk of {} is full", holder.address);
-                    self.holder.world.notice(station, Notice::Stalled(why));
-                    sleep(backoff.pause()).await;
-                }
                 // It heard other frames for the same time, or its draft is damaged.
                 Reply::Missing if !is_whole => {
                     records = try_join_all(decisions.iter().map(|decision| self.whole(decision))).await?;

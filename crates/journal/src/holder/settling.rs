@@ -31,7 +31,9 @@ impl<W: World> Holder<W> {
     pub(super) async fn settle(&self, station: Station, history: &[Epoch]) {
         loop {
             for (index, epoch) in history.iter().enumerate() {
-                if epoch.doubt.is_some() && epoch.first_sealed > self.lock().plan.keep {
+                let is_kept =
+                    || self.lock().plan.kept.within(epoch.start..epoch.first_sealed).next().is_some();
+                if epoch.doubt.is_some() && is_kept() {
                     // Readers say what a stretch waits for.
                     _ = self.settle_some(station, history, index).await;
                 }

@@ -102,6 +102,8 @@ pub struct Shelf {
     pub laps: (u64, Block),
     /// Since when it has been waiting as the owner, and for what.
     pub why: Option<(Instant, String)>,
+    /// The last block that a reader has waited for in vain.
+    pub awaited: Block,
     /// The end of the census in which other machines were last asked for its epochs.
     pub surveyed_at: Option<Instant>,
     /// The last epoch in whose name it was asked something.
@@ -296,6 +298,11 @@ impl Shelf {
     fn has_written(&self, block: Block, checksum: Option<u32>) -> bool {
         checksum
             .is_none_or(|checksum| self.versions.get(&(block, checksum)).is_some_and(|it| it.place.is_some()))
+    }
+
+    /// The epoch in which this process holds the station now.
+    pub fn held_in(&self) -> Option<u64> {
+        self.named_in.filter(|epoch| !self.fenced.contains(epoch))
     }
 
     pub fn released_in(&self, epoch: u64) -> Block {

@@ -1,6 +1,7 @@
 //! Writing to the disk in batches, and freeing it.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -10,8 +11,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::shelf::Entry;
 use super::{Holder, Label, State, WINDOW};
+use crate::message::Room;
 use crate::planted::{Bug, planted};
-use crate::{Block, Digest, Notice, Place, Station, World};
+use crate::{Block, Claim, Digest, Kept, Notice, Place, Station, World};
 
 /// Room is made this often while nothing is written.
 const IDLE_WAIT: Duration = Duration::from_millis(600);
@@ -20,17 +22,25 @@ const SEALS_WAIT: Duration = Duration::from_millis(15);
 /// A disk that failed is offered to no new epoch for this long.
 const UNFIT_FOR: Duration = Duration::from_secs(10);
 /// About what an entry takes beyond its bytes.
-const ENTRY_BYTES: u64 = 64;
+pub const ENTRY_BYTES: u64 = 64;
 /// About what an entry takes in memory.
 const INDEX_BYTES: u64 = 72;
-/// Enough for the reach of ten antennas.
+/// Two minutes of ten antennas.
 const MOST_RESERVED_BYTES: u64 = 6 << 30;
 
-#[derive(Default)]
 struct Segment {
     bytes: u64,
     entries: u64,
+    oldest: Block,
     newest: Block,
+}
+
+/// The least worthy segment is freed first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Worth {
+    Spent,
+    Expendable,
+    Kept,
 }
 
 /// What is on the disk, and on its way there.
@@ -68,7 +78,7 @@ impl Space {
         self.queue.push((label, bytes));
     }
 
-    /// Whether there is room without the reserve, which is kept for the blocks that a job needs next.
+    /// Whether there is room without the reserve, which takes only what other holders have drafted.
     pub fn has_room(&self, capacity: u64) -> bool {
         self.free_bytes(capacity) > reserve(capacity)
     }
@@ -77,8 +87,8 @@ impl Space {
         capacity > 0 && self.failed_at.is_none_or(|at| at.elapsed() > UNFIT_FOR)
     }
 
-    pub fn kept_bytes(&self, capacity: u64, keep: Block) -> u64 {
-        let kept = || self.segments.values().filter(|segment| segment.is_kept(keep));
+    pub fn kept_bytes(&self, capacity: u64, kept: &Kept) -> u64 {
+        let kept = || self.segments.values().filter(|segment| segment.worth(kept) == Worth::Kept);
         self.share(
             capacity,
             kept().map(|segment| segment.bytes).sum(),
@@ -88,9 +98,16 @@ impl Space {
 }
 
 impl Segment {
-    /// A change of epoch looks for its tail in the records of the window before what is kept, too.
-    fn is_kept(&self, keep: Block) -> bool {
-        self.newest + WINDOW >= keep && !planted(Bug::NoOverwrite)
+    /// The blocks that need it. A change of epoch looks for its tail in the records of the window before them, and
+    /// those of the window after them tell of their release.
+    fn reach(&self) -> Range<Block> {
+        self.oldest.saturating_sub(WINDOW)..self.newest + WINDOW + 1
+    }
+
+    fn worth(&self, kept: &Kept) -> Worth {
+        let claims = kept.within(self.reach()).filter(|_| !planted(Bug::NoOverwrite));
+        let worth = |claim: &Claim| if claim.is_expendable { Worth::Expendable } else { Worth::Kept };
+        claims.map(worth).max().unwrap_or(Worth::Spent)
     }
 }
 
@@ -99,6 +116,32 @@ pub fn reserve(capacity: u64) -> u64 {
 }
 
 impl State {
+    /// What it tells owners. It never refuses what they then seal, so it leaves room for a round and a tail of each.
+    pub fn room(&self, capacity: u64) -> Room {
+        let under_way = 2 * WINDOW * self.stations_held() * (self.block_bytes() + 2 * ENTRY_BYTES);
+        if self.space.has_room(capacity) {
+            Room::Ample
+        } else if self.space.free_bytes(capacity) > under_way && !planted(Bug::Reserve) {
+            Room::Reserve
+        } else {
+            Room::None
+        }
+    }
+
+    pub fn stations_held(&self) -> u64 {
+        self.shelves.values().filter(|shelf| shelf.over.is_some() || shelf.held_in().is_some()).count() as u64
+    }
+
+    /// The oldest of the least worthy segments. Those that owners are at work in stay, whether or not a job reads them.
+    fn next_to_free(&self) -> Option<u32> {
+        let next_blocks = self.shelves.values().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
+        let next_blocks = Vec::from_iter(next_blocks);
+        let is_past = |segment: &Segment| !next_blocks.iter().any(|block| segment.reach().contains(block));
+        let past = self.space.segments.iter().filter(|(_, segment)| is_past(segment));
+        let (worth, number) = past.map(|(&number, it)| (it.worth(&self.plan.kept), number)).min()?;
+        (worth < Worth::Kept).then_some(number)
+    }
+
     /// Spares the disk a draft that was repaired before its turn came. The `repaired` version has all of its frames.
     pub fn drop_unwritten(&mut self, station: Station, block: Block, draft: u32, repaired: &Digest) {
         let names_it = |(label, _): &&(Label, Bytes)| {
@@ -122,9 +165,11 @@ impl State {
     }
 
     pub fn add_written(&mut self, label: Label, place: Place) {
-        let (segment, bytes) =
-            (self.space.segments.entry(place.segment).or_default(), ENTRY_BYTES + u64::from(place.length));
-        (segment.bytes, segment.newest) = (segment.bytes + bytes, segment.newest.max(label.block));
+        let empty = Segment { bytes: 0, entries: 0, oldest: label.block, newest: label.block };
+        let segment = self.space.segments.entry(place.segment).or_insert(empty);
+        let bytes = ENTRY_BYTES + u64::from(place.length);
+        (segment.oldest, segment.newest) = (segment.oldest.min(label.block), segment.newest.max(label.block));
+        segment.bytes += bytes;
         segment.entries += 1;
         self.space.entries += 1;
         self.space.written_bytes += bytes;
@@ -189,10 +234,11 @@ impl<W: World> Holder<W> {
         let capacity = self.world.capacity();
         loop {
             let number = {
-                let State { space, shelves, plan, .. } = &mut *self.lock();
-                let is_short = space.free_bytes(capacity) <= 2 * reserve(capacity);
-                let mut spent = space.segments.extract_if(.., |_, segment| !segment.is_kept(plan.keep));
-                let Some((number, segment)) = is_short.then(|| spent.next()).flatten() else { return };
+                let state = &mut *self.lock();
+                let is_short = state.space.free_bytes(capacity) <= 2 * reserve(capacity);
+                let Some(number) = is_short.then(|| state.next_to_free()).flatten() else { return };
+                let State { space, shelves, .. } = state;
+                let segment = space.segments.remove(&number).expect("it was just found");
                 space.written_bytes -= segment.bytes;
                 space.entries -= segment.entries;
                 shelves.values_mut().for_each(|shelf| shelf.free(number, segment.newest));

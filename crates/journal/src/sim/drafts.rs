@@ -1,6 +1,6 @@
 //! Which frames the machines had when a block was decided. Only a frame that was lost before that may be a gap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -58,6 +58,8 @@ pub struct Decisions {
     sealed: BTreeMap<(Station, Block, u64), Instant>,
     /// When the log made gaps of blocks, in order.
     skipped: Vec<(Station, Range<Block>, Instant)>,
+    /// See [`State::note_lack_of_room`].
+    pub without_room: BTreeSet<(Station, Block)>,
 }
 
 impl Decisions {
@@ -77,7 +79,7 @@ impl Decisions {
 
 impl State {
     pub fn decided_at(&self, station: Station, block: Block) -> Option<Instant> {
-        let (history, Decisions { sealed, skipped }) = (&self.logs[&station], &self.decisions);
+        let (history, Decisions { sealed, skipped, .. }) = (&self.logs[&station], &self.decisions);
         match &history[epoch_of(history, block)?] {
             epoch if block >= epoch.first_sealed => sealed.get(&(station, block, epoch.id)).copied(),
             _ => skipped.iter().find(|it| it.0 == station && it.1.contains(&block)).map(|it| it.2),

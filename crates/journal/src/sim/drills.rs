@@ -1,5 +1,7 @@
 //! Set faults, among listeners that miss nothing unless they are told to. No frame is excused here.
 
+mod full_disks;
+
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -23,6 +25,10 @@ struct Drill {
 impl Drill {
     /// Every antenna sends to the `listeners`. The job keeps all of the night.
     fn new(seed: u64, count: usize, listeners: &[usize]) -> Self {
+        Self::start_job(seed, count, listeners, false)
+    }
+
+    fn start_job(seed: u64, count: usize, listeners: &[usize], trims: bool) -> Self {
         let (sim, dusk) = set_up(&mut Rng::with_seed(seed), count, false);
         (0..count).for_each(|machine| sim.stop(machine));
         {
@@ -32,7 +38,7 @@ impl Drill {
             (state.has_odd_frames, state.silence) = (false, 0..0);
         }
         (0..count).for_each(|machine| sim.start(machine));
-        Self { job: Job::start(&sim, dusk, false), sim, dusk }
+        Self { job: Job::start(&sim, dusk, trims), sim, dusk }
     }
 
     async fn at(&self, second: u64) {
@@ -664,19 +670,6 @@ async fn changes_of_holders_back_off() {
     let epochs = drill.sim.lock().logs[&0].len();
     assert!(epochs < 70, "{epochs} in a minute");
     drill.assert_whole(0..64).await;
-}
-
-/// A known issue: a full disk takes what a job needs next, so that the job can free it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has passed its size")]
-async fn a_small_disk_keeps_to_its_size() {
-    let drill = Drill::new(1, 3, &[0, 1, 2]);
-    drill.stop(&[2]);
-    drill.sim.lock().machines[2].capacity = 60_000;
-    drill.start(&[2]);
-    drill.at(100).await;
-    let bytes: usize = drill.sim.lock().machines[2].disk.values().map(|it| it.bytes.len()).sum();
-    assert!(bytes <= 60_000, "it has passed its size");
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,17 +1,51 @@
 //! The faults after which the docs allow a gap or a wait. They are judged by what befell the machines.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::world::{State, machine_at};
 use crate::epoch::epoch_of;
-use crate::{Block, Epoch, Member, Station};
+use crate::{Block, Epoch, Member, Request, Station};
 
 /// A listener is waited for until it has shown no life for 4 s. Its signs are up to half a second apart.
 const LOST_BLOCKS: u64 = 35;
+/// A disk with less room takes no samples: two windows of both stations, and what waits to be written.
+const BRIM: i64 = 7000;
+/// An owner decides by answers that are at most this old.
+const ROUND_TIME: Duration = Duration::from_secs(6);
 
 impl State {
+    /// The least room that a machine's disk had in the time before a moment.
+    fn room(&self, machine: usize, time: Duration, at: Instant) -> i64 {
+        let rooms = &self.machines[machine].rooms;
+        let rooms = rooms.range(at - time..=at).chain(rooms.range(..at - time).next_back());
+        rooms.map(|(_, &room)| room).min().unwrap_or(i64::MAX)
+    }
+
+    /// Whether the disk of one of a station's holders is full to the brim.
+    pub fn lacks_room(&self, station: Station) -> bool {
+        let mut holders =
+            self.logs.get(&station).into_iter().flat_map(|it| it.last()).flat_map(Epoch::addresses);
+        holders.any(|it| self.room(machine_at(it), Duration::ZERO, Instant::now()) < BRIM)
+    }
+
+    /// Notes the blocks that are sealed while that is so, and all of them that listen have only their reserves left.
+    pub fn note_lack_of_room(&mut self, request: &Request) {
+        let Request::Seal { station, epoch, records, .. } = request else { return };
+        let mut epochs = self.logs[station].iter().rev();
+        let epoch = epochs.clone().find(|it| it.id == *epoch).or(epochs.next()).unwrap();
+        let (holders, room) =
+            (epoch.addresses().map(machine_at), |it| self.room(it, ROUND_TIME, Instant::now()));
+        let mut listeners = holders.into_iter().filter(|it| self.listeners[station].contains(it));
+        if holders.into_iter().any(|it| room(it) < BRIM)
+            && listeners.all(|it| room(it) < self.machines[it].capacity as i64 / 4 + BRIM)
+        {
+            self.decisions.without_room.extend(records.iter().map(|it| (*station, it.block)));
+        }
+    }
+
     /// Whether a machine showed no life for [`LOST_BLOCKS`] on end, in a spell that touches these blocks.
     pub fn was_lost(&self, machine: usize, blocks: Range<Block>) -> bool {
         let lifeless = &self.machines[machine].lifeless;

@@ -15,11 +15,10 @@ use crate::{
     BLOCK_TIME, Block, Cluster, Reader, Reply, Request, Station, find_lost, give_up_absent, give_up_lost,
 };
 
-/// A checkpoint is this many blocks behind what has been read, as one with older snapshots is.
-const CHECKPOINT_LAG: u64 = 150;
-
 /// After a repair, the job has this long to read all that was heard by then.
 const CATCH_UP: Duration = Duration::from_secs(15);
+/// A disk that is too small for the job holds it up until the listeners' have filled too, which takes less than this.
+const FILLING: Duration = Duration::from_secs(300);
 
 /// A promise that was broken, at a station and a block since dusk.
 #[derive(Clone, Debug, PartialEq)]
@@ -38,6 +37,8 @@ pub enum Broken {
     Unlisted(usize, usize),
     /// It is not released, though the faults have stopped.
     Stuck(usize, usize),
+    /// The disk of this machine, which is no station, took so many blocks beyond its size.
+    Oversize(usize, usize),
 }
 
 impl Broken {
@@ -49,6 +50,7 @@ impl Broken {
         | TooFewCopies(station, index)
         | FalseGap(station, index)
         | Unlisted(station, index)
+        | Oversize(station, index)
         | Stuck(station, index)) = *self;
         (station as Station, FIRST_BLOCK + index as Block)
     }
@@ -105,7 +107,8 @@ impl Job {
                     state.marks = read;
                 }
                 if self.trims {
-                    state.keep = state.keep.max(state.marks.into_iter().min().unwrap() - CHECKPOINT_LAG);
+                    state.keep =
+                        state.keep.max(state.marks.into_iter().min().unwrap() - state.checkpoint_lag);
                 }
                 let lives = state.machines.iter().flat_map(|machine| &machine.life);
                 (state.plan(), Vec::from_iter(lives.map(|life| life.holder.clone())))
@@ -132,8 +135,12 @@ impl Job {
         if silence.contains(&(FIRST_BLOCK + present as Block)) {
             deadline = deadline.max(self.dusk + BLOCK_TIME * (silence.end + 20 - FIRST_BLOCK) as u32);
         }
+        let latest = deadline + FILLING;
         for station in 0..STATIONS {
             while self.seen().blocks[station].len() < present {
+                if self.sim.lock().lacks_room(station as Station) {
+                    deadline = deadline.max(latest.min(Instant::now() + CATCH_UP));
+                }
                 if Instant::now() > deadline {
                     return Err(Broken::Stuck(station, self.seen().blocks[station].len()));
                 }
@@ -303,6 +310,15 @@ impl Job {
         Ok(())
     }
 
+    /// A record is larger than a block here, so records alone can use up the room that is left for both stations' tails.
+    pub fn check_sizes(&self) -> Result<(), Broken> {
+        let state = self.sim.lock();
+        let mut excesses = state.machines.iter().map(|machine| machine.excess.1 as usize).enumerate();
+        excesses
+            .find(|&(_, blocks)| blocks > 8 * STATIONS)
+            .map_or(Ok(()), |(it, blocks)| Err(Broken::Oversize(it, blocks)))
+    }
+
     pub fn check_gaps(&self) -> Result<(), Broken> {
         let (state, seen) = (self.sim.lock(), self.seen());
         for (station, blocks) in seen.blocks.iter().enumerate() {
@@ -329,7 +345,9 @@ impl Job {
                             it.is_a_holders(&state.logs[&key], block) || !is_done_without(it.machine)
                         });
                     match samples.get(at as usize..at as usize + 8).unwrap_or(&[0; 8]) {
-                        [0, 0, 0, 0, 0, 0, 0, 0] if was_drafted => {
+                        [0, 0, 0, 0, 0, 0, 0, 0]
+                            if was_drafted && !state.decisions.without_room.contains(&(key, block)) =>
+                        {
                             return Err(Broken::FalseGap(station, index));
                         }
                         read if read == [0; 8]

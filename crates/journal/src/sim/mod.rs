@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use self::drafts::Drafted;
 use self::job::{Broken, Job};
-use self::world::{Machine, Sim, State, address};
+use self::world::{LARGE_DISK, Machine, Sim, State, address};
 use crate::assembler::{Frame, Moment, Rate};
 use crate::planted::{Bug, PLANTED};
 use crate::{Block, Heard, Station};
@@ -124,7 +124,7 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
 fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instant) {
     let machine = |index| Machine {
         disk_id: index as u64,
-        capacity: if has_small_disks { random.u64(60_000..200_000) } else { u64::MAX / 2 },
+        capacity: if has_small_disks { random.u64(60_000..200_000) } else { LARGE_DISK },
         sync_time: milliseconds(5),
         // A fast clock gives frames up early.
         lateness: milliseconds(if random.u8(..5) == 0 { 0 } else { 300 }),
@@ -156,6 +156,8 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         allowance: 0,
         marks: [FIRST_BLOCK; STATIONS],
         keep: FIRST_BLOCK,
+        claims: Vec::new(),
+        checkpoint_lag: 150,
         dusk,
         read: [FIRST_BLOCK; STATIONS],
         drafted,
@@ -206,6 +208,7 @@ async fn night(seed: u64) -> Result<u32, Broken> {
             job.replay().await?;
             job.compare_listed_gaps().await?;
         }
+        job.check_sizes()?;
         job.check_gaps()
     };
     let outcome = outcome.await.and_then(|()| job.digest());

@@ -15,15 +15,17 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::drafts::{Decisions, Drafted};
 use super::{FIRST_BLOCK, RATE, STATIONS, milliseconds};
 use crate::block::blocks;
+use crate::holder::ENTRY_BYTES;
 use crate::message::Purpose;
 use crate::planted::{Bug, PLANTED, planted};
 use crate::{
-    Block, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Station,
-    World,
+    Block, Claim, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request,
+    Station, World,
 };
 
 /// Where the job runs and the log is. No fault strikes it.
 pub const APART: usize = 9;
+pub const LARGE_DISK: u64 = u64::MAX / 2;
 const BATCHES_PER_SEGMENT: u32 = 16;
 
 #[derive(Clone)]
@@ -49,6 +51,10 @@ pub struct Machine {
     pub disk_id: u64,
     pub batches: u32,
     pub capacity: u64,
+    /// If its disk is small: how much room that had left after each write. It is negative if it had passed its size.
+    pub rooms: BTreeMap<Instant, i64>,
+    /// The versions of blocks that it has taken since its room was last above zero, and the most that those have been.
+    pub excess: (u64, u64),
     /// While it is down, calls get no answer, and not even a refusal.
     pub is_silent: bool,
     pub sync_time: Duration,
@@ -68,6 +74,17 @@ pub struct Machine {
     pub signs: u64,
     /// The blocks in whose time it was down, or cut off from the log.
     pub lifeless: BTreeSet<Block>,
+}
+
+impl Machine {
+    fn note_room(&mut self, versions: usize) {
+        if self.capacity < LARGE_DISK {
+            let used: u64 = self.disk.values().map(|it| it.bytes.len() as u64 + ENTRY_BYTES).sum();
+            self.rooms.insert(Instant::now(), self.capacity as i64 - used as i64);
+            let excess = if used > self.capacity { self.excess.0 + versions as u64 } else { 0 };
+            self.excess = (excess, excess.max(self.excess.1));
+        }
+    }
 }
 
 /// May strike a machine, at these odds, at a moment at which a fault does the most harm.
@@ -98,6 +115,10 @@ pub struct State {
     pub allowance: usize,
     pub marks: [Block; STATIONS],
     pub keep: Block,
+    /// What other jobs keep.
+    pub claims: Vec<Claim>,
+    /// The job's checkpoint is this many blocks behind what it has read, as one with older snapshots is.
+    pub checkpoint_lag: u64,
     pub dusk: Instant,
     /// How far the job has read.
     pub read: [Block; STATIONS],
@@ -170,7 +191,12 @@ impl State {
             listeners,
             dropped: self.dropped.clone(),
             machines: (0..self.machines.len()).map(address).collect(),
-            keep: self.keep,
+            kept: self
+                .claims
+                .iter()
+                .cloned()
+                .chain([Claim { blocks: self.keep..Block::MAX, is_expendable: false }])
+                .collect(),
         }
     }
 }
@@ -244,6 +270,7 @@ impl Sim {
 
     async fn deliver(self, from: usize, to: usize, request: Request) -> Result<Reply> {
         self.lock().decisions.note_request(&request);
+        self.lock().note_lack_of_room(&request);
         self.travel(from, to).await;
         // A change that is held up here loses its race, and its copies land among the winner's blocks.
         if matches!(request, Request::Seal { purpose: Purpose::Tail, .. }) && self.lock().trigger.is_some() {
@@ -383,7 +410,10 @@ impl World for Node {
                 machine.disk.insert((segment, offset), Stored { label, place, bytes, synced_at });
                 place
             };
-            (done_at, (0..).zip(entries).map(store).collect())
+            let versions = entries.iter().filter(|(_, bytes)| !bytes.is_empty()).count();
+            let places = (0..).zip(entries).map(store).collect();
+            machine.note_room(versions);
+            (done_at, places)
         };
         sleep_until(done_at).await;
         self.sim.lock().machines[self.index].synced_from = Some(began);

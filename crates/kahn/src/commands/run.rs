@@ -47,11 +47,21 @@ impl Switches {
         };
         let journal = Journal::new(client.store().clone());
         sources.check(&journal).await?;
+        let is_new = !client.ledger().jobs.contains_key(&network.name);
+        if is_new {
+            sources.check_start(&journal).await?;
+        }
         let job = self.submit(client, (network, graph), registry, workers).await?;
         if !job.state.has_stopped() {
             sources.bind(&journal, &job.submission.folder).await?;
         }
-        Ok(job)
+        // Nothing has kept its first samples until now.
+        if is_new && let Err(refusal) = sources.check_start(&journal).await {
+            client.cancel(&network.name).await?;
+            client.remove(&network.name).await?;
+            return Err(refusal);
+        }
+        client.job(&network.name)
     }
 
     pub async fn submit<'a>(

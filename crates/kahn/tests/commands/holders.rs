@@ -335,6 +335,33 @@ fn a_full_disk_makes_a_gap_and_keeps_what_a_job_needs() {
 }
 
 #[test]
+fn a_side_job_keeps_only_its_own_second_and_one_that_comes_too_late_is_refused() {
+    let night = Night::new(3, 3, "--disk-size 12MB");
+    let (start, antennas) = (unix_second(), night.send(20, ""));
+    let ask_for = |name: &str, second: u64, code| {
+        let antenna =
+            format!("{{ station = 0, sample_rate = {RATE}, start = {}, samples = {RATE} }}", start + second);
+        night.scene.write_network(&format!(
+            "name = '{name}'\nlockstep = true\nchannels = [{{ from = 'in', to = 'out_0' }}]\n\
+             processes = {{ in = {{ kind = 'live', size = 1000, antenna = {antenna} }}, out_0 = {{ kind = 'sink' }} }}"
+        ));
+        night
+            .scene
+            .expect(code, &format!("submit network.toml --workers {}", if name == "stuck" { 9 } else { 1 }))
+    };
+    night.submit("night", start, None);
+    ask_for("stuck", 2, 0);
+    night.await_second("night", 19);
+    ask_for("late", 8, 2).complains_of(&["no longer hold", "or later"]);
+    night.scene.expect(2, "status late");
+    ask_for("kept", 2, 0);
+    night.scene.expect(0, "wait kept");
+    night.assert_whole("night", antennas, start);
+    let [all, kept] = ["night", "kept"].map(|job| night.scene.expect(0, &format!("cat {job} out_0")).out);
+    assert!(kept == all[2 * SECOND..3 * SECOND]);
+}
+
+#[test]
 fn disks_keep_their_samples_while_the_log_is_too_old_a_backup() {
     let (mut night, start) = (Night::new(3, 3, ""), unix_second());
     let store = night.scene.path("kahn-store");

@@ -70,6 +70,19 @@ impl Sources {
         })
     }
 
+    /// Refuses sources whose samples are gone. Their job would wait for good, and keep the later ones.
+    pub async fn check_start(&self, journal: &Journal) -> Result<()> {
+        let Some(start) = self.antenna.start else { return Ok(()) };
+        let Some(from) = journal.array().overwritten_until(&self.binding(start)).await else { return Ok(()) };
+        let held_from = journal.array().disk_status().await?.and_then(|disks| disks.held_from);
+        let from = held_from.unwrap_or(from).max(from);
+        Err(bad_input(format!(
+            "the workers no longer hold all of the samples from {}. Start at {} (Unix second {from}) or later",
+            local_time(start as f64),
+            local_time(from as f64)
+        )))
+    }
+
     /// A job that is bound already keeps its start.
     pub async fn bind(&self, journal: &Journal, folder: &str) -> Result<Arc<Binding>> {
         if let Some(binding) = journal.array().binding(folder).await? {
@@ -79,12 +92,6 @@ impl Sources {
         let binding = self.binding((now + LEAD + LEAD_FOR_SOURCE * self.stations.len() as u32).as_secs());
         journal.bind(folder, binding.clone()).await.map_err(blame)?;
         note(format!("the antennas are read from {}", local_time(binding.start as f64)));
-        if binding.start <= now.as_secs() {
-            let held_from = journal.array().disk_status().await?.and_then(|disks| disks.held_from);
-            if let Some(from) = held_from.filter(|&from| from > binding.start) {
-                note(format!("the workers hold all of them only from {}", local_time(from as f64)));
-            }
-        }
         Ok(binding.into())
     }
 }

@@ -1,0 +1,123 @@
+//! Disks that fill with what jobs keep.
+
+use super::*;
+use crate::Claim;
+use crate::sim::world::LARGE_DISK;
+
+/// What a second of both antennas takes of a disk.
+const SECOND: u64 = 3360;
+
+impl Drill {
+    /// The job's checkpoint is `lag` seconds behind what it has read. With none, it keeps all of the night.
+    fn with_disks(capacities: [u64; 3], lag: Option<u64>) -> Self {
+        let drill = Self::start_job(1, 3, &[0, 1, 2], lag.is_some());
+        drill.stop(&[0, 1, 2]);
+        {
+            let state = &mut *drill.sim.lock();
+            state.machines.iter_mut().zip(capacities).for_each(|(it, capacity)| it.capacity = capacity);
+            state.checkpoint_lag = 10 * lag.unwrap_or(0);
+        }
+        drill.start(&[0, 1, 2]);
+        drill
+    }
+
+    fn assert_within_sizes(&self) {
+        let state = self.sim.lock();
+        assert!(
+            state.machines.iter().flat_map(|it| it.rooms.values()).min() >= Some(&0),
+            "it has passed its size"
+        );
+    }
+
+    fn claim(&self, from: u64, to: u64, is_expendable: bool) {
+        let blocks = FIRST_BLOCK + 10 * from..FIRST_BLOCK + 10 * to;
+        self.sim.lock().claims.push(Claim { blocks, is_expendable });
+    }
+
+    async fn holds(&self, second: u64) -> bool {
+        let read = Reader::new(0, None).read(&Node::apart(&self.sim), FIRST_BLOCK + 10 * second).await;
+        read.is_ok_and(|samples| samples.is_some_and(|samples| !samples.is_empty()))
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_disk_keeps_to_its_size() {
+    let drill = Drill::with_disks([LARGE_DISK, LARGE_DISK, 60_000], None);
+    drill.at(100).await;
+    drill.assert_within_sizes();
+    assert!(drill.sim.lock().stalls.iter().any(|why| why.contains("10.0.0.2:1 is full")));
+
+    // The others have kept all meanwhile.
+    drill.stop(&[2]);
+    drill.sim.lock().machines[2].capacity = LARGE_DISK;
+    drill.start(&[2]);
+    drill.at(130).await;
+    drill.assert_whole(0..130).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_of_gaps_do_not_take_a_disk_past_its_size() {
+    let drill = Drill::with_disks([20 * SECOND; 3], None);
+    drill.at(600).await;
+    drill.assert_within_sizes();
+    assert!(drill.job.lag() < Duration::from_secs(15));
+    assert_eq!(drill.job.flaws(0, 0..14), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_too_small_for_a_jobs_checkpoints_cost_gaps_and_not_the_night() {
+    for seconds in [[90, 100, 110], [90, 250, 250], [175, 180, 190]] {
+        let drill = Drill::with_disks(seconds.map(|it| it * SECOND), Some(140));
+        drill.at(1500).await;
+        drill.job.check_sizes().unwrap();
+        drill.job.check_gaps().unwrap();
+        let whole = (600..1200).filter(|&second| drill.job.flaws(0, second..second + 1) == 0).count();
+        assert!(whole > 60, "{whole} s of 600 with disks of {seconds:?} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_keeps_nothing_beyond_its_end() {
+    let drill = Drill::with_disks([60 * SECOND; 3], Some(5));
+    drill.claim(3, 4, false);
+    drill.at(200).await;
+    drill.stop(&[0, 1]);
+    drill.wipe(&[0, 1]);
+    drill.start(&[0, 1]);
+    drill.at(220).await;
+    drill.stop(&[2]);
+    drill.wipe(&[2]);
+    drill.start(&[2]);
+    drill.at(240).await;
+    drill.assert_whole(0..240).await;
+    assert!(drill.holds(3).await && !drill.holds(100).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn expendable_samples_go_after_spent_ones_and_before_any_other() {
+    let drill = Drill::with_disks([60 * SECOND; 3], Some(5));
+    drill.claim(3, 4, true);
+    drill.at(100).await;
+    assert!(drill.holds(3).await);
+    drill.claim(100, 9999, true);
+    drill.at(300).await;
+    drill.assert_whole(0..300).await;
+    assert!(!drill.holds(100).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_the_present_holders_have_overwritten_can_be_given_up() {
+    let drill = Drill::with_disks([60 * SECOND; 3], Some(5));
+    drill.at(100).await;
+    let (node, blocks) = (Node::apart(&drill.sim), FIRST_BLOCK + 100..FIRST_BLOCK + 200);
+    let lost = crate::find_lost(&node, 0, blocks.clone()).await.unwrap();
+    assert_eq!(lost, std::slice::from_ref(&blocks));
+    assert_eq!(crate::find_lost(&node, 0, FIRST_BLOCK + 900..Block::MAX).await.unwrap(), []);
+    crate::give_up_lost(&node, 0, &lost).await.unwrap();
+    assert!(Reader::new(0, None).read(&node, blocks.start).await.unwrap().unwrap().is_empty());
+    drill.at(110).await;
+    drill.stop(&[0]);
+    drill.start(&[0]);
+    drill.at(120).await;
+    drill.assert_whole(0..120).await;
+}
