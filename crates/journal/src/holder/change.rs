@@ -79,7 +79,7 @@ impl<W: World> Holder<W> {
             gives_up: false,
         };
         let mut next = [&history[..], &[blank]].concat();
-        let mut hearing = self.hear_next(station, &next).await?;
+        let mut hearing = self.hear_next(station, &next, end.as_ref()).await?;
         let overshoot = hearing.overshoot(&history, start).filter(|_| matches!(end, Some(End::Proved(_))));
         let dropped = hearing.false_future(&history, date).or(overshoot);
         if let Some(index) = dropped {
@@ -87,7 +87,7 @@ impl<W: World> Holder<W> {
             next.drain(index..history.len());
             (next[index].start, next[index].first_sealed) = (start, start);
             next[index].gives_up = dropped == overshoot && history[index..].iter().any(|it| it.gives_up);
-            hearing = self.hear_next(station, &next).await?;
+            hearing = self.hear_next(station, &next, end.as_ref()).await?;
         }
         let over_at = match end {
             Some(End::Unknown { over_at, .. }) if dropped.is_none() => Some(over_at),
@@ -188,7 +188,7 @@ impl<W: World> Holder<W> {
     }
 
     /// What all have heard from the start of the last of these epochs.
-    async fn hear_next(&self, station: Station, history: &[Epoch]) -> Result<Hearing> {
+    async fn hear_next(&self, station: Station, history: &[Epoch], end: Option<&End>) -> Result<Hearing> {
         let Epoch { holders, start: from, .. } = history[history.len() - 1];
         let voice = async |Member { address, .. }| match self
             .ask(address, Request::Drafts { station, term: None, from, until: from })
@@ -198,6 +198,10 @@ impl<W: World> Holder<W> {
             _ => bail!("{address} doesn't say what it has heard"),
         };
         let mut hearing = Hearing::new(from, try_join_all(holders.map(voice)).await?);
+        if let Some(End::Proved(tail)) = end {
+            // They have just answered, though a call to their last life may have run out since.
+            self.lock().silent.retain(|address, _| tail.fenced.iter().all(|it| it.address != *address));
+        }
         self.hear_all(station, history, &mut hearing).await;
         Ok(hearing)
     }
