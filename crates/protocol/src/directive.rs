@@ -141,6 +141,8 @@ pub enum Notice {
 /// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Permit {
+    /// Tokens fill a stated capacity meanwhile.
+    pub is_pressing: bool,
     /// The shard's thread.
     pub thread: u32,
     /// When it asked, by its worker's clock.

@@ -45,8 +45,6 @@ pub struct QueueView<'a> {
     pub queue: &'a Queue,
     /// This end's share of the capacity.
     pub share: u64,
-    /// The part of that which is its reader's intake, beside a stated capacity.
-    pub intake: u64,
     /// Its loan of the worker's disk.
     pub loan: u64,
     /// While it spills: the weight for which it has memory besides its share.
@@ -89,7 +87,6 @@ impl Shard {
             reader: end.reader.map(|process| self.processes[process].id),
             queue,
             share: end.share,
-            intake: self.capacity.intake(index),
             loan: self.spills.loan(index).map_or(0, |loan| loan.bytes()),
             pinned: self.capacity.pinned(index),
             awaits_disk: self.spills.is_busy(index),

@@ -296,6 +296,9 @@ impl Shard {
 
     /// Issues credit, and lets go of the messages that cannot wait until this time.
     fn flush(&mut self, until: Time, is_idle: bool) {
+        if std::mem::take(&mut self.permits.is_wanted) && matches!(self.phase, Phase::Running { .. }) {
+            self.ask_for_permit();
+        }
         self.processes.notices.drain(..).for_each(|notice| self.outbox.notify(notice));
         self.attend_spills();
         self.channels.issue_credit(self.now, &mut self.outbox);

@@ -3,8 +3,8 @@
 //! A worker that was paused or cut off cannot know that its run has been replaced, but the log takes nothing from that
 //! run. [`Channels`](crate::channels::Channels) keeps what each sink may read; here the shard asks and is answered.
 //!
-//! Tokens wait for their permit in the sink's *intake*, as a stored sink's bytes wait for the store in its output. It shares
-//! its input's queue, but is no part of the channel's capacity: it follows the pace of the sink, and not of the writer.
+//! Tokens wait for their permit in the sink's queue, so it reads at most one queueful for each commit. A queue with no
+//! stated capacity widens for that. Behind a stated one, the sink has the log hurry.
 
 use kahn_protocol::directive::{Notice, Permit};
 use kahn_protocol::time::{Clock, SECOND, Time};
@@ -16,9 +16,8 @@ use crate::{Phase, Shard};
 /// Leave to start afresh is good for this long after it was asked for, which is less than it takes to replace a silent
 /// worker. It doubles whenever the log was slower than that.
 const FRESH_FOR: Time = SECOND;
-/// A sink's intake widens until it keeps the sink busy for this many waits for the log, and narrows if it would for that many.
+/// A sink's queue widens until it keeps the sink busy for this many waits for the log.
 const WAITS_OF_WORK: u64 = 4;
-const MOST_WAITS_OF_WORK: u64 = 32;
 /// How long tokens that no run has read may keep a replay from being over.
 const LONGEST_WAIT_TO_COMPARE: Time = 5 * SECOND;
 
@@ -27,6 +26,8 @@ pub(crate) struct Permits {
     /// The sinks that have started, and need them.
     pub sinks: Vec<ProcessIndex>,
     is_asking: bool,
+    /// A sink has used its permit up. The next is asked for once its writer has had a turn, so that it covers more.
+    pub is_wanted: bool,
     /// When the last one that came was asked for, and how many have been too old for a fresh start.
     last: Option<Time>,
     stale: u32,
@@ -67,12 +68,22 @@ impl Shard {
                 }
             }
         }
-        self.outbox.notify(Notice::AskFor(Permit { thread: self.slot.thread, asked_at: self.now, sinks }));
+        let is_pressing =
+            self.permits.sinks.iter().flat_map(|&index| self.processes[index].inputs()).any(|queue| {
+                self.capacity.is_stated(queue)
+                    && 2 * self.channels.queue(queue).weight() >= self.channels[queue].share
+            });
+        self.outbox.notify(Notice::AskFor(Permit {
+            thread: self.slot.thread,
+            asked_at: self.now,
+            sinks,
+            is_pressing,
+        }));
     }
 
     pub(crate) fn take_permit(&mut self, permit: Permit) {
         (self.permits.is_asking, self.permits.last) = (false, Some(permit.asked_at));
-        // One long wait is an outage, which no intake widens for.
+        // One long wait is an outage, which no queue widens for.
         let waited = self.now - permit.asked_at;
         let wait = std::mem::replace(&mut self.permits.waited, waited).min(waited);
         for (id, consumed) in permit.sinks {
@@ -106,17 +117,6 @@ impl Shard {
         }
     }
 
-    /// A sink that has slowed down gives its intake back, so that its writer is held to the capacity again.
-    fn narrow_intakes(&mut self, index: ProcessIndex) {
-        for queue in self.processes[index].inputs() {
-            let work = self.time_to_read(index, queue, self.channels.queue(queue).len());
-            if work > MOST_WAITS_OF_WORK * self.permits.waited {
-                let share = self.channels[queue].share - self.capacity.intake(queue).div_ceil(2);
-                self.capacity.shrink(&mut self.channels, queue, share);
-            }
-        }
-    }
-
     fn time_to_read(&self, index: ProcessIndex, queue: QueueIndex, tokens: u64) -> Time {
         let firings = tokens / u64::from(self.channels[queue].footprint.read_tokens.max(1));
         firings.saturating_mul(self.processes[index].firing_time)
@@ -138,7 +138,7 @@ impl Shard {
             Some(Err(error)) => self.fail(index, &error),
             Some(Ok(false)) | None => {
                 self.block(index, Wait::Saving);
-                self.ask_for_permit();
+                self.permits.is_wanted = true;
             }
         }
         false
@@ -159,11 +159,7 @@ impl Shard {
             } else if self.channels.check_permitted(output).is_err() {
                 return self.halt(Notice::Diverged(id));
             }
-            let unread = self.channels.unread_to_compare(output);
-            if unread.is_empty() {
-                self.narrow_intakes(index);
-            }
-            for (queue, tokens) in unread {
+            for (queue, tokens) in self.channels.unread_to_compare(output) {
                 self.make_room_to_compare(queue, tokens);
             }
             if self.channels.wait_to_compare(self.now, output) >= LONGEST_WAIT_TO_COMPARE {
@@ -172,7 +168,7 @@ impl Shard {
         }
     }
 
-    /// The intake may be smaller than it was in the earlier run.
+    /// The queue may be smaller than it was in the earlier run.
     fn make_room_to_compare(&mut self, index: QueueIndex, tokens: u64) {
         let (end, queue) = (&self.channels[index], self.channels.queue(index));
         let (from, each) = (end.share, queue.weight().div_ceil(queue.len().max(1)));

@@ -15,9 +15,12 @@ def trial(site, store, old, new, with_plain):
     def submit(name):
         processes = {
             "log": {"kind": "read_lines", "path": str(site.dir / "server.log")},
+            "all": {"kind": "slice"},
             "out": {"kind": "write_file", "path": str(site.dir / f"{store}-{name}")},
         }
-        site.kahn(store, "submit", site.network(name, processes, [("log", "out")], capacity=200), binary=old)
+        # The small queue makes the job last until its first checkpoint.
+        channels = [{"from": "log", "to": "all", "capacity": 200}, {"from": "all", "to": "out"}]
+        site.kahn(store, "submit", site.network(name, processes, channels), binary=old)
 
     submit("running")
     workers = site.workers(store, 1, binary=old)

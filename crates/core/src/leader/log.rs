@@ -54,7 +54,7 @@ pub(super) struct Commits {
     backlog: Backlog,
     actions: Vec<(RunId, OnCommit)>,
     /// Something waits for them.
-    is_urgent: bool,
+    pub is_urgent: bool,
     last_run: RunId,
 }
 

@@ -29,7 +29,7 @@ use crate::spill::Sizes;
 const DECAY_PERIOD: Time = 10 * SECOND;
 /// Even when memory is short, a queue keeps this much of the share that it started with.
 const KEPT_SHARE: u64 = 64 << 10;
-/// A queue with a sink's [intake](crate::permits) widens by this factor, up to this share.
+/// A queue whose tokens wait for a [permit](crate::permits) widens by this factor, up to this share.
 const FACTOR_FOR_LOG: u64 = 4;
 const LARGEST_FOR_LOG: u64 = 16 << 20;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
@@ -415,12 +415,7 @@ impl Capacity {
         raised
     }
 
-    /// The part of a share that is beside a stated capacity, for tokens that wait for the log. Such a queue has no other slack.
-    pub fn intake(&self, index: QueueIndex) -> u64 {
-        if self.is_stated(index) { self.grants[index].slack } else { 0 }
-    }
-
-    /// Widens a sink's intake for tokens that the log already has. Returns whether it has.
+    /// Widens a queue with no stated capacity, for tokens that the log already has. Returns whether it has.
     pub fn widen_to_compare(
         &mut self,
         now: Time,
@@ -429,16 +424,17 @@ impl Capacity {
         more: u64,
     ) -> bool {
         self.grants[index].watch_from(now);
-        self.raise_slack(channels, index, more, Claim::Spare)
+        !self.is_stated(index) && self.raise_slack(channels, index, more, Claim::Spare)
     }
 
-    /// Widens a sink's intake, if tokens fill it. Returns whether it has.
+    /// Widens a queue with no stated capacity, if tokens fill it. Returns whether it has.
     pub fn widen_if_full(&mut self, channels: &mut Channels, index: QueueIndex) -> bool {
         let (end, budget) = (&channels[index], self.budget());
         let room = Rank::Other.room(budget.room_for(Claim::Unclaimed), discretionary(budget.limit()));
         let share = end.share.max(end.footprint.sizes.heaviest()).saturating_mul(FACTOR_FOR_LOG);
         let more = share.min(LARGEST_FOR_LOG).saturating_sub(end.share).min(room);
         let is_wider = end.is_channel()
+            && !self.is_stated(index)
             && self.grants[index].pinned == 0
             && 2 * channels.queue(index).weight() > end.share
             && more >= end.share.max(end.footprint.sizes.heaviest())

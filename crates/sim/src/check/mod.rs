@@ -157,9 +157,6 @@ impl<'a> Checker<'a> {
         self.note_taken(run, shard);
         if self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
-            if let widenings @ 1.. = std::mem::take(&mut self.picture(run).widenings) {
-                self.tally.add("widenings of a sink's intake", widenings);
-            }
         }
     }
 

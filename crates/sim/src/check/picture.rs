@@ -38,7 +38,6 @@ pub struct End {
     weight: u64,
     next_weight: u64,
     share: u64,
-    intake: u64,
     loan: u64,
     pinned: u64,
     awaits_disk: bool,
@@ -88,8 +87,6 @@ pub struct Picture<'a> {
     pub episodes: Vec<Episode>,
     /// The channels that have grown for a deadlock.
     pub proved: BTreeSet<ChannelId>,
-    /// How often a sink's intake has widened, since that was last counted.
-    pub widenings: u64,
     pub is_whole: bool,
     pub changed_at: Time,
     /// Since when probes have been counted, and how many.
@@ -119,7 +116,6 @@ impl<'a> Picture<'a> {
             channels: vec![Channel::default(); graph.channels.len()],
             episodes: vec![],
             proved: BTreeSet::new(),
-            widenings: 0,
             is_whole: true,
             changed_at: 0,
             idle_probes: (0, 0),
@@ -174,16 +170,7 @@ impl<'a> Picture<'a> {
 
     fn observe_queue(&mut self, now: Time, view: QueueView) -> bool {
         let QueueView {
-            queue,
-            share,
-            intake,
-            loan,
-            pinned,
-            awaits_disk,
-            reserved,
-            footprint,
-            is_being_saved,
-            ..
+            queue, share, loan, pinned, awaits_disk, reserved, footprint, is_being_saved, ..
         } = view;
         let (head, pushed, wanted, weight) = (queue.head(), queue.pushed(), queue.wanted(), queue.weight());
         let end = End {
@@ -192,7 +179,6 @@ impl<'a> Picture<'a> {
             wanted,
             weight,
             share,
-            intake,
             loan,
             pinned,
             awaits_disk,
@@ -213,25 +199,12 @@ impl<'a> Picture<'a> {
         let Some(channel) = channel else { return false };
 
         let before = channel.ends[side];
-        let spec = self.graph.channel(view.channel.expect("it is a channel"));
-        if intake > before.intake {
-            let kind = &self.graph.process(spec.reader).kind;
-            assert!(
-                kind == "outside" && view.reader.is_some(),
-                "a stated capacity has slack before a `{kind}`"
-            );
-            assert!(intake <= 16 << 20, "a sink's intake has come to {intake}");
-            self.widenings += 1;
-        }
-        let (capacity, was_seen) = (share - intake + loan, channel.footprints[side].is_some());
-        // A share that was cut down for lack of memory may come back to what was stated, unannounced.
-        if was_seen
-            && capacity > before.share - before.intake + before.loan
-            && spec.capacity.is_some_and(|stated| capacity > stated || view.reader.is_none())
-        {
-            channel.unreported_since.get_or_insert(now);
-        }
-        if share + loan > before.share + before.loan && was_seen {
+        if share + loan > before.share + before.loan && channel.footprints[side].is_some() {
+            // A share that was cut down for lack of memory may come back to what was stated, unannounced.
+            let stated = view.channel.and_then(|id| self.graph.channel(id).capacity);
+            if stated.is_some_and(|stated| share + loan > stated || view.reader.is_none()) {
+                channel.unreported_since.get_or_insert(now);
+            }
             channel.still_rises += u32::from(channel.is_still(now));
             self.episodes
                 .iter_mut()

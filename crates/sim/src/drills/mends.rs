@@ -61,7 +61,6 @@ fn branches_of_users_code_end_and_are_mended() {
 fn users_sinks_write_the_same_bytes_in_every_run() {
     let tally = mend_often(Habit::Pauses, |scenario| replace_kind(scenario, "sink", "outside"));
     assert!(tally.count("mends that changed output") > 0, "no mend changed any output:\n{tally}");
-    assert!(tally.count("widenings of a sink's intake") > 0, "every queue held its sink back:\n{tally}");
 }
 
 #[test]

@@ -48,7 +48,7 @@ use bytesize::ByteSize;
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::control::{Control, News, RunReport};
-use kahn_protocol::directive::Directive;
+use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{self, EventKind, JobChange, JobState, RunChange, RunId};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
@@ -343,6 +343,8 @@ impl Job {
                 let finder =
                     run.roster.worker(link).filter(|_| is_awaited && !matches!(news, News::Output(..)));
                 let is_repeat = finder.is_some_and(|finder| scope.job.heard.get(&finder.id) >= Some(&number));
+                scope.commits.is_urgent |=
+                    matches!(&news, News::Notice(Notice::AskFor(permit)) if permit.is_pressing);
                 let news = if is_repeat { lasting_part(news) } else { Some(news) };
                 let outcome = news.and_then(|news| run.take_news(scope, placement, link, news));
                 if let Some(finder) = finder.filter(|_| !is_repeat) {
