@@ -53,3 +53,24 @@ fn a_stop_ends_though_its_leader_is_replaced_while_the_sources_are_held() {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }
 }
+
+/// A known issue: each loop that never drains is given up on only after the one before it.
+#[test]
+#[should_panic(expected = "the stop takes over a minute")]
+fn a_stop_is_quick_behind_many_loops_that_never_drain() {
+    let mut draft = Draft::new(vec![]);
+    let live = draft.add("live", json!({ "size": 8 }), &[]);
+    draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 16], arrivals: vec![(MILLISECOND, 16)] });
+    let generator = draft.add("count", json!({ "tokens": 600, "rate": 4 }), &[]);
+    let mut last = draft.add("gather", json!({}), &[live, generator]);
+    for _ in 0..15 {
+        let entry = draft.add("gather", json!({}), &[last]);
+        let exit = draft.add("deal", json!({}), std::slice::from_ref(&entry));
+        draft.network.connect_named(format!("{exit}.0"), format!("{entry}.1")).initial([0]);
+        last = format!("{exit}.1");
+    }
+    let workload = draft.finish(&[last], 1, MICROSECOND, 1);
+    let tally = run(1, 1, AMPLE_MEMORY, vec![workload], &[after(2, Fault::Stop, 1)]);
+    assert_eq!(tally.count("stops that cut output short"), 1, "{tally}");
+    assert!(tally.count("virtual seconds") < 62, "the stop takes over a minute:\n{tally}");
+}
