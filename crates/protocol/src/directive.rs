@@ -222,8 +222,13 @@ pub enum SettingOrder {
 /// A shard's answer to a [`SettingOrder`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SettingAnswer {
-    /// Whether it is.
-    Replaying(bool),
+    /// How its replay stands.
+    Replaying {
+        /// How much is left, in no particular unit.
+        left: u64,
+        /// One of its processes is kept from a firing that fails or hangs.
+        is_at_doom: bool,
+    },
     /// To the hold of this round.
     Held(u64, Held),
 }

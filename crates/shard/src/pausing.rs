@@ -35,6 +35,10 @@ impl Pausing {
         self.doomed.contains_key(&index)
     }
 
+    pub fn has_stopped_any(&self) -> bool {
+        self.doomed.values().any(|doom| *doom == STOPPED)
+    }
+
     pub fn has_stopped(&self, index: ProcessIndex) -> bool {
         self.doomed.get(&index) == Some(&STOPPED)
     }

@@ -18,7 +18,11 @@ impl Shard {
                 self.repeat_trials();
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
-                SettingAnswer::Replaying(self.is_replaying())
+                let left = self.processes.indexes().map(|index| self.left_to_replay(index));
+                SettingAnswer::Replaying {
+                    left: left.fold(0, u64::saturating_add),
+                    is_at_doom: self.pausing.as_ref().is_some_and(|pausing| pausing.has_stopped_any()),
+                }
             }
             // An audit only repeats, and must get as far as the last run.
             SettingOrder::Hold { .. } if self.is_auditing => return,
@@ -85,11 +89,6 @@ impl Shard {
             .outputs()
             .map(left)
             .fold(self.processes.left_outside(index), u64::saturating_add)
-    }
-
-    /// Whether any process has some left.
-    pub(crate) fn is_replaying(&self) -> bool {
-        self.processes.indexes().any(|index| self.left_to_replay(index) > 0)
     }
 
     /// For each process that has settings, a position that it has not passed.

@@ -90,12 +90,16 @@ impl Availability {
     pub fn read_record(&mut self, now: Time, record: &[u8], checkers: &[Checker], tally: &mut Tally) {
         for change in ledger::decode::<Record>(record).expect("a record can be read").changes {
             let Change::Job(job, JobChange::InRun(run, change)) = change else { continue };
+            let job: usize = job.parse().expect("a job is named by its index");
+            if let RunChange::Stop { state: JobState::Failed, .. } = change {
+                let is_own = checkers[job].job().checkpoint.as_ref().is_some_and(|last| last.run == run);
+                tally.add("jobs failed at a checkpoint of their last run", is_own.into());
+            }
             match change {
                 RunChange::Running { .. } | RunChange::Stop { .. } => {
                     tally.add("leaders replaced within 2 s", self.adoption_due.take().is_some().into())
                 }
                 RunChange::Event(event) => {
-                    let job = job.parse().expect("a job is named by its index");
                     self.read_event(now, event.kind, (job, run, &checkers[job]), tally)
                 }
                 _ => {}

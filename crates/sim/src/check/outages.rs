@@ -68,11 +68,10 @@ impl Checker<'_> {
             self.tally.add("looks at a job that the store holds up", 1);
         }
         let is_overdue = now >= calm_since.max(self.outage.started_at) + CLEARING_LIMIT;
-        // The checkpoint before a failure cannot be taken in the middle of a firing. A job with live input, or one that
-        // is to be mended, is also given the time to replay up to there, while it gets on with that.
+        // The checkpoint before a failure cannot be taken in the middle of a firing. A job is also given the time
+        // to replay up to there, while it gets on with that.
         let (job, picture) = (self.job(), &self.runs[&self.job().run]);
-        let is_replaying = (!self.workload.feeds.is_empty() || job.pause.is_some())
-            && now < self.outage.started_at + LONGEST_PAUSE
+        let is_replaying = now < self.outage.started_at + LONGEST_PAUSE
             && now < picture.changed_at.max(picture.saved_at) + TELLING_LIMIT;
         let is_rescued = (is_replaying || now < self.naps.end + SECOND)
             && job.cause.as_ref().is_some_and(|cause| cause.contains("a checkpoint is being taken"));

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
 use serde_json::json;
 
-use super::{after, scenario, simulate};
+use super::{Pipelines, after, scenario, simulate};
 use crate::Tally;
 use crate::backlogs::Draft;
 use crate::faults::{Fault, Occasion, Trap};
@@ -70,4 +70,14 @@ fn a_trial_that_fails_by_chance_does_not_hold_that_checkpoint_up() {
         let later = [Trap { skips: seed % 2, ..panic }, Trap { skips: seed / 2 % 2, ..panic }];
         simulate(seed, &failing((400, 100), 50, &later));
     }
+}
+
+/// It has no live input, and its store is so slow that the restore and the checkpoint take far over five seconds.
+#[test]
+fn a_failed_job_gets_that_checkpoint_however_slow_its_restore() {
+    let job = Pipelines { count: 100, tokens_a_second: 1, ..Pipelines::light(1, 60) };
+    let mut scenario = scenario(1, (AMPLE_MEMORY, 0), vec![job.workload(0)], &[after(40, Fault::Panic, 0)]);
+    (scenario.machines[0].staging, scenario.store_time) = (1, 100 * MILLISECOND);
+    let tally = simulate(1, &scenario);
+    assert_eq!(tally.count("jobs failed at a checkpoint of their last run"), 1, "{tally}");
 }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use kahn_network::ProcessId;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunChange;
-use kahn_protocol::limits::{HUNG, LONGEST_PAUSE};
+use kahn_protocol::limits::{HUNG, LONGEST_PAUSE, STALL};
 use kahn_protocol::time::{SECOND, Time};
 
 use self::dooms::Dooms;
@@ -19,8 +19,6 @@ use super::run::Run;
 use super::{Job, State};
 use crate::leader::scope::Scope;
 
-/// A run of a rescue gets this long, unless the job has live input or a user waits to mend it.
-const RESCUE_TIME: Time = 5 * SECOND;
 /// In a replay, a long firing may be one that the saved output needs. So it takes this long to count as a hang.
 const HUNG_IN_REPLAY: Time = 20 * SECOND;
 
@@ -138,9 +136,15 @@ impl Job {
         }
         let is_hopeless = !is_ready && self.placed().is_some_and(|run| run.cannot_stand);
         let is_awaited = scope.job.pause.is_some() || !scope.job.submission.live_sources.is_empty();
-        let time = if is_awaited { LONGEST_PAUSE } else { RESCUE_TIME };
+        // A rescue goes on for as long as it gets anywhere. Unless much depends on it, it waits for no workers and no stall.
+        let gained_at = self.placed().map_or(0, |run| run.settings.gained_at);
+        let is_stuck = self.placed().map_or(self.is_held(), |run| {
+            run.frozen_after.is_none() && run.settings.is_at_doom && scope.job.stall.is_some()
+        });
+        let patience = if is_stuck && !is_awaited { STALL } else { LONGEST_PAUSE };
         let is_over = |rescue: &mut Rescue| {
-            rescue.failure.is_some() && (is_ready || is_hopeless || now >= rescue.began + time)
+            rescue.failure.is_some()
+                && (is_ready || is_hopeless || now >= rescue.began.max(gained_at) + patience)
         };
         let has_failed = failed.is_some();
         match self.rescue.take_if(is_over) {

@@ -29,8 +29,11 @@ pub(super) struct Settings {
     /// How many the shards have been told.
     told: usize,
     holding: Holding,
-    /// The shards that are past their replay.
-    replayed: BTreeSet<Slot>,
+    /// The least that each shard has had left to replay, and when that last fell.
+    left: BTreeMap<Slot, u64>,
+    pub gained_at: Time,
+    /// The replay may need a firing that a rescue prevents.
+    pub is_at_doom: bool,
     ask_at: Time,
 }
 
@@ -126,7 +129,7 @@ impl Settings {
 
     /// Whether every shard has said that it is past its replay. Until then, this asks now and again.
     pub fn is_replayed(&mut self, scope: &mut Scope, roster: &Roster) -> bool {
-        let is_replayed = self.replayed.len() == roster.shards;
+        let is_replayed = self.left.len() == roster.shards && self.left.values().all(|&left| left == 0);
         if !is_replayed && scope.io.now >= self.ask_at {
             self.ask_at = scope.io.now + REPLAY_POLL;
             roster.direct(scope.io, &Directive::Setting(self.told as u32, SettingOrder::AskAboutReplay));
@@ -143,7 +146,13 @@ impl Settings {
     ) {
         let holding = &mut self.holding;
         match answer {
-            SettingAnswer::Replaying(false) => _ = self.replayed.insert(slot),
+            SettingAnswer::Replaying { left, is_at_doom } => {
+                self.is_at_doom |= is_at_doom;
+                if self.left.get(&slot).is_none_or(|&least| left < least) {
+                    self.left.insert(slot, left);
+                    self.gained_at = scope.io.now;
+                }
+            }
             SettingAnswer::Held(round, part)
                 if (number as usize, round) == (self.told, holding.asked_at)
                     && holding.shards.insert(slot) =>
