@@ -108,7 +108,7 @@ impl Request {
         )
     }
 
-    fn is_put(&self) -> bool {
+    pub(crate) fn is_put(&self) -> bool {
         matches!(self, Self::Put { .. } | Self::PutUnique { .. })
     }
 

@@ -264,6 +264,8 @@ pub struct StoreWait {
     pub task: String,
     /// How that last failed, if it has had any answer.
     pub error: Option<String>,
+    /// A read has long been failing, while the store has taken this worker's puts.
+    pub cannot_read: bool,
 }
 
 /// One worker's part of a checkpoint.

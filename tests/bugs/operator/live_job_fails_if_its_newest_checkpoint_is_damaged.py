@@ -1,5 +1,5 @@
 """A fed job has freed some input and saved more output, and its workers die. Then its newest checkpoint is damaged, or lost. Right: it goes on from
-the one before, with the right bytes, mended or not. If both are away it fails by name, and goes on once the newest is back."""
+the one before, with the right bytes, mended or not. If both are away it pauses with that cause, and goes on by itself once the newest is back."""
 
 import os
 
@@ -44,16 +44,14 @@ def trial(harm, is_mended=False):
         site.kahn(store, "feed", "night", "sky", "--offset", 24_000, input=INPUT[24_000:])
         submit()
         site.workers(store, 2)
-        wait = site.kahn(store, "wait", "night", check=False)
         if harm == "all lost":
-            if wait.returncode != 1 or "checkpoint cannot be read" not in wait.said:
-                return f"with all lost, wait exits {wait.returncode}: {wait.said}"
+            is_told = lambda it: it["state"] == "paused" and "no longer holds all of its input" in it["cause"]
+            until(lambda: is_told(site.status(store, "night")), 60, "it pauses, and says why")
             for path, content in own.items():
                 path.parent.mkdir(exist_ok=True)
                 path.write_bytes(content)
-            submit()
-            wait = site.kahn(store, "wait", "night", check=False)
-        elif not wait.returncode:
+        wait = site.kahn(store, "wait", "night", check=False)
+        if harm != "all lost" and not wait.returncode:
             assert b"the one before" in site.kahn(store, "events", "night").stdout, "it needed no checkpoint"
         return site.kahn(store, "cat", "night", "out").stdout != INPUT and f"{harm}: {wait.said}"
 

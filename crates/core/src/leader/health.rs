@@ -59,6 +59,11 @@ impl Health {
         self.store.get(&id) == Some(&StoreTrouble::CutOff)
     }
 
+    /// For a fault whose end only another run on that worker could show.
+    pub fn suspect(&mut self, now: Time, id: WorkerId) {
+        self.paths.entry(id).or_insert_with(Blame::new).suspicion.blame(now);
+    }
+
     /// The path between two workers has failed, in a run that was placed at this time. One fault ends the run of
     /// every job on it, so only a run placed since the last blame is new evidence. When that comes, the worker
     /// with the most blame is a suspect: one is enough to settle it.

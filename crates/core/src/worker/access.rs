@@ -26,6 +26,8 @@ pub(super) struct Access {
     worker: WorkerId,
     latency: Latency<Time>,
     answered_at: Option<Time>,
+    /// Since when the answers have come without a break.
+    served_since: Time,
     /// Since when it has tried in vain.
     trying_since: Option<Time>,
     tried_at: Time,
@@ -44,6 +46,7 @@ impl Access {
             worker,
             latency,
             answered_at: None,
+            served_since: 0,
             trying_since: None,
             tried_at: 0,
             failing_bytes: None,
@@ -56,6 +59,10 @@ impl Access {
         self.answered_at.is_some_and(|at| now < at + STORE_OVERDUE)
     }
 
+    pub fn served_for(&self, now: Time) -> Time {
+        if self.is_served(now) { now - self.served_since } else { 0 }
+    }
+
     pub fn status(&self, now: Time) -> StoreAccess {
         let is_unanswered = self.trying_since.is_some_and(|since| now >= since + SHORTEST_GAP);
         StoreAccess { is_served: self.is_served(now), is_unanswered, latency: self.latency.mean() }
@@ -63,6 +70,9 @@ impl Access {
 
     /// The store has done what it was asked to at this time.
     pub fn note_answer(&mut self, now: Time, asked_at: Option<Time>) {
+        if !self.is_served(now) {
+            self.served_since = now;
+        }
         self.answered_at = Some(now);
         self.trying_since.take_if(|_| self.failing_bytes.is_none());
         if let Some(asked_at) = asked_at {

@@ -385,7 +385,7 @@ impl Worker {
             run.uploads.pacing.gap = self.output_gap;
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
             run.uploads.take_news().for_each(|news| run.outbox.push(news));
-            if let Some(complaint) = run.complaint(io, id, &self.requests) {
+            if let Some(complaint) = run.complaint(io, id, &self.requests, &self.access) {
                 run.outbox.push(complaint);
             }
         }
@@ -554,7 +554,7 @@ impl Run {
         requests.ask(io, request, (id, Purpose::Journal(thread, read)));
     }
 
-    fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests) -> Option<News> {
+    fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests, access: &Access) -> Option<News> {
         let overdue = || requests.overdue(io.now, STORE_OVERDUE).filter(|((run, _), ..)| *run == id);
         let Some((_, request, error)) = overdue().next() else {
             return self.complained_at.take().map(|_| News::StoreWait(None));
@@ -566,6 +566,10 @@ impl Run {
         let mut processes = self.uploads.waiting_sinks();
         processes.extend(overdue().filter_map(|((_, purpose), ..)| purpose.source()));
         let (task, error) = (request.task(), error.map(str::to_owned));
-        Some(News::StoreWait(Some(StoreWait { processes, task, error })))
+        let cannot_read = access.served_for(io.now) >= ORPHAN_TIMEOUT
+            && requests
+                .overdue(io.now, ORPHAN_TIMEOUT)
+                .any(|((run, _), request, error)| *run == id && !request.is_put() && error.is_some());
+        Some(News::StoreWait(Some(StoreWait { processes, task, error, cannot_read })))
     }
 }

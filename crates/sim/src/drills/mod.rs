@@ -115,13 +115,6 @@ fn simulate(seed: u64, scenario: &Scenario) -> Tally {
     World::new(scenario, fastrand::Rng::with_seed(seed), std::env::var_os("TRACE").is_some()).run().tally
 }
 
-/// Panics if any of some seeds breaks a promise with these words. Only a known issue is tried so, since what else the
-/// seeds break goes unnoticed.
-fn assert_none_breaks(words: &str, seeds: u64, drill: impl Fn(u64) -> Tally) {
-    let errors = (0..seeds).filter_map(|seed| kahn_process::engine::guarded(|| Ok(drill(seed))).err());
-    errors.map(|error| format!("{error:#}")).for_each(|error| assert!(!error.contains(words), "{error}"));
-}
-
 #[test]
 fn four_hundred_workers_ride_out_slow_paths_slow_keys_and_their_leaders() {
     let traps = [

@@ -30,6 +30,8 @@ pub(super) struct Manifests {
     reads: Reads,
     /// Why the checkpoint cannot be read. That matters only if there is no light one.
     pub damage: Option<String>,
+    /// The store has only just said so.
+    pub is_damage_new: bool,
     merges: Requests<Checkpoint>,
     pub twins: Twins,
 }

@@ -301,7 +301,7 @@ impl Job {
             self.loss.take_answer(scope.io, ticket, result);
         } else if self.manifests.owns(ticket) {
             if let Err(error) = self.manifests.take_answer(scope, ticket, result) {
-                self.manifests.damage = Some(format!("{error:#}"));
+                (self.manifests.damage, self.manifests.is_damage_new) = (Some(format!("{error:#}")), true);
             }
         } else {
             match self.loader.take_answer(scope, ticket, result) {
@@ -488,6 +488,7 @@ impl Job {
 
     fn prepare(&mut self, scope: &mut Scope, since: Time) {
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
+        let is_damage_new = std::mem::take(&mut self.manifests.is_damage_new);
         // An audit must pass again the firing that went wrong.
         let processes = self.placement.as_ref().filter(|_| self.audit.is_none());
         let light = processes.and_then(|placement| Whole::find(scope, placement.graph().processes.len()));
@@ -503,6 +504,11 @@ impl Job {
             && absent.is_none()
             && let Some(damage) = self.manifests.damage.clone().or(self.loss.cause(scope.job))
         {
+            if !is_damage_new && self.loss.cause(scope.job).is_none() {
+                // The checkpoint may have come back while the job waited for something else.
+                self.manifests.forget(scope.io);
+                return self.manifests.gather(scope);
+            }
             return self.lose_checkpoint(scope, &damage);
         }
         let light_layout = || light.as_ref()?.layout(scope.job);
@@ -738,7 +744,10 @@ impl Job {
             }
         }
         if scope.job.mends > 0 {
-            return self.fail(scope, format!("{cause}, and it had another network at its beginning"));
+            return self.miss_every_checkpoint(
+                scope,
+                format!("{cause}, and it had another network at its beginning"),
+            );
         }
         let fed = Vec::from_iter(
             scope.job.checkpoint.iter().flat_map(|last| &last.fed).filter(|(_, offset)| *offset > 0),
@@ -755,12 +764,25 @@ impl Job {
             }
         }
         if let Some(name) = freed.first() {
-            return self
-                .fail(scope, format!("{cause}, and the source `{name}` no longer holds all of its input"));
+            return self.miss_every_checkpoint(
+                scope,
+                format!("{cause}, and the source `{name}` no longer holds all of its input"),
+            );
         }
         self.manifests.forget(scope.io);
         scope.commit(RunChange::DropCheckpoint);
         self.restart(scope, Interruption::Failure(format!("{cause}; it replays from its beginning")));
+    }
+
+    /// It has nothing to start from. A live job keeps looking, since a store may only be denying what it has.
+    fn miss_every_checkpoint(&mut self, scope: &mut Scope, cause: String) {
+        if scope.job.submission.live_sources.is_empty() {
+            return self.fail(scope, cause);
+        }
+        self.manifests.forget(scope.io);
+        self.loss.cancel(scope.io);
+        self.retries.note_error(scope.io.now, cause.clone());
+        self.restart(scope, Interruption::Failure(cause));
     }
 
     /// Falls back on the durable checkpoint.

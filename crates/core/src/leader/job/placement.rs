@@ -81,7 +81,7 @@ struct Plans {
 pub(super) struct Placement {
     loaded: Loaded,
     /// Whether it reads antennas that workers listen to.
-    has_antennas: bool,
+    pub has_antennas: bool,
     pub costs: Costs,
     pub queued: Queued,
     pub states: States,

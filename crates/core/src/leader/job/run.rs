@@ -472,17 +472,25 @@ impl Run {
     }
 
     /// Says so, if the store doesn't answer one of the run's workers, and the job could go on without it.
-    fn cut_off_worker(&mut self, scope: &Scope, placement: &Placement) -> Option<String> {
+    fn cut_off_worker(&mut self, scope: &mut Scope, placement: &Placement) -> Option<String> {
         if scope.io.now < self.cut_off_check_at {
             return None;
         }
         self.cut_off_check_at = scope.io.now + CUT_OFF_CHECK_GAP;
-        let is_cut_off = |link: &&Link| {
-            self.roster.worker(**link).is_some_and(|worker| scope.health.is_cut_off(worker.id))
+        // Samples come from holders, which any other worker would wait for too.
+        let reads_store = !(placement.has_antennas && self.is_started());
+        let trouble = |&link: &Link| {
+            let (id, is_unable) =
+                (self.roster.worker(link)?.id, reads_store && self.store_waits.unable.contains(&link));
+            (is_unable || scope.health.is_cut_off(id)).then_some((link, id, self.store_waits.cause_on(link)?))
         };
-        let cause =
-            self.roster.links.keys().filter(is_cut_off).find_map(|&link| self.store_waits.cause_on(link))?;
-        room::check(scope, placement, Placement::candidates(scope, false), &mut Promised::new()).ok()?;
+        let (link, id, cause) = self.roster.links.keys().find_map(trouble)?;
+        let mut others = Placement::candidates(scope, false);
+        others.retain(|(other, _)| !self.store_waits.unable.contains(other) || !reads_store);
+        room::check(scope, placement, others, &mut Promised::new()).ok()?;
+        if self.store_waits.unable.contains(&link) {
+            scope.health.suspect(scope.io.now, id);
+        }
         Some(cause.to_owned())
     }
 }

@@ -1,6 +1,6 @@
 //! What a run waits for the store to do, and whether that keeps it from saving.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
 use kahn_protocol::control::StoreWait;
@@ -22,6 +22,8 @@ const JOURNAL_TROUBLE_LIFE: Time = 8 * SECOND;
 pub(super) struct StoreWaits {
     /// Those that last: the processes that wait, and the cause in words.
     open: BTreeMap<Link, (Vec<ProcessId>, String)>,
+    /// The workers that say that they [cannot read](StoreWait::cannot_read).
+    pub unable: BTreeSet<Link>,
     reported_at: BTreeMap<Link, Time>,
     moving_until: Time,
     /// The date of the journal's trouble that was last seen in the log, and when it lapses.
@@ -50,7 +52,9 @@ impl StoreWaits {
         wait: Option<StoreWait>,
     ) -> Option<(Option<ProcessId>, String)> {
         self.open.remove(&link);
-        let StoreWait { processes, task, error } = wait?;
+        self.unable.remove(&link);
+        let StoreWait { processes, task, error, cannot_read } = wait?;
+        self.unable.extend(cannot_read.then_some(link));
         let error = error.map(|error| format!(": {error}")).unwrap_or_default();
         let stall =
             (processes.first().copied(), format!("worker {} waits for {task}{error}", worker.address));
