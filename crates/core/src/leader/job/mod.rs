@@ -499,6 +499,9 @@ impl Job {
             return self.lifecycle.wait(scope, Wait::Unlike(lacks));
         }
         let Some(placement) = &mut self.placement else { return };
+        if let Some(cause) = self.retries.awaited(scope.io.now) {
+            return self.lifecycle.wait(scope, Wait::Retry(cause));
+        }
         let absent = attendance::awaited(scope, since);
         if light.is_none()
             && absent.is_none()
@@ -520,9 +523,6 @@ impl Job {
         let Some(pieces) = pieces else { return };
         if let Some(wait) = self.deaths.awaited(scope, placement.graph()) {
             return self.lifecycle.wait(scope, wait);
-        }
-        if let Some(cause) = self.retries.awaited(scope.io.now) {
-            return self.lifecycle.wait(scope, Wait::Retry(cause));
         }
         match placement.launch(scope, pieces, light.as_ref(), self.audit.is_some()) {
             Ok(roster) => {
