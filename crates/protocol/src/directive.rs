@@ -141,7 +141,7 @@ pub enum Notice {
 /// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Permit {
-    /// Tokens fill a stated capacity meanwhile.
+    /// Its tokens wait in a stated capacity, so the wait limits their rate.
     pub is_pressing: bool,
     /// The shard's thread.
     pub thread: u32,

@@ -68,11 +68,8 @@ impl Shard {
                 }
             }
         }
-        let is_pressing =
-            self.permits.sinks.iter().flat_map(|&index| self.processes[index].inputs()).any(|queue| {
-                self.capacity.is_stated(queue)
-                    && 2 * self.channels.queue(queue).weight() >= self.channels[queue].share
-            });
+        let mut inputs = self.permits.sinks.iter().flat_map(|&index| self.processes[index].inputs());
+        let is_pressing = inputs.any(|queue| self.capacity.is_stated(queue));
         self.outbox.notify(Notice::AskFor(Permit {
             thread: self.slot.thread,
             asked_at: self.now,

@@ -31,12 +31,12 @@ fn write((tokens, queued): (u64, u64), firing_time: Time, machines: u32, traps: 
     tally
 }
 
-/// A commit takes 5 ms at least.
+/// It still reads a queueful for every commit or two, each of which takes 5 ms or more.
 #[test]
 fn a_fast_sink_holds_its_writer_to_the_stated_capacity() {
     for (machines, queued) in [(1, 1), (1, 16), (1, 64), (2, 1), (2, 16), (2, 64)] {
         let tally = write((600 * queued, queued), MICROSECOND, machines, &[]);
-        println!("MEASURED {machines} {queued} {}", tally.count("virtual seconds"));
+        assert!(tally.count("virtual seconds") <= 8, "{queued} on {machines}:\n{tally}");
     }
 }
 
