@@ -13,3 +13,4 @@
 - **Still open:** So the promise is weaker than it was, and the simulator's check looser, as an independent checker (a model) found. Up to 16 MiB beyond a stated capacity pass before a user's sink with no event,
   which used to fail as "grew in silence". The shard reports the intake itself, and only the drills check that a slow sink has none; none has a fast sink in an outage, or one that slows down.
   `docs/promises.md` names the limit, and `a_fast_sink_holds_its_writer_to_the_stated_capacity` is expected to fail. Undoing the fix would bring the slowness back.
+- **Since then:** [The intake is gone](decisions/stated-capacity-before-a-users-sink.md).

@@ -35,6 +35,17 @@ impl Client {
     /// Has the job of this network's name go on with it, and with this build's kinds. Processes keep their state, but for
     /// those named in `afresh`. If that fails, the job goes on or stays stopped as before.
     pub async fn mend(&mut self, network: &Network, afresh: &[String], registry: &Registry) -> Result<()> {
+        self.mend_keeping(network, afresh, &[], registry).await
+    }
+
+    /// The same, and those named in `still_right` keep their states even if a stream is dealt to other parts than before.
+    pub async fn mend_keeping(
+        &mut self,
+        network: &Network,
+        afresh: &[String],
+        still_right: &[String],
+        registry: &Registry,
+    ) -> Result<()> {
         let name = &network.name;
         self.refresh().await?;
         let job = self.job(name)?.clone();
@@ -69,7 +80,7 @@ impl Client {
         let versions =
             [Version { graph: &old_graph, submission: old }, Version { graph: &graph, submission: &new }];
         let mut has_asked = false;
-        let mended = self.hand_over(versions, (afresh, registry), objects, &mut has_asked).await;
+        let mended = self.hand_over(versions, (afresh, still_right, registry), objects, &mut has_asked).await;
         if mended.is_err() && has_asked {
             let resume = Change::Job(name.clone(), JobChange::EndPause);
             self.change_job(name, |job| Ok(job.pause.as_ref().map(|_| resume.clone()))).await?;
@@ -96,7 +107,7 @@ impl Client {
     async fn hand_over(
         &mut self,
         versions: [Version<'_>; 2],
-        (afresh, registry): (&[String], &Registry),
+        (afresh, still_right, registry): (&[String], &[String], &Registry),
         objects: [(String, Bytes); 2],
         has_asked: &mut bool,
     ) -> Result<()> {
@@ -108,7 +119,8 @@ impl Client {
             if job.state.is_final() || job.submission.network != versions[0].submission.network {
                 return Err(refuse(anyhow::anyhow!("it has ended, or has just been given another network")));
             }
-            let difference = Difference::new(&job, versions, afresh, registry).map_err(refuse)?;
+            let mut difference = Difference::new(&job, versions, afresh, registry).map_err(refuse)?;
+            difference.keep_states(still_right).map_err(refuse)?;
             for object in std::mem::take(&mut objects) {
                 self.put(object).await?;
             }

@@ -119,6 +119,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         None
     }
 
+    /// Whether a state holds nothing, though it is not saved as the first one is.
+    #[doc(hidden)]
+    fn is_blank(&self, _state: &Self::State) -> bool {
+        false
+    }
+
     /// For a join that may hold tokens in its state: the inputs whose end it has found, and which it will not read again.
     #[doc(hidden)]
     fn ended_inputs(&self, _state: &Self::State) -> Vec<usize> {

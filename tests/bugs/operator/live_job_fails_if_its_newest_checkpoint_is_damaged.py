@@ -1,5 +1,5 @@
 """A fed job has freed some input and saved more output, and its workers die. Then its newest checkpoint is damaged, or lost. Right: it goes on from
-the one before, with the right bytes, mended or not. If both are away it pauses with that cause, and goes on by itself once the newest is back."""
+the one before, with the right bytes, mended or not. If both are away it waits with that cause, and goes on by itself once the newest is back."""
 
 import os
 
@@ -45,8 +45,10 @@ def trial(harm, is_mended=False):
         submit()
         site.workers(store, 2)
         if harm == "all lost":
-            is_told = lambda it: it["state"] == "paused" and "no longer holds all of its input" in it["cause"]
-            until(lambda: is_told(site.status(store, "night")), 60, "it pauses, and says why")
+            cause = lambda: site.status(store, "night")["cause"] or ""
+            until(
+                lambda: "tried again: its checkpoint cannot be read" in cause(), 60, "it waits, and says why"
+            )
             for path, content in own.items():
                 path.parent.mkdir(exist_ok=True)
                 path.write_bytes(content)

@@ -179,6 +179,10 @@ impl Kind for Python {
         Ok(())
     }
 
+    fn is_blank(&self, state: &State) -> bool {
+        state.has_no_attributes()
+    }
+
     /// Fetches the state here, since an error from serializing it would lose its message.
     fn sync(&mut self, state: &State) -> Result<()> {
         state.stored().map(drop)

@@ -30,6 +30,13 @@ pub enum State {
 }
 
 impl State {
+    /// A pickle is a tuple of the state's attributes, a number and more. This one's begins with an empty dictionary and that number.
+    pub fn has_no_attributes(&self) -> bool {
+        const HEADER: usize = 11;
+        let Self::Saved(_, pickle, _) = self else { return false };
+        matches!(pickle.get(HEADER..), Some([b'(', b'}', 0x94, b'J' | b'K' | b'M', ..]))
+    }
+
     pub fn stored(&self) -> Result<Option<(&NextReads, &ByteBuf)>> {
         Ok(match self {
             Self::First => None,

@@ -31,6 +31,9 @@ pub struct Switches {
     /// With --mend: these processes, or stages, start from their first state
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "mend")]
     afresh: Vec<String>,
+    /// With --mend: these keep their states, although a stream is dealt to other parts than before
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "mend")]
+    keep_state: Vec<String>,
 }
 
 impl Switches {
@@ -74,7 +77,7 @@ impl Switches {
         let mut options = JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing };
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
-            client.mend(network, &self.afresh, registry).await?;
+            client.mend_keeping(network, &self.afresh, &self.keep_state, registry).await?;
         }
         match self.accept_new_build {
             true => client.submit_with_new_build(network, graph, registry, options).await,

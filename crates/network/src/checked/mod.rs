@@ -114,6 +114,10 @@ impl Process for Checked {
         self.process.damage()
     }
 
+    fn is_blank(&self) -> bool {
+        self.process.is_blank()
+    }
+
     fn ended_inputs(&self) -> Vec<usize> {
         self.process.ended_inputs()
     }

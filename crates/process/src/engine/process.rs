@@ -93,6 +93,9 @@ pub trait Process: Send {
     /// Calls [`Kind::damage`].
     fn damage(&self) -> Option<crate::Damage>;
 
+    /// Calls [`Kind::is_blank`].
+    fn is_blank(&self) -> bool;
+
     /// Calls [`Kind::ended_inputs`].
     fn ended_inputs(&self) -> Vec<usize>;
 
@@ -286,6 +289,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn damage(&self) -> Option<crate::Damage> {
         self.kind.damage(&self.state)
+    }
+
+    fn is_blank(&self) -> bool {
+        self.kind.is_blank(&self.state)
     }
 
     fn ended_inputs(&self) -> Vec<usize> {

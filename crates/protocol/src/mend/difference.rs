@@ -32,6 +32,8 @@ pub struct Difference<'a> {
     pub(super) origins: Vec<Origin>,
     /// The new processes that start from their first state, though they have an old one.
     pub(super) afresh: BTreeSet<ProcessId>,
+    /// Those that keep theirs, though they may get another share of a stream.
+    pub(super) kept: BTreeSet<ProcessId>,
     /// The new processes that differ in themselves.
     pub(super) changed: BTreeSet<ProcessId>,
     /// Those that may write other tokens than they would have, for any reason.
@@ -65,10 +67,10 @@ impl<'a> Difference<'a> {
             Vec::from_iter(from.processes.iter().map(|process| to.find(&process.name)))
         };
         let (before, after) = (namesakes(new.graph, old.graph), namesakes(old.graph, new.graph));
-        let (afresh_ids, changed, affected) = Default::default();
+        let (afresh_ids, kept, changed, affected) = Default::default();
         let origins = origins(old.graph, new.graph, &before);
         let mut this =
-            Self { old, new, registry, before, after, origins, afresh: afresh_ids, changed, affected };
+            Self { old, new, registry, before, after, origins, afresh: afresh_ids, kept, changed, affected };
         for name in afresh {
             let is_meant = |process: &GraphProcess| Self::is_named(std::slice::from_ref(name), &process.name);
             let meant =

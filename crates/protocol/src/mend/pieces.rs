@@ -65,6 +65,7 @@ impl Difference<'_> {
         let ends = channels.map(|id| self.ends(id, snapshots).with_context(|| describe(id)));
         let mut ends: Vec<_> = ends.collect::<Result<_>>()?;
         self.check_streams(snapshots)?;
+        self.check_parts(snapshots)?;
         self.count_in_step(&mut ends);
         for channel in self.still_to_fill(snapshots)? {
             let (new, [writer, _]) = (self.new.graph.channel(channel), &mut ends[channel as usize]);

@@ -1,0 +1,120 @@
+//! Whether a process that keeps its state would get another share of a stream that is dealt out.
+//!
+//! Nothing moves state from one part to another, so totals by key would be split. But a state may just as well be a
+//! count of what its part has seen. Only the user can tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use kahn_network::{ChannelId, Graph, ProcessId, stage_of};
+use kahn_process::Role;
+use kahn_process::engine::guarded;
+
+use super::pieces::Snapshots;
+use super::{Difference, Version};
+
+/// What a process gets of one router's tokens, if that is not all of them.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Share {
+    /// How many of the router's outputs pass it by.
+    others: usize,
+    /// The first that does not.
+    first: usize,
+}
+
+/// The processes that a channel's tokens can reach, before they come round to its writer again.
+fn reached(graph: &Graph, from: ChannelId) -> BTreeSet<ProcessId> {
+    let (mut found, mut pending) = (BTreeSet::new(), vec![from]);
+    while let Some(channel) = pending.pop() {
+        let reader = graph.channel(channel).reader;
+        if reader != graph.channel(from).writer && found.insert(reader) {
+            pending.extend(&graph.process(reader).outputs);
+        }
+    }
+    found
+}
+
+impl Difference<'_> {
+    /// Lets these processes, by name or stage, keep their states whatever share of a stream they now get.
+    pub fn keep_states(&mut self, names: &[String]) -> Result<()> {
+        for name in names.chunks(1) {
+            let all = (0..).zip(&self.new.graph.processes);
+            let meant =
+                Vec::from_iter(all.filter(|(_, it)| Self::is_named(name, &it.name)).map(|(id, _)| id));
+            ensure!(!meant.is_empty(), "there is no process `{}` to keep its state", name[0]);
+            self.kept.extend::<Vec<ProcessId>>(meant);
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_parts(&self, snapshots: &Snapshots) -> Result<()> {
+        let [old_shares, new_shares] = [self.old, self.new].map(|version| self.shares(version));
+        let mut doubted = BTreeSet::new();
+        for &id in self.affected.difference(&self.afresh).filter(|id| !self.kept.contains(id)) {
+            if let Some(old) = self.before[id as usize]
+                && old_shares.get(&old) != new_shares.get(&id)
+                && !self.is_plain_sink(self.new, id)
+                && let Some(snapshot) = snapshots.get(&old).filter(|snapshot| snapshot.ending.is_none())
+                && !self.is_blank(id, &snapshot.state)
+            {
+                doubted.insert(stage_of(&self.new.graph.process(id).name));
+            }
+        }
+        let names = Vec::from_iter(doubted).join(",");
+        ensure!(
+            names.is_empty(),
+            "a stream would be dealt to other parts than before, and no state moves with its keys; add `--afresh '{names}'` \
+             to do without those states, or `--keep-state '{names}'` if they are still right"
+        );
+        Ok(())
+    }
+
+    /// By process, in no order of routers, so that one may be renamed or replaced.
+    fn shares(&self, version: Version) -> BTreeMap<ProcessId, Vec<Share>> {
+        let (graph, mut shares) = (version.graph, BTreeMap::<_, Vec<_>>::new());
+        for router in 0..graph.processes.len() as ProcessId {
+            let (outputs, mut own) = (self.dealt_outputs(version, router), BTreeMap::new());
+            for (first, &output) in outputs.iter().enumerate().filter(|_| outputs.len() > 1) {
+                for id in reached(graph, output) {
+                    own.entry(id).or_insert(Share { others: outputs.len(), first }).others -= 1;
+                }
+            }
+            for (id, share) in own.into_iter().filter(|(_, share)| share.others > 0) {
+                shares.entry(id).or_default().push(share);
+            }
+        }
+        shares.values_mut().for_each(|shares| shares.sort());
+        shares
+    }
+
+    /// The outputs among which a process may deal its tokens. A user's code may do so with any that it does not just save.
+    fn dealt_outputs(&self, version: Version, id: ProcessId) -> Vec<ChannelId> {
+        let (process, is_users) = (version.graph.process(id), self.is_users_code(version, id));
+        let is_dealt = |&output: &ChannelId| match is_users {
+            true => !self.is_plain_sink(version, version.graph.channel(output).reader),
+            false => ["deal", "switch"].contains(&&*process.kind),
+        };
+        process.outputs.iter().copied().filter(is_dealt).collect()
+    }
+
+    fn is_users_code(&self, version: Version, id: ProcessId) -> bool {
+        let kind = &version.graph.process(id).kind;
+        version.submission.code.contains_key(kind)
+            || self.registry.get(kind).is_none_or(|kind| kind.runs_other_code)
+    }
+
+    fn is_plain_sink(&self, version: Version, id: ProcessId) -> bool {
+        version.graph.process(id).role == Role::Sink && !self.is_users_code(version, id)
+    }
+
+    /// Whether a state holds nothing that its tokens have put there.
+    fn is_blank(&self, id: ProcessId, state: &[u8]) -> bool {
+        let process = self.new.graph.process(id);
+        let Some(kind) = self.registry.get(&process.kind) else { return false };
+        let ask = || {
+            let mut instance = (kind.instantiate)(&process.params)?;
+            Ok(instance.save()? == state || instance.restore(state).is_ok() && instance.is_blank())
+        };
+        guarded(ask).unwrap_or(false)
+    }
+}

@@ -1,0 +1,26 @@
+# A rescue ends on lack of progress, and a live job outwaits its store
+
+## The rescue
+
+**Problem.** The run that checkpoints a job just before its failure got 5 s in all. A slow restore used that up, and the job could then not be mended without its old build.
+
+| option | result |
+| --- | --- |
+| Always 60 s | A replay that needs the failing firing never ends, so such a failure would be reported a minute late |
+| Go on while anything fires | An endless pipeline beside it would keep it going for ever, and a restore shows no firings |
+| Go on until what is left to replay has not fallen for 60 s. Stop after 5 s only if it lacks workers, or a sink is stalled and a process stands at its failing firing | **Chosen.** The others were rejected on paper |
+
+A mend's own stand keeps its 60 s, since that bounds how long a night stands still.
+
+## Checkpoints that the store denies
+
+A live job failed once both were missing, and then needed a person. It now waits as after a temporary error, and tries both again. The first try looked with no pause, since that wait came only after the manifests were read.
+A leader that has had to wait after finding a checkpoint missing also reads it again before it falls back.
+
+**Cost.** A job whose checkpoints are truly lost waits until it is cancelled, and logs three events every 8 s.
+
+## A worker that cannot download
+
+The workers' tries are puts, so they passed. Now a read that fails for 30 s, while those tries pass without a break, moves the job if it fits on the others. The worker is a suspect for a doubling time, since no try could clear it.
+It is not limited to one move, so that a second bad worker does not stop the job; if reads fail for all, the job stands still anyway.
+A night's reads from holders don't count: another worker would wait too, and a rollback would need samples that may be about to be given up.
