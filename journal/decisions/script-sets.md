@@ -15,6 +15,8 @@ If a mend brings another order and the same values, none of those was made from 
 tells which order is right. The job fails, and gives the old one as a tuple. Look-ups, `sorted`, and changes of code or of a lone float never lead there.
 
 The order and NaNs' identities are packed so that `is_alike` sees the text of earlier releases, whose jobs therefore resume. Their states keep the workers' order.
+The first version told that by the state's format alone. A real upgrade showed the mistake: after a resume the state had the new format, and the next mend reordered the set.
+So code with plain sets now saves no notes, which means the workers' order.
 
 **Print options** are always sent. Deleting `may_make_text` would stop a notebook from running its job again after it has changed its display.
 So that stays, and decides only whether the options make another stage.

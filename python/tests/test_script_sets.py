@@ -104,3 +104,13 @@ def test_such_a_set_goes_on_in_a_state_as_it_would_without_a_restore():
 
     assert taken(restores=True) == taken(restores=False)
     assert taken(restores=True)[:2] == opened(packed(1)).state.first[:2]
+
+
+def test_code_with_plain_sets_leaves_the_workers_order_to_its_mends():
+    # With this seed, and filled in this order, a set is packed as earlier releases did.
+    assert lines_up(packed(0), packed(0), packed(1), packed(2))
+
+
+def test_a_mend_with_a_workers_hash_seed_does_not_reorder_a_set():
+    with pytest.raises(kahn.StageError, match="in place of the set"):
+        lines_up(packed(1), packed(0))

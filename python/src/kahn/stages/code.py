@@ -10,6 +10,7 @@ from typing import Any
 
 from .reflection import mark_unsent, with_inner
 from .script_sets import quietly_sorted
+from .sets import is_hashed_alike
 from .unpacking import unpack
 
 Name = tuple[Any, ...]
@@ -29,6 +30,15 @@ class Code:
         """By the id with which each was packed."""
         self.functions = [made for made in unpacker.made if isinstance(made, FunctionType)]
         self.nans, self.sets = unpacker.nans.made(), list(unpacker.sets.values())
+        literals = {
+            id(it) for made in self.functions for code in with_inner(made.__code__) for it in code.co_consts
+        }
+        self.plain_sets = [
+            it
+            for key, it in unpacker.plain_sets.items()
+            if key not in literals and len(it) > 1 and not is_hashed_alike(it, has_random_seed=True)
+        ]
+        """Those that would be among `sets`, but that an earlier release has packed, or a Python with a worker's hash seed."""
         for function in self.functions:
             mark_unsent(function.__globals__, self.classes.values())
             # Numba knows only Python's own.

@@ -216,7 +216,9 @@ class Instance:
 
     def save(self) -> bytes:
         try:
-            notes = script_sets.notes_of(self.code.sets)
+            notes = (
+                None if self.code.plain_sets and not self.code.sets else script_sets.notes_of(self.code.sets)
+            )
             whole = vars(self.state), self._longest_read, self.reads, self.code.identity, notes
             return saving.dumps(whole, self.code, self._constants)
         except Exception as error:  # noqa: BLE001
@@ -245,7 +247,9 @@ class Instance:
         # The old state goes first, so that there are never two.
         self.state = State()
         self.state, longest_read, reads, *later = self._load(saved)
-        identity, notes = later[:1], later[1] if later[1:] else script_sets.earlier_notes(self.code.sets)
+        identity, notes = later[:1], later[1] if later[1:] else None
+        if notes is None:
+            notes = script_sets.earlier_notes(self.code.sets)
         if self._follows_other_orders(notes):
             # What `open` has built may follow the first ones.
             self._unpack(notes)
@@ -262,6 +266,7 @@ class Instance:
 
     def _follows_other_orders(self, notes: script_sets.Notes) -> bool:
         try:
+            script_sets.check_plain(self.code.plain_sets, notes)
             return script_sets.follow(self.code.sets, notes)
         except script_sets.Reordered as order:
             raise self.mistake(

@@ -118,7 +118,7 @@ def notes_of(sets: list[Scripted]) -> Notes:
 
 
 def earlier_notes(sets: list[Scripted]) -> Notes:
-    """For a state of an earlier release."""
+    """For a state of an earlier release, or of code with plain sets."""
     return {key: (it.plain_order(), False, it.values) for key, it in _keyed(sets).items()}
 
 
@@ -133,3 +133,9 @@ def follow(sets: list[Scripted], notes: Notes) -> bool:
                 raise Reordered(tuple(it))
         it.is_used |= is_used
     return has_changed
+
+
+def check_plain(sets: list[AnySet], notes: Notes) -> None:
+    """These cannot be given another order, so their digest is none that a state has noted."""
+    if notes:
+        follow([Scripted.of(it, b"") for it in sets], notes)

@@ -86,14 +86,17 @@ def _removed_key() -> int | None:
     return int(removed[0]) if used == (id(1), 1) and removed[1] == REMOVED_HASH else None
 
 
-def is_hashed_alike(value: Any) -> bool:
+def is_hashed_alike(value: Any, has_random_seed: bool = bool(sys.flags.hash_randomization)) -> bool:
     """Whether it has the same hash in each run of this script, and on workers, which don't randomize those of texts."""
     if isinstance(value, set | frozenset | tuple):
-        return all(map(is_hashed_alike, value))
+        return all(is_hashed_alike(it, has_random_seed) for it in value)
     if dataclasses.is_dataclass(type(value)) and inspect.isfunction(type(value).__hash__):
-        return all(is_hashed_alike(getattr(value, field.name, None)) for field in dataclasses.fields(value))
+        return all(
+            is_hashed_alike(getattr(value, field.name, None), has_random_seed)
+            for field in dataclasses.fields(value)
+        )
     if isinstance(value, str | bytes | enum.Enum):
-        return not sys.flags.hash_randomization
+        return not has_random_seed
     return isinstance(value, int | float | complex | np.number) and value == value  # noqa: PLR0124
 
 

@@ -13,6 +13,7 @@ import cloudpickle
 from ..errors import StageError
 from .nans import Nans
 from .script_sets import Scripted
+from .sets import AnySet
 from .settings import Settings
 from .stage import Stage
 
@@ -74,11 +75,14 @@ class _Plain(pickle.Unpickler):
         super().__init__(file)
         self.nans = Nans()
         self.sets: dict[int, Scripted] = {}
+        self.plain_sets: dict[int, AnySet] = {}
 
     def persistent_load(self, built: Any) -> object:
         if type(built) is tuple:
             _, scripted = built
             return self.sets.setdefault(id(scripted), scripted)
+        if type(built) in (set, frozenset):
+            self.plain_sets[id(built)] = built
         return self.nans.nan(built) if type(built) is bytes else built
 
 
