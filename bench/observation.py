@@ -170,7 +170,7 @@ def check_pulses(workers: Cluster, truth: Json) -> None:
     records = struct.iter_unpack(
         "<d16xH4xH", subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout
     )
-    found = {at: blocks for at, blocks, confirmed in records if confirmed}
+    found = {at: blocks for at, blocks, confirmed in records if confirmed == 1}
     print("confirmed pulses:", ", ".join(f"{at:.1f} s (verdict after {n} blocks)" for at, n in found.items()))
     injected, last = (
         [pulse["time"] for pulse in truth["pulses"]],

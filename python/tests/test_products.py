@@ -88,8 +88,8 @@ def test_bad_requests_are_refused_and_spoil_nothing(night, tmp_path, arguments, 
 
 
 def test_a_later_format_is_refused(night):
-    with pytest.raises(kahn.BadInput, match="version 2"):
-        Manifest.from_json(night.truth | {"version": 2})
+    with pytest.raises(kahn.BadInput, match="version 3"):
+        Manifest.from_json(night.truth | {"version": 3})
 
 
 def test_products_are_the_same_from_s3(bucket, tmp_path):

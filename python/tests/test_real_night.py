@@ -181,5 +181,6 @@ def test_the_pulse_has_its_time_and_dispersion_measure(night):
     assert arrival == pytest.approx(PULSE_TIME, abs=2 * header.tsamp)
 
     (found,) = [candidate for candidate in night.observation.candidates() if candidate["confirmed"]]
+    assert found["confirmed"] == 1
     assert found["time"] == pytest.approx(PULSE_TIME, abs=0.005)
     assert found["measure"] == pytest.approx(PULSE_MEASURE, abs=7)

@@ -61,7 +61,10 @@ def test_every_value_and_length_matches_the_saved_bytes(run, lengths, request, t
     blocks = np.repeat(lengths, data.Nbls)
     assert (counts == 0).any() and ((counts > 0) & (counts < blocks[:, None])).any()
     calibrated = run.observation.calibrated()
-    assert not calibrated[:2].any() and (times == 2 or calibrated[2:, :, 1:].mean() > 0.99)
+    with_weight = np.split(run.observation.weights(), np.cumsum(lengths)[:-1])
+    assert np.array_equal(calibrated, [part.any(axis=0) for part in with_weight])
+    has_data = np.array([part.any(axis=0) for part in parts])
+    assert not calibrated[:2].any() and (times == 2 or calibrated[2:][has_data[2:]].mean() > 0.99)
     is_calibrated = (calibrated[:, i] & calibrated[:, j]).reshape(counts.shape)
     assert np.array_equal(data.flag_array[..., 0], (counts == 0) | ~is_calibrated)
     assert np.allclose(data.nsample_array[..., 0], counts / blocks[:, None], rtol=1e-6)
@@ -76,6 +79,7 @@ def test_every_value_and_length_matches_the_saved_bytes(run, lengths, request, t
     with h5py.File(tmp_path / "out.uvh5") as file:
         assert np.array_equal(file["Kahn/weights"], weights)
         assert np.array_equal(file["Kahn/calibrated"], calibrated)
+        assert file["Kahn/gain_bounds"][:].tobytes() == (run.raw / "gain_bounds.bin").read_bytes()
         assert np.array_equal(file["Kahn/applied_gains"], [*np.ones_like(solved[:2]), *solved[:-2]])
 
 

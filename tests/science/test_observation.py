@@ -216,6 +216,13 @@ def test_gains_and_their_qualities_agree(scene):
     assert np.isfinite(product["error"][-1]).mean() > 0.95
 
 
+def test_the_bounds_agree(scene):
+    # An error that lies between two of its steps of 9% may be rounded either way.
+    assert_allclose(scene.product.bounds, scene.exact.bounds, rtol=0.12)
+    assert np.isclose(scene.product.bounds, scene.exact.bounds, rtol=1e-5).mean() > 0.99
+    assert np.isfinite(scene.product.bounds[-1]).mean() > 0.25
+
+
 def test_the_strongest_pulse_is_the_one_that_brute_force_finds(scene):
     pulses = scene.product.candidates[scene.product.candidates["confirmed"] == 1]
     beams = [search.deviations(beam) for beam in scene.exact.beams]
@@ -235,11 +242,12 @@ def test_every_pulse_is_what_the_model_measures(scene):
         # A brighter event may have erased a little of it.
         measured = search.snr(beams[pulse["beam"]], search.Boxcar.of(pulse))
         assert pulse["snr"] == pytest.approx(measured, rel=0.02)
+        assert search.snr_within_blocks(beams[pulse["beam"]], search.Boxcar.of(pulse)) >= 5
 
 
 def test_the_manifest_states_the_documented_constants(scene):
     constants = {
-        "version": 1,
+        "version": 2,
         "sample_rate": 2.5e6,
         "centre_frequency": 150e6,
         "channels": 256,

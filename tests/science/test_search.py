@@ -8,6 +8,7 @@ from itertools import pairwise
 import numpy as np
 import pytest
 
+from model import search
 from model.units import BLOCK_SAMPLES
 from voltages import BAND, ZENITH, Band, Burst, noise, observe, sky
 
@@ -90,12 +91,13 @@ def random_pulses(random):
 
 
 def test_the_search_is_complete_over_its_range(kahn, tmp_path):
-    best, found, total = [], [], 0
+    best, found, total, doubtful = [], [], 0, []
     for run in range(RUNS):
         bursts, seconds = random_pulses(np.random.default_rng(run))
         night = hear(kahn, tmp_path / str(run), bursts, seconds, seed=run)
         ratios = reported(night, bursts)
         assert_dumps_hold(night, [burst for burst, ratio in zip(bursts, ratios, strict=True) if ratio > 0])
+        doubtful += night.pulses[night.pulses["confirmed"] == 2][["width", "snr"]].tolist()
         best, found, total = np.append(best, ideal(night, bursts)), np.append(found, ratios), total + seconds
 
     print(f"\n{len(best)} pulses in {total:.0f} s, and no other confirmed candidate")
@@ -105,6 +107,8 @@ def test_the_search_is_complete_over_its_range(kahn, tmp_path):
         print(
             f"{low} to {high}: {np.count_nonzero(shares)} of {len(shares)}, {min(seen):.2f}, {np.median(seen):.2f}"
         )
+    print(f"{len(doubtful)} are doubtful, with these widths and ratios: {sorted(doubtful)}")
+    assert all(width > 32 and snr < 20 for width, snr in doubtful)
     assert np.count_nonzero(best >= 10) > 150
     assert (found >= 0.8 * best)[best >= 10].all()
 
@@ -210,6 +214,16 @@ def test_steps_that_vary_across_the_band_are_no_pulses(kahn, tmp_path):
         ]
 
     assert observe(kahn, tmp_path, 11 * len(steps), voltages).pulses.tolist() == []
+
+
+def test_a_wide_pulse_is_doubtful_unless_it_shows_within_blocks_and_is_dumped_either_way(kahn, tmp_path):
+    bursts = [pulse(1 + 2 * n, 100, 0.18, snr) for n, snr in enumerate([9, 10, 11, 12, 14, 30])]
+    night = hear(kahn, tmp_path, bursts, 13)
+    beam = search.deviations(night.sink("beam_0", "<f4", 256))
+    within = np.array([search.snr_within_blocks(beam, search.Boxcar.of(found)) for found in night.pulses])
+    assert night.pulses["confirmed"].tolist() == np.where(within < 5, 2, 1).tolist()
+    assert set(night.pulses["confirmed"]) == {1, 2}
+    assert_dumps_hold(night, [it for it, ratio in zip(bursts, reported(night, bursts), strict=True) if ratio])
 
 
 @pytest.mark.parametrize(("band", "measure"), [(Band(10e6, 408e6), 250), (Band(2.5e6, 50e6), 10)])

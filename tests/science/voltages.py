@@ -107,8 +107,9 @@ class Night:
 
     @property
     def pulses(self) -> NDArray[np.void]:
+        """Doubtful ones too."""
         candidates = self.sink("candidates", CANDIDATE)
-        return np.asarray(candidates[candidates["confirmed"] == 1])
+        return np.asarray(candidates[candidates["confirmed"] > 0])
 
     @property
     def weights(self) -> NDArray[np.uint8]:

@@ -109,8 +109,17 @@ pub struct Candidate {
     pub beam: u16,
     /// Its length, in beam values.
     pub width: u16,
-    /// 1 for a pulse, and 0 for interference.
+    /// [`Candidate::INTERFERENCE`], [`Candidate::PULSE`] or [`Candidate::DOUBTFUL`].
     pub confirmed: u16,
+}
+
+impl Candidate {
+    /// It is not dumped.
+    pub const INTERFERENCE: u16 = 0;
+    /// A dispersed pulse.
+    pub const PULSE: u16 = 1;
+    /// A pulse that steps of the beam's level between blocks may have made. It is dumped all the same.
+    pub const DOUBTFUL: u16 = 2;
 }
 
 macro_rules! elements {

@@ -7,8 +7,8 @@ ANTENNAS, CHANNELS, BLOCKS, INTEGRATIONS, FADE_AT = 8, 64, 4, 16, 7
 SAMPLES = BLOCKS * CHANNELS * 1024
 
 
-def kept_share(flux, main_flux=0.3):
-    """Of the baselines from the fade on."""
+def kept_share_and_error(flux, main_flux=0.3):
+    """Of the baselines from the fade on: the share that is unflagged, and how far all are from the true sky."""
     sky = Sky(scattered(ANTENNAS, 100), [], gains=np.exp(1j * np.arange(ANTENNAS)))
     ra, dec = sky.zenith()
     sky.sources = listed = [(ra + 15, dec + 10, 0.3), (ra - 30, dec - 20, 0.12)]
@@ -30,4 +30,4 @@ def kept_share(flux, main_flux=0.3):
         np.linalg.norm(measured - true) / np.linalg.norm(true),
     )
     print(f"flux {flux}: {kept:.0%} of the baselines are unflagged; all are off the true sky by {error:.0%}")
-    return kept
+    return kept, error

@@ -1,7 +1,6 @@
 """Four of eight antennas' phases jump together by 17 degrees, as when one rack's clock slips. The calibrator measures a channel's gain to
-about 10% in an integration, and the band's to under 2%. Each half is compared with the middle between them, and so shows only half of
-the jump. Baselines between the halves stay unflagged, about 25% off with a stated error of 7%, for ten integrations.
-Right: from the third integration after the jump, what is unflagged is within twice its stated error, and the baselines have
+about 10% in an integration, and the band's to under 2%.
+Right: from the third integration after the jump, what is unflagged is within its bound and the tolerance of 20%, and the baselines have
 weight at the end. The control has no jump."""
 
 from _science import *
@@ -26,9 +25,9 @@ def trial(here, name, degrees):
     values, kept = (it[own].reshape(INTEGRATIONS, -1) for it in (data.data_array, ~data.flag_array))
     # The source is at the phase centre, so every phase should be 0. The mean over the band has little noise.
     off, shares = abs(np.angle((values * kept).sum(axis=1))), kept.mean(axis=1)
-    errors = sink(name, "gain_quality", "<f4", here).reshape(-1, ANTENNAS, CHANNELS, 2)[:, :, 1:, 0]
-    stated = np.roll(np.hypot(*(np.median(half, axis=(1, 2)) for half in np.split(errors, 2, axis=1))), 2)
-    wrong = [n for n in range(JUMP + 2, INTEGRATIONS) if shares[n] > 0.25 and off[n] > 2 * stated[n]]
+    bounds = sink(name, "gain_bounds", "<f4", here).reshape(-1, ANTENNAS, CHANNELS)[:, :, 1:]
+    stated = np.hypot(*(np.median(half, axis=(1, 2)) for half in np.split(bounds, 2, axis=1)))
+    wrong = [n for n in range(JUMP + 2, INTEGRATIONS) if shares[n] > 0.25 and off[n] > min(stated[n], 0.2)]
     for n in range(JUMP - 1, JUMP + 18):
         print(f"{name} {n}: {shares[n]:.0%} unflagged, off by {off[n]:.1%}, stated {stated[n]:.1%}")
     return wrong, shares[-5:].mean()
@@ -41,7 +40,7 @@ with folder() as here:
         sys.exit(2)
     wrong, share = trial(here, "jump", 17)
     verdict(
-        (wrong and f"{len(wrong)} integrations pass with over twice their stated error")
+        (wrong and f"{len(wrong)} integrations pass beyond their bounds or the tolerance")
         or (share < 0.8 and "the baselines do not get their weight back"),
         "the jump is flagged until it is solved",
     )

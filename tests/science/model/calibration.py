@@ -93,12 +93,13 @@ class Sums:
     def responses(self, applied: Complex, quality: NDArray[np.void], own: Fit) -> tuple[Complex, Real]:
         """What the band's check gets of this channel: distances from 1, and their weights."""
         is_trusted = is_solved(quality) & (own.power.any() and np.median(own.misfit[own.power > 0]) <= 4)
-        is_trusted &= ~were_wrong(applied, quality, own, 0, CERTAIN)
+        is_trusted &= ~were_wrong(applied, quality, own, or_doubtful=True)
         square = abs(applied) ** 2
         divisor = self.expected @ (square * is_trusted) * square
         distances = self.projected @ (applied * is_trusted) * applied.conj() / divisor - 1
         common = (self.terms - 1) * self.flux * square / self.power
         variances = (1 + common) * THERMAL / divisor + quality["error"].astype(float) ** 2
+        variances = variances.clip(abs(distances / 15) ** 2)
         is_made = is_solved(quality) & (divisor > 0)
         errors = 0.04 * 2 ** (np.rint(8 * np.log2(np.sqrt(variances) / 0.04)).clip(-56, 70) / 8)
         steps = np.rint((8 * distances / errors).view(float)).clip(-128, 127).view(complex)
@@ -170,12 +171,13 @@ def _tie(products: Complex, weights: Real, totals: Real, priors: Real) -> tuple[
 
 @np.errstate(all="ignore")
 def were_wrong(
-    applied: Complex, quality: NDArray[np.void], new: Fit, tolerance: float = 0.2, least: float = 5
+    applied: Complex, quality: NDArray[np.void], new: Fit, *, or_doubtful: bool = False
 ) -> NDArray[np.bool_]:
     """Hindsight on one channel's applied gains."""
     stated, ratio = quality["error"].astype(float), new.gain / applied
     errors = np.sqrt(stated**2 + new.variance / abs(applied) ** 2)
-    allowed = np.maximum(tolerance, np.where(stated > 0.1, 7, least) * errors)
+    noise = np.where(stated > 0.1, 7, CERTAIN if or_doubtful else 5) * errors
+    allowed = np.hypot(0.1, noise) if or_doubtful else np.maximum(0.2, noise)
     is_judged = (quality["weight"] == 1) & np.isfinite(allowed) & (new.power > 0)
     voters, shared = is_judged & new.is_usable, np.sign(ratio)
     if np.count_nonzero(voters) >= 3:
@@ -195,7 +197,6 @@ def doubt(
     distances: Complex,
     weights: Real,
     is_fresh: NDArray[np.bool_],
-    quality: NDArray[np.void],
     is_blamed: NDArray[np.bool_],
 ) -> None:
     """Hindsight over the band, on one polarisation. Each is `[antenna][channel]`."""
@@ -206,21 +207,11 @@ def doubt(
     if (has := weights.any(axis=1)).any():
         totals = weights.sum(axis=1)
         means, noises = _divide((distances * weights).sum(axis=1), totals), _divide(1, totals)
-        stated = np.array(
-            [
-                np.median(own["error"][is_solved(own)]) if it else 0
-                for own, it in zip(quality, has, strict=True)
-            ]
-        )
-        allowed = (
-            (4 * np.add.outer(stated**2, stated**2))
-            .clip(max=0.2**2)
-            .clip(CERTAIN**2 * np.add.outer(noises, noises))
-        )
-        agree, is_kept = abs(np.subtract.outer(means, means)) ** 2 <= allowed, np.zeros(len(has), bool)
+        noise, is_kept = CERTAIN * np.sqrt(np.add.outer(noises, noises)), np.zeros(len(has), bool)
+        agree = abs(np.subtract.outer(means, means)) <= noise.clip(0.2 * has.sum() / max(has.sum() - 1, 1))
         sums = np.add.outer(means.real, means.real)
         mean = np.average(wholes, weights=shares) if shares.any() else np.median(wholes)
-        agree &= (sums - sums.clip(*sorted([mean, np.median(wholes)]))) ** 2 <= allowed
+        agree &= abs(sums - sums.clip(*sorted([mean, np.median(wholes)]))) <= noise.clip(0.02**0.5)
         may_stay = has & (abs(means) <= (5 * np.sqrt(noises)).clip(0.7))
         for antenna in np.argsort(abs(means - 1j * np.median(means[has].imag)), kind="stable"):
             is_right = agree[antenna, is_kept].all() if is_kept.any() else agree[antenna, antenna]
@@ -241,7 +232,7 @@ class Estimates:
         self.variance, self.misfit = np.full(antennas, np.inf), np.inf
         self.excess = np.zeros((3, antennas))
         self.pool: Sums | None = None
-        self.pooled = 0.0
+        self.pooled, self.ignores_fits = 0.0, False
 
     @property
     def is_known(self) -> NDArray[np.bool_]:
@@ -300,6 +291,7 @@ class Estimates:
             excess = abs(new.gain / self.gain)[both] / np.sqrt(louder) - 1.02
             is_keener = np.median(excess / np.sqrt(relative)) > 2
             if misfit > 4 * max(self.misfit, 1) or (np.median(louder) > 1 and is_keener):
+                self.ignores_fits = True
                 return False
             gain, more = self._follow(self.age - seconds / 2, 0)
             expected = old + (self.variance_now(seconds) - self.variance) * (abs(gain / self.gain) ** 2 - 1)
@@ -313,7 +305,7 @@ class Estimates:
         else:
             old[:] = self.variance[:] = np.inf
             turn = np.sign((self.gain * new.gain.conj())[is_usable].sum() or new.gain[is_usable].sum().conj())
-        self.misfit = misfit
+        self.misfit, self.ignores_fits = misfit, False
 
         has, trend = np.isfinite(new.variance), self.trend * MEMORY + surprise(turn)
         is_fresh = np.isinf(old) | (
@@ -377,6 +369,14 @@ class Estimates:
         if is_good.any():
             qualities[~is_known] = (np.inf, 0, 0)
         return np.where(is_applied, gain, 1), qualities
+
+
+def withdraw(quality: NDArray[np.void], is_blamed: NDArray[np.bool_], is_present: NDArray[np.bool_]) -> None:
+    """What becomes of one channel's qualities while its fits are ignored."""
+    quality["error"][is_blamed] = np.inf
+    in_beams = is_present & (quality["beam_weight"] > 0)
+    if 2 * np.count_nonzero(is_blamed & in_beams) < np.count_nonzero(in_beams):
+        quality["beam_weight"][is_blamed] = 0
 
 
 class CrossPhase:

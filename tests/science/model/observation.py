@@ -1,7 +1,6 @@
 """The stages joined, from raw samples to everything that is saved."""
 
 from collections.abc import Callable, Sequence
-from copy import deepcopy
 from dataclasses import dataclass
 from functools import cache
 from typing import Any
@@ -29,6 +28,7 @@ class Results:
     visibilities: NDArray[np.complex64]  # [integration][channel][baseline]
     gains: NDArray[np.complex64]  # [integration][antenna][channel]
     qualities: NDArray[np.void]  # [integration][antenna][channel]
+    bounds: NDArray[np.float32]  # [integration][antenna][channel]
     beams: NDArray[np.float32]  # [beam][value][channel], and then those of Q, U and V
     candidates: NDArray[np.void]
     verdicts: NDArray[np.bool_]  # [block]
@@ -74,6 +74,7 @@ def observe(
     )
     crosses = [calibration.CrossPhase(count // 2) for _ in range(band.channels)]
     visibilities, gains, qualities = [], np.empty_like(product.gains), np.empty_like(product.qualities)
+    bounds, errors = np.empty((2, *product.bounds.shape), np.float32)
     for integration, first in enumerate(range(0, blocks, length)):
         applied, quality = (
             np.ones((count, band.channels), complex),
@@ -83,6 +84,10 @@ def observe(
             applied[:] = (gains if own_gains else product.gains)[integration - SOLUTION_LAG]
             quality[:] = (qualities if own_gains else product.qualities)[integration - SOLUTION_LAG]
         quality["weight"][:, 0] = 0
+        was_solved = calibration.is_solved(quality)
+        if integration >= SOLUTION_LAG:
+            # The solver judges a withdrawn gain by the error that it had.
+            np.copyto(quality["error"], errors[integration - SOLUTION_LAG], where=np.isinf(quality["error"]))
         sums, shared_blocks = (
             np.zeros((band.channels, count, count), complex),
             np.zeros((band.channels, count, count), int),
@@ -120,7 +125,7 @@ def observe(
             is_present = np.count_nonzero(calibrated, axis=2) > 0
             shared_blocks += is_present[:, :, None] & is_present[:, None, :]
         distances, strengths, is_fresh = (np.zeros(doubts.shape, kind) for kind in (complex, float, bool))
-        (is_off, is_stray), stated = np.zeros((2, *doubts.shape), bool), quality.copy()
+        is_blamed = np.zeros(doubts.shape, bool)
         models = cache(sky.block_visibilities)
         for channel in range(band.channels):
             had = first + np.flatnonzero(~flags[first : first + length, :, channel].all(axis=1))
@@ -132,18 +137,16 @@ def observe(
                 new = calibration.Sums.of(
                     sums[channel, side, side], shared_blocks[channel, side, side], model, own
                 )
-                before = deepcopy(estimate)
+                last_misfit = estimate.misfit
                 fit = estimate.update(new, own, length * band.block_seconds)
                 distances[side, channel], strengths[side, channel] = new.responses(
                     own, quality[side, channel], fit
                 )
-                samples = SPECTRA * shared_blocks[channel, side, side].max()
-                is_stray[side, channel] = strays(new, own, quality[side, channel], fit, before, samples)
-                is_fresh[side, channel] = estimate.age == 0
-                is_off[side, channel] = calibration.were_wrong(
-                    own, quality[side, channel], fit, 0, calibration.CERTAIN
-                )
-                quality["weight"][side, channel] &= ~calibration.were_wrong(own, quality[side, channel], fit)
+                is_fresh[side, channel], stated = estimate.age == 0, quality[side, channel]
+                is_wrong = calibration.were_wrong(own, stated, fit)
+                is_off = calibration.were_wrong(own, stated, fit, or_doubtful=True)
+                is_blamed[side, channel] = is_wrong | is_off | strays(new, own, stated, fit, last_misfit)
+                stated["weight"] &= ~is_wrong
             if len(both) == 2:
                 crosses[channel].hold(*both)
             calibration.choose_phase(both)
@@ -151,15 +154,18 @@ def observe(
                 gains[integration, side, channel], qualities[integration, side, channel] = (
                     estimate.solutions()
                 )
-        is_blamed = (quality["weight"] == 0) | is_off & is_fresh | is_stray
+                errors[integration, side, channel] = qualities["error"][integration, side, channel]
+                if estimate.ignores_fits:
+                    is_present = shared_blocks[channel].diagonal()[side] > 0
+                    calibration.withdraw(
+                        qualities[integration, side, channel], is_blamed[side, channel], is_present
+                    )
+        with np.errstate(divide="ignore"):
+            bounds[integration] = np.sqrt(1 / strengths + abs(distances) ** 2)
         for side in sides:
-            calibration.doubt(
-                *(it[side] for it in (doubts, distances, strengths, is_fresh, stated, is_blamed))
-            )
+            calibration.doubt(*(it[side] for it in (doubts, distances, strengths, is_fresh, is_blamed)))
         summed[first : first + length] &= quality["weight"] == 1
-        is_calibrated = calibration.is_solved(quality) & (doubts == 0) & ~(is_off & is_fresh | is_stray) | (
-            not manifest["sources"]
-        )
+        is_calibrated = was_solved & (doubts == 0) & ~is_blamed | (not manifest["sources"])
         weights[first : first + length] = summed[first : first + length] & is_calibrated
         doubts -= (doubts == 1) | (doubts > 1) & is_fresh
         rows, columns = np.tril_indices(count)
@@ -174,6 +180,7 @@ def observe(
         visibilities=np.array(visibilities, np.complex64),
         gains=gains,
         qualities=qualities,
+        bounds=bounds,
         beams=beams.transpose(2, 0, 3, 1).reshape(-1, blocks * BLOCK_VALUES, band.channels),
         candidates=product.candidates,
         verdicts=verdicts,

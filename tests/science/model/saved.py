@@ -47,6 +47,7 @@ def load(directory: Path) -> tuple[dict[str, Any], Results]:
         ),
         gains=sink("gains", "<c8", count, band.channels),
         qualities=sink("gain_quality", QUALITY, count, band.channels),
+        bounds=sink("gain_bounds", "<f4", count, band.channels),
         beams=np.array([sink(name, "<f4", band.channels) for name in beams]),
         candidates=sink("candidates", CANDIDATE),
         verdicts=sink("verdicts", "u1"),

@@ -96,6 +96,20 @@ def snr(channels: NDArray[np.float64], boxcar: Boxcar, band: Band = DEFAULT) -> 
     )
 
 
+def snr_within_blocks(channels: NDArray[np.float64], boxcar: Boxcar, band: Band = DEFAULT) -> float:
+    """The same against each channel's own mean and noise in each block. Zeros count for nothing."""
+    delays = np.rint(boxcar.sweep * values_per_measure(band) / values_per_measure(band)[0])
+    times = np.arange(channels.shape[1]) - boxcar.start - delays[:, None]
+    values = np.ma.masked_equal(channels.reshape(-1, BLOCK_VALUES), 0)
+    shape = np.ma.array(
+        ((times >= 0) & (times < boxcar.width)).reshape(values.shape), float, mask=values.mask
+    )
+    shape -= shape.mean(axis=1, keepdims=True)
+    return float(
+        (shape * values).sum() / np.sqrt((shape**2 * values.var(axis=1, ddof=1, keepdims=True)).sum())
+    )
+
+
 def strongest(
     channels: NDArray[np.float64], least: float, greatest: float, band: Band = DEFAULT
 ) -> tuple[float, Boxcar]:
@@ -115,7 +129,7 @@ def verdicts(
     band: Band, candidates: NDArray[np.void], blocks: int, dump_blocks: int | None
 ) -> NDArray[np.bool_]:
     dumped = np.zeros(blocks, bool)
-    for start, width, sweep in (Boxcar.of(pulse, band) for pulse in candidates[candidates["confirmed"] == 1]):
+    for start, width, sweep in (Boxcar.of(pulse, band) for pulse in candidates[candidates["confirmed"] > 0]):
         margin = width // 4 + 4
         first, last = start - margin, start + width + sweep + sweep // band.channels + margin
         if dump_blocks is not None:

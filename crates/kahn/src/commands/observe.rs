@@ -174,6 +174,14 @@ async fn report_gains(client: &Client, name: &str) -> Result<()> {
     print(manifest.describe_gains(&table, &had_weight))
 }
 
+fn list_pulses(pulses: &[&Candidate]) -> Result<()> {
+    pulses.iter().take(MOST_PULSES_SHOWN).try_for_each(|Candidate { time, beam, measure, snr, .. }| {
+        print(format!(
+            "  at {time:.3} s in beam {beam}: dispersion measure {measure:.0}, signal-to-noise {snr:.1}"
+        ))
+    })
+}
+
 /// Tells of the pulses, the gains and, if the whole observation ran at one go on `cores`, of its speed.
 async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) -> Result<()> {
     let job = client.job(name)?;
@@ -181,13 +189,14 @@ async fn summarize(client: &Client, name: &str, band: Band, cores: Option<u32>) 
         return Ok(());
     }
     let candidates: Vec<Candidate> = saved(client, name, "candidates", 0).await?;
-    let pulses: Vec<_> = candidates.iter().filter(|candidate| candidate.confirmed == 1).collect();
+    let [pulses, doubtful] = [Candidate::PULSE, Candidate::DOUBTFUL]
+        .map(|class| Vec::from_iter(candidates.iter().filter(|candidate| candidate.confirmed == class)));
     print(format!("\nband: {band}"))?;
     print(format!("confirmed pulses: {} of {} candidates", pulses.len(), candidates.len()))?;
-    for Candidate { time, beam, measure, snr, .. } in pulses.into_iter().take(MOST_PULSES_SHOWN) {
-        print(format!(
-            "  at {time:.3} s in beam {beam}: dispersion measure {measure:.0}, signal-to-noise {snr:.1}"
-        ))?;
+    list_pulses(&pulses)?;
+    if !doubtful.is_empty() {
+        print(format!("doubtful pulses, which gaps or flags may have made: {}", doubtful.len()))?;
+        list_pulses(&doubtful)?;
     }
 
     report_gains(client, name).await?;

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use crate::scene::Scene;
+use crate::scene::{Scene, eventually};
 use crate::{RUN, scene};
 
 fn unpack(scene: &Scene, name: &str) {
@@ -46,4 +46,40 @@ fn input_on_an_old_spool_is_imported() {
     scene.expect(0, "spool spool-2");
     scene.expect(0, "wait night");
     assert_eq!(scene.expect(0, "cat night out").text(), "a".repeat(3000) + &"b".repeat(2000));
+}
+
+/// `stored/split.toml` was fed a block of `a` under df82f81. Then d23b0ef, which kept the old version of `channelizer`
+/// and logged a change that sets `upgraded`, split one more.
+fn job_whose_kind_has_changed() -> Scene {
+    let scene = scene(include_str!("stored/split.toml"));
+    unpack(&scene, "d23b0ef");
+    scene
+}
+
+#[test]
+fn a_job_whose_kind_has_changed_pauses_names_it_and_opens_whole() {
+    let scene = job_whose_kind_has_changed();
+    let _worker = scene.start("worker --threads 1");
+    eventually("a cause", || {
+        scene.status("split")["cause"].as_str()?.contains("of the kind `channelizer`, not 2").then_some(())
+    });
+    let status = scene.status("split");
+    assert!(status["state"] == "paused" && status["changes"][0]["values"]["upgraded"] == true, "{status}");
+    assert_eq!(scene.expect(0, "cat split out").out.len(), 2 << 20);
+    scene.expect(2, "submit network.toml").complains_of(&["`channelizer`", "--mend"]);
+    scene.expect(2, "submit network.toml --mend").complains_of(&["--afresh channelizer"]);
+}
+
+#[test]
+fn a_job_that_was_upgraded_once_goes_on_with_its_changed_kind_afresh() {
+    let scene = job_whose_kind_has_changed();
+    let before = scene.expect(0, "cat split out").out;
+    let _worker = scene.start("worker --threads 1");
+    scene.expect(0, "submit network.toml --mend --afresh channelizer");
+    std::fs::write(scene.path("samples"), [b'a'; 3 << 19]).unwrap();
+    let samples = std::fs::File::open(scene.path("samples")).unwrap();
+    assert!(scene.command("feed split input").stdin(samples).status().unwrap().success());
+    scene.expect(0, "wait split");
+    let after = scene.expect(0, "cat split out").out;
+    assert!(after.len() == 3 << 20 && after.starts_with(&before));
 }

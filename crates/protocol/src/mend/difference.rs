@@ -200,11 +200,17 @@ impl<'a> Difference<'a> {
         self.before[id as usize].map(|id| self.old.graph.process(id))
     }
 
-    /// The job's changes of settings, none of which is for a process that is added now.
+    /// The job's changes of settings, none of which is for a process that is added now, or that starts afresh as a
+    /// kind with none of those settings.
     fn settings(&self, job: &Job) -> Vec<SettingChange> {
         let mut settings = job.settings.clone();
         for change in &mut settings {
-            let added = change.targets(self.new.graph).filter(|&(id, _)| self.old_process(id).is_none());
+            let takes_it = |kind| {
+                self.registry.get(kind).is_some_and(|it| change.values.keys().any(|key| it.settings.has(key)))
+            };
+            let added = change.targets(self.new.graph).filter(|&(id, process)| {
+                self.old_process(id).is_none() || self.afresh.contains(&id) && !takes_it(&process.kind)
+            });
             let added = Vec::from_iter(added.map(|(_, process)| process.name.clone()));
             change.except.extend(added);
         }

@@ -1,17 +1,13 @@
-//! Hindsight over the whole band. A gain's stated error is that of many fits, so one channel's next fit is too noisy
-//! to show that it has jumped by a few such errors. But all channels together show it at once.
-
-use std::collections::VecDeque;
+//! Hindsight over the whole band. One channel's fit may be too noisy to show that a gain has jumped, but all channels
+//! together show it at once.
 
 use bytemuck::{Pod, Zeroable};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
-use super::hindsight::{CERTAIN, ERRORS, TOLERANCE};
+use super::hindsight::{CERTAIN, ERRORS, TOLERANCE, WEIGHT_TOLERANCE};
 use super::solution::Solution;
-use crate::elements::Quality;
 use crate::median;
-use crate::units::SOLUTION_DELAY;
 
 /// A check's distance from 1 is kept in these steps of its standard error, and that error in these steps of an octave.
 const STEPS: f32 = 8.0;
@@ -21,8 +17,12 @@ const UNIT: f32 = TOLERANCE / ERRORS[0];
 const CODES: i32 = 127;
 const FINER: i32 = 56;
 
-/// A baseline that is off by more than so many stated errors, over the whole band, is wrong.
-const STATED_ERRORS: f32 = 2.0;
+/// How far two gains may be apart, as each may be off the other way, and how far their amplitudes may be off together.
+const APART: f32 = 2.0 * WEIGHT_TOLERANCE;
+const TOGETHER: f32 = std::f32::consts::SQRT_2 * WEIGHT_TOLERANCE;
+
+/// A distance of so many errors still fits in a check, however its error is rounded.
+const FURTHEST: f32 = 15.0;
 
 /// An antenna this far from 1 is wrong even if the others are too.
 const LOST: f32 = 0.7;
@@ -51,7 +51,7 @@ impl Check {
         };
         let mut check = Self { code: was_fitted.into(), ..Self::NONE };
         if let Some((ratio, variance)) = ratio {
-            check.code += 2 * code(variance);
+            check.code += 2 * code(variance.max((ratio - 1.0).norm_sqr() / (FURTHEST * FURTHEST)));
             let distance = (ratio - 1.0) * (STEPS / check.error());
             check.distance = [distance.re, distance.im].map(|steps| steps.round() as i8);
         }
@@ -61,6 +61,12 @@ impl Check {
     fn error(self) -> f32 {
         let steps = (i32::from(self.code / 2) - 1 + FINER) % CODES - FINER;
         UNIT * libm::exp2f(steps as f32 / STEPS)
+    }
+
+    /// How far off the applied gain may have been, as a fraction of it: the distance and its error together.
+    pub(super) fn bound(self) -> f32 {
+        let [re, im] = self.distance.map(|steps| f32::from(steps) / STEPS);
+        if self.is_made() { self.error() * (1.0 + re * re + im * im).sqrt() } else { f32::INFINITY }
     }
 
     fn was_fitted(self) -> bool {
@@ -79,38 +85,36 @@ struct Mean {
     distance: Complex32,
     /// The standard error of that.
     error: f32,
-    /// The median error that was stated for the applied gains.
-    stated: f32,
 }
 
 impl Mean {
-    fn of(checks: impl Iterator<Item = Check>, stated: f32) -> Option<Self> {
+    fn of(checks: impl Iterator<Item = Check>) -> Option<Self> {
         let (mut sum, mut weights) = (Complex32::ZERO, 0.0);
         for check in checks.filter(|check| check.is_made()) {
             let ([re, im], error) = (check.distance, check.error());
             sum += Complex32::new(re.into(), im.into()) / (STEPS * error);
             weights += 1.0 / (error * error);
         }
-        (weights > 0.0).then(|| Self { distance: sum / weights, error: 1.0 / weights.sqrt(), stated })
+        (weights > 0.0).then(|| Self { distance: sum / weights, error: 1.0 / weights.sqrt() })
     }
 
-    /// Whether the baseline between them may be within its stated error.
-    fn agrees_with(self, other: Self, level: Level) -> bool {
-        self.allows(other, (self.distance - other.distance).norm_sqr()) && self.is_level_with(other, level)
+    /// Whether the baseline between them may be within what two gains are allowed. Each is measured against the rest
+    /// of the `count` antennas, which include the other, so their phases seem further apart than they are.
+    fn agrees_with(self, other: Self, level: Level, count: f32) -> bool {
+        let square = (self.distance - other.distance).norm_sqr();
+        self.allows(other, square, APART * count / (count - 1.0)) && self.is_level_with(other, level)
     }
 
     /// The errors of two amplitudes add up, so a step that both share shows in no difference.
     fn is_level_with(self, other: Self, level: Level) -> bool {
         let sum = self.distance.re + other.distance.re;
         let excess = sum - sum.max(level.least).min(level.most);
-        self.allows(other, excess * excess)
+        self.allows(other, excess * excess, TOGETHER)
     }
 
-    fn allows(self, other: Self, square: f32) -> bool {
-        let both = |one: f32, other: f32| one * one + other * other;
-        let stated = STATED_ERRORS * STATED_ERRORS * both(self.stated, other.stated);
-        let noise = CERTAIN * CERTAIN * both(self.error, other.error);
-        square <= stated.min(TOLERANCE * TOLERANCE).max(noise)
+    fn allows(self, other: Self, square: f32, tolerance: f32) -> bool {
+        let noise = CERTAIN * CERTAIN * (self.error * self.error + other.error * other.error);
+        square <= (tolerance * tolerance).max(noise)
     }
 }
 
@@ -158,13 +162,14 @@ fn disagreeing(means: &[Option<Mean>], level: Level) -> Vec<bool> {
     let oddness = |mean: &Mean| (mean.distance - usual).norm_sqr();
     order.sort_by(|a, b| oddness(&a.1).total_cmp(&oddness(&b.1)));
     let (mut kept, mut must_go) = (Vec::new(), vec![false; means.len()]);
+    let count = order.len() as f32;
     for (antenna, mean) in order {
         let is_lost = mean.distance.norm_sqr().sqrt() > LOST.max(ERRORS[0] * mean.error);
         // The first has nothing to be compared with but itself.
         let is_right = if kept.is_empty() {
             mean.is_level_with(mean, level)
         } else {
-            kept.iter().all(|&other| mean.agrees_with(other, level))
+            kept.iter().all(|&other| mean.agrees_with(other, level, count))
         };
         must_go[antenna] = is_lost || !is_right;
         kept.extend((!must_go[antenna]).then_some(mean));
@@ -177,14 +182,12 @@ fn disagreeing(means: &[Option<Mean>], level: Level) -> Vec<bool> {
 pub struct Doubts {
     /// For each input and channel, how many steps its gain is from being trusted again.
     steps: Token,
-    /// For the coming integrations, each input's [`Mean::stated`].
-    stated: VecDeque<Vec<f32>>,
 }
 
 impl Doubts {
     /// The most that it stores.
     pub fn bytes(inputs: usize, channels: usize) -> usize {
-        inputs * (channels + SOLUTION_DELAY as usize * size_of::<f32>()) + 48
+        inputs * channels + 16
     }
 
     /// Marks the solutions of an integration, `[input][channel]`, whose applied gains are in doubt.
@@ -193,22 +196,14 @@ impl Doubts {
         if self.steps.is_empty() {
             self.steps = Token::zeroed(inputs.len() * channels);
         }
-        let usual_error = |solutions: &Token<Solution>| {
-            let solved = solutions.iter().map(|it| it.quality).filter(|it| it.is_solved());
-            median(&mut Vec::from_iter(solved.map(|it| it.error))).unwrap_or(Quality::GOOD_ERROR)
-        };
-        self.stated.push_back(inputs.iter().map(usual_error).collect());
-        let all = inputs.iter().zip(self.steps.chunks(channels)).zip(&self.stated[0]);
+        let all = inputs.iter().zip(self.steps.chunks(channels));
         let (means, wholes): (Vec<_>, Vec<_>) = all
-            .map(|((own, steps), &stated)| {
+            .map(|(own, steps)| {
                 let checks = || own.iter().map(|solution| solution.check);
                 let trusted = checks().zip(steps).filter(|(_, doubt)| **doubt == 0).map(|(check, _)| check);
-                (Mean::of(trusted, stated), Mean::of(checks(), stated))
+                (Mean::of(trusted), Mean::of(checks()))
             })
             .unzip();
-        if self.stated.len() > SOLUTION_DELAY as usize {
-            self.stated.pop_front();
-        }
         let verdicts = Vec::from_iter((0..polarisations).map(|own| {
             let [means, wholes] = [&means, &wholes]
                 .map(|all| Vec::from_iter(all[own..].iter().step_by(polarisations).copied()));

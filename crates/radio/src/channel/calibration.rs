@@ -1,6 +1,5 @@
 //! One polarisation of one channel, from its visibilities to what is known of its gains.
 
-use kahn_dsp::SPECTRA;
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
@@ -68,15 +67,10 @@ impl Calibration {
             let own = fit(sums);
             let doubtful = doubtful_gains(applied, &own);
             let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
-            let spoilt = median(&mut misfits).filter(|&misfit| misfit > SPOILT);
-            let is_spoilt = spoilt.is_some();
-            let strays = match spoilt {
-                Some(misfit) => {
-                    let added = self.estimates.added_power(&own);
-                    let level = (added.abs() > least_power(misfit, presence)).then(|| 1.0 / (1.0 - added));
-                    strays(sums, applied, self.estimates.usual_misfit(), level)
-                }
-                None => vec![false; own.len()],
+            let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
+            let strays = match is_spoilt {
+                true => strays(sums, applied, self.estimates.usual_misfit()),
+                false => vec![false; own.len()],
             };
             let wrong = [wrong_gains(applied, &own), doubtful, strays];
             let trusted = |(solution, is_off): (&Solution, &bool)| {
@@ -116,20 +110,12 @@ impl Calibration {
             },
         );
         let [is_wrong, is_off, is_stray] = wrong;
-        // A fit that was taken for interference casts no doubt.
-        let verdict = |(at, may_doubt): (usize, bool)| match is_wrong[at] {
-            false if is_off[at] && may_doubt || is_stray[at] => Solution::IN_DOUBT,
+        let verdict = |at: usize| match is_wrong[at] {
+            false if is_off[at] || is_stray[at] => Solution::IN_DOUBT,
             is_wrong => is_wrong.into(),
         };
-        self.estimates.are_fresh().enumerate().map(verdict).zip(checks).collect()
+        (0..applied.len()).map(verdict).zip(checks).collect()
     }
-}
-
-/// A signal adds as much to two antennas' powers as to their baseline. This is half of the share that one which left
-/// such a misfit would have.
-fn least_power(misfit: f32, presence: &[Presence]) -> f32 {
-    let blocks = presence.iter().map(|&own| own.shared_with(own)).max().unwrap_or_default();
-    0.5 * (misfit / (SPECTRA as f32 * blocks as f32)).sqrt()
 }
 
 fn is_ripe(fits: &[Option<Fit>]) -> bool {

@@ -260,12 +260,20 @@ impl Estimates {
         self.misfit.unwrap_or_default().max(1.0)
     }
 
-    /// The share of the known antennas' power that is new since their gains were last fitted.
-    pub fn added_power(&self, fits: &[Option<Fit>]) -> f32 {
-        let known = self.antennas.iter().zip(fits).filter(|(estimate, _)| estimate.is_known());
-        let powers = known.filter_map(|(estimate, fit)| Some((estimate.power, fit.as_ref()?.power)));
-        let (then, now) = powers.fold((0.0, 0.0), |sums, own| (sums.0 + own.0, sums.1 + own.1));
-        if now > 0.0 { 1.0 - then / now } else { 0.0 }
+    /// While fits are ignored, the estimates know nothing of what has cast doubt on these solutions' gains. So their errors
+    /// become unknown, and they leave the beams unless half of the array would.
+    pub fn withdraw_doubted(&self, solutions: &mut [Solution]) {
+        if self.doubt == 0.0 {
+            return;
+        }
+        let present = solutions.iter().zip(self.antennas.iter()).filter(|(_, own)| own.absence == 0.0);
+        let (sound, doubted): (Vec<_>, Vec<_>) =
+            present.filter(|(it, _)| it.quality.beam_weight > 0).partition(|(it, _)| it.was_wrong == 0);
+        let are_few = doubted.len() < sound.len();
+        for Solution { quality, .. } in solutions.iter_mut().filter(|it| it.was_wrong > 0) {
+            quality.error = f32::INFINITY;
+            quality.beam_weight *= u16::from(!are_few);
+        }
     }
 
     /// Whether the antennas share a signal that the model lacks. Either it spoils the fit, or it passes for more of

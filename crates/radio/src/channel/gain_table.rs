@@ -7,9 +7,9 @@ use crate::check_integration;
 use crate::elements::{Cf32, Quality, gathered};
 use crate::units::STATION_ANTENNAS;
 
-/// Turns each integration's solutions from channel order to antenna order. It writes the tables of gains and of their
-/// qualities, and to each station a token for each of its antennas. Since it sees the whole band, it also marks the
-/// applied gains whose jumps are too faint for one channel to show.
+/// Turns each integration's solutions from channel order to antenna order. It writes the tables of gains, of their
+/// qualities and of the applied gains' bounds, and to each station a token for each of its antennas. Since it sees the whole
+/// band, it also marks the applied gains whose jumps are too faint for one channel to show.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GainTable {
@@ -25,11 +25,12 @@ pub struct GainTable {
 pub const SOLUTIONS: In<Solution> = In::new(0, "channel");
 pub const GAINS: Out<Cf32> = Out::new(0, "gains");
 pub const QUALITIES: Out<Quality> = Out::new(1, "qualities");
-pub const STATIONS: Out<Solution> = Out::new(2, "station");
+pub const BOUNDS: Out<f32> = Out::new(2, "bounds");
+pub const STATIONS: Out<Solution> = Out::new(3, "station");
 
 impl Kind for GainTable {
     const NAME: &str = "gain_table";
-    const VERSION: u32 = 4;
+    const VERSION: u32 = 5;
     type State = Doubts;
     type Input = Vec<Token<Solution>>;
 
@@ -39,10 +40,11 @@ impl Kind for GainTable {
         check_integration(self.integration)?;
         let (bytes, blocks) = (self.band.channels * size_of::<Solution>(), self.integration as f64);
         declare.input_row(SOLUTIONS, self.band.channels);
-        let [gains, qualities] =
-            [size_of::<Cf32>(), size_of::<Quality>()].map(|size| self.antennas * self.band.channels * size);
+        let [gains, qualities, bounds] = [size_of::<Cf32>(), size_of::<Quality>(), size_of::<f32>()]
+            .map(|size| self.antennas * self.band.channels * size);
         declare.output(GAINS, Size::Exactly(gains)).traffic(self.band.per_second(gains) / blocks);
         declare.output(QUALITIES, Size::Exactly(qualities)).traffic(self.band.per_second(qualities) / blocks);
+        declare.output(BOUNDS, Size::Exactly(bounds)).traffic(self.band.per_second(bounds) / blocks);
         (declare.output_row(STATIONS, self.antennas.div_ceil(STATION_ANTENNAS), Size::Exactly(bytes)))
             .tokens(STATION_ANTENNAS as u32)
             .traffic(self.band.per_second(STATION_ANTENNAS * bytes) / blocks);
@@ -61,9 +63,10 @@ impl Kind for GainTable {
         doubts.judge(&mut antennas, self.band.polarisations);
         let all = antennas.iter().flat_map(|solutions| solutions.iter());
         let (gains, qualities): (Vec<_>, Vec<_>) =
-            all.map(|solution| (Cf32(solution.gain), solution.quality)).unzip();
+            all.clone().map(|solution| (Cf32(solution.gain), solution.quality)).unzip();
         writes.write(GAINS, Token::from_slice(&gains));
         writes.write(QUALITIES, Token::from_slice(&qualities));
+        writes.write(BOUNDS, Token::from_slice(&Vec::from_iter(all.map(|solution| solution.check.bound()))));
         for (antenna, solutions) in antennas.into_iter().enumerate() {
             writes.write(STATIONS.nth(antenna / STATION_ANTENNAS), solutions);
         }

@@ -5,9 +5,13 @@ use num_complex::Complex32;
 use super::estimates::{GOOD, is_usable, phase_of};
 use super::least_squares::{FEWEST_ANTENNAS, Fit};
 use super::solution::Solution;
+use crate::elements::Quality;
 
 /// A gain that is off by less than this share still leaves visibilities that are of use.
 pub const TOLERANCE: f32 = 0.2;
+
+/// A gain that is off by less than this share keeps its weight, and its saved bound tells how far off it may be.
+pub const WEIGHT_TOLERANCE: f32 = Quality::GOOD_ERROR;
 
 /// By how many standard errors a good gain must be off, and a poor one, in whose place 1 was applied.
 pub const ERRORS: [f32; 2] = [5.0, 7.0];
@@ -17,26 +21,28 @@ pub const CERTAIN: f32 = 3.5;
 
 /// For each antenna, whether its fit shows that a gain which was applied with weight has left nothing of use.
 pub fn wrong_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
-    contradicted(applied, fits, TOLERANCE, ERRORS)
+    contradicted(applied, fits, ERRORS, |noise| noise.max(TOLERANCE * TOLERANCE))
 }
 
-/// The same for a gain that is not within its stated error, however small that is.
+/// The same for a gain that is too far off to count as solved. A sound one may be near that limit, so noise adds to it.
 pub fn doubtful_gains(applied: &[Solution], fits: &[Option<Fit>]) -> Vec<bool> {
-    contradicted(applied, fits, 0.0, [CERTAIN, ERRORS[1]])
+    contradicted(applied, fits, [CERTAIN, ERRORS[1]], |noise| noise + WEIGHT_TOLERANCE * WEIGHT_TOLERANCE)
 }
 
-fn contradicted(applied: &[Solution], fits: &[Option<Fit>], tolerance: f32, errors: [f32; 2]) -> Vec<bool> {
+/// From the square of so many `errors`, `allowed` gives that of how far a gain may be off.
+fn contradicted(
+    applied: &[Solution],
+    fits: &[Option<Fit>],
+    errors: [f32; 2],
+    allowed: fn(f32) -> f32,
+) -> Vec<bool> {
     // The fit over the applied gain, and the square of how far that may be from the phase that all share.
     let residual = |(solution, fit): (&Solution, &Option<Fit>)| {
         let fit = fit.filter(|_| solution.quality.error.is_finite() && solution.quality.weight == 1)?;
         let stated = solution.quality.error * solution.quality.error;
         let errors = errors[usize::from(stated > GOOD)];
         let variance = stated + fit.variance / solution.gain.norm_sqr();
-        Some((
-            fit.gain / solution.gain,
-            (errors * errors * variance).max(tolerance * tolerance),
-            is_usable(&fit),
-        ))
+        Some((fit.gain / solution.gain, allowed(errors * errors * variance), is_usable(&fit)))
     };
     let residuals: Vec<_> = applied.iter().zip(fits).map(residual).collect();
     let usable = || residuals.iter().flatten().filter(|&&(_, _, is_usable)| is_usable);

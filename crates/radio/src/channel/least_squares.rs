@@ -279,15 +279,14 @@ impl Sums {
     }
 
     /// For two antennas with a baseline: the square of what gains of 1 leave unexplained, and that of the model's
-    /// visibility, which is taken `level` times. Noise gives 1 of either.
-    pub fn residuals(&self, level: f32) -> impl Fn(usize, usize) -> Option<(f32, f32)> {
+    /// visibility. Noise gives 1 of either.
+    pub fn residuals(&self) -> impl Fn(usize, usize) -> Option<(f32, f32)> {
         let starts = row_starts(self.antennas.len());
         move |one, other| {
             let (i, j) = (one.max(other), one.min(other));
             let (run, k) = (self.baselines.get(starts[i] + j / LANES).filter(|_| i != j)?, j % LANES);
-            let (power, left) = (run.power[k], Complex32::new(run.re[k] - level * run.power[k], run.im[k]));
-            (power > 0.0)
-                .then(|| ((left / power).norm_sqr() * power / THERMAL, level * level * power / THERMAL))
+            let (power, left) = (run.power[k], Complex32::new(run.re[k] - run.power[k], run.im[k]));
+            (power > 0.0).then(|| ((left / power).norm_sqr() * power / THERMAL, power / THERMAL))
         }
     }
 

@@ -54,7 +54,8 @@ pub struct Solving {
     /// For each polarisation.
     calibrations: [Calibration; 2],
     cross_phase: CrossPhase,
-    /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations.
+    /// The last [`SOLUTION_DELAY`] sets of solutions, oldest first: those of the coming integrations. None is
+    /// [withdrawn](Estimates::withdraw_doubted) here, so that each is judged again.
     latest: VecDeque<Token<Solution>>,
 }
 
@@ -87,7 +88,7 @@ impl Solver {
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 5;
+    const VERSION: u32 = 6;
     type State = Solving;
     type Input = (Token<Cf32>, Token<u64>);
 
@@ -154,12 +155,18 @@ impl Kind for Solver {
             applied,
             seconds,
         });
-        let solved = self.solve(state, &Vec::from_iter(polarisations));
+        let mut solved = self.solve(state, &Vec::from_iter(polarisations));
         drop(parts);
-        let solutions = Vec::from_iter(
-            (0..applied.len()).map(|input| solved[input % count][input / count].in_channel(self.channel)),
-        );
-        for (input, (applied, solution)) in applied.iter().zip(&solutions).enumerate() {
+        let by_input = |solved: &[Vec<Solution>]| {
+            let all = (0..applied.len()).map(|input| solved[input % count][input / count]);
+            Token::from_slice(&Vec::from_iter(all.map(|solution| solution.in_channel(self.channel))))
+        };
+        state.latest.push_back(by_input(&solved));
+        for (own, solutions) in state.calibrations.iter().zip(&mut solved) {
+            own.estimates.withdraw_doubted(solutions);
+        }
+        let solutions = by_input(&solved);
+        for (input, (applied, solution)) in applied.iter().zip(solutions.iter()).enumerate() {
             if applied.quality.weight == 0 || solution.was_wrong == 1 {
                 zero_baselines(measured.make_mut(), input, solutions.len());
             }
@@ -167,10 +174,8 @@ impl Kind for Solver {
         writes.write(VISIBILITIES, measured);
 
         let weights: Vec<_> = solutions.iter().map(|solution| solution.quality.beam_weight).collect();
-        let solutions = Token::from_slice(&solutions);
-        writes.write(SOLUTIONS, solutions.clone());
+        writes.write(SOLUTIONS, solutions);
         writes.write(BEAM_WEIGHTS, Token::from_slice(&weights));
-        state.latest.push_back(solutions);
         state.count += 1;
         Ok(())
     }

@@ -97,8 +97,8 @@ impl Manifest {
         name + if self.polarisations == 1 { "" } else { [" X", " Y"][input % 2] }
     }
 
-    /// Says for people how much of the last integration's `gain_quality` is unsolved, and how much else `had_weight`
-    /// in none of its blocks. That is empty if no gain was applied yet.
+    /// Says for people how much of the last integration's `gain_quality` is unsolved, and how much `had_weight` in any of
+    /// its blocks. That is empty if no gain was applied yet.
     pub fn describe_gains(&self, table: &[Quality], had_weight: &[bool]) -> String {
         const MOST_NAMED: usize = 10;
         if self.catalogue.sources.is_empty() {
@@ -121,20 +121,24 @@ impl Manifest {
             1..=MOST_NAMED => format!(", with most of those of antenna {}", worst.join(", ")),
             count => format!(", with most of those of {count} antennas"),
         };
-        let unused = |(row, had_weight): (&[Quality], &[bool])| {
-            wanted.iter().filter(|&&c| row[c].is_solved() && !had_weight[c]).count()
+        let gains = match total {
+            0 => format!("all {all} are solved at the end"),
+            _ => format!("{total} of {all} are unsolved at the end{detail}"),
         };
-        let unused = match table.chunks(self.channels).zip(had_weight.chunks(self.channels)).map(unused).sum()
-        {
-            0_usize => String::new(),
-            count => format!("; {count} solved ones did not hold in the last integration, or had no data"),
-        };
-        match total {
-            0 => format!("gains: all {all} are solved at the end{unused}"),
-            _ => format!(
-                "gains: {total} of {all} are unsolved at the end, and flagged in products{detail}{unused}"
+        let kept = had_weight.chunks(self.channels).map(|row| wanted.iter().filter(|&&c| row[c]).count());
+        let weights = match kept.sum::<usize>() {
+            _ if had_weight.is_empty() => {
+                "no visibility has any, since gains are applied only from the third integration on".into()
+            }
+            kept if kept == all => "every antenna and channel has weight in the last integration".into(),
+            kept => format!(
+                "{:.1}% of the antennas' channels have weight in the last integration; in the other {}, the data was \
+                 flagged or missing, or the gain was unsolved or did not hold",
+                (1000 * kept / all) as f64 / 10.0,
+                all - kept
             ),
-        }
+        };
+        format!("gains: {gains}\nweights: {weights}")
     }
 }
 
@@ -169,7 +173,7 @@ impl Instrument {
     pub fn manifest(&self) -> Result<Manifest> {
         let grid = self.search.grid(self.band)?;
         Ok(Manifest {
-            version: 1,
+            version: 2,
             sample_rate: self.band.sample_rate,
             centre_frequency: self.band.centre_frequency,
             sideband: self.band.sideband,

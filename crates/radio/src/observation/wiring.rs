@@ -260,6 +260,7 @@ impl Wiring<'_> {
         self.save("candidates", sifter.output(sifter::CANDIDATES));
         self.save("gains", self.gain_table.output(gain_table::GAINS));
         self.save("gain_quality", self.gain_table.output(gain_table::QUALITIES));
+        self.save("gain_bounds", self.gain_table.output(gain_table::BOUNDS));
         self.save("rfi_log", self.rfi_merge.output(Merge::OUT));
         self.save("manifest", instrument.output(manifest::TEXT));
         self.network

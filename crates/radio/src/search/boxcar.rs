@@ -39,6 +39,15 @@ impl Boxcar {
         self.sweep > 0
     }
 
+    /// A pulse covers the whole band, so a verifier reports a doubtful one by starting its channels where they end.
+    pub(super) fn doubted(self) -> Self {
+        Self { first_channel: self.end_channel, ..self }
+    }
+
+    pub(super) fn is_doubtful(self) -> bool {
+        self.first_channel > 0 && self.channels().is_empty()
+    }
+
     /// The stronger of the two, or `self` on a tie.
     pub(super) fn or_stronger(self, other: Self) -> Self {
         if other.snr > self.snr { other } else { self }

@@ -178,7 +178,11 @@ impl Sifter {
             verdict_blocks: verdict_blocks as u16,
             beam: open.beam,
             width: event.width as u16,
-            confirmed: event.is_pulse().into(),
+            confirmed: match event.is_pulse() {
+                false => Candidate::INTERFERENCE,
+                true if event.is_doubtful() => Candidate::DOUBTFUL,
+                true => Candidate::PULSE,
+            },
         }
     }
 
@@ -201,7 +205,7 @@ fn block_of(time: i64) -> u64 {
 impl Kind for Sifter {
     const NAME: &str = "sifter";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 3;
+    const VERSION: u32 = 4;
     type State = Sifting;
     /// `None` once the inputs have ended, which closes every candidate.
     type Input = Option<Vec<Token<Boxcar>>>;

@@ -17,6 +17,10 @@ pub const MOST_EVENTS: usize = 64;
 /// A pulse's squared signal-to-noise ratio must exceed that of the best undispersed burst by this much.
 const DISPERSION_EVIDENCE: f64 = 9.0;
 
+/// Gaps, flags and gains change a beam's level only between blocks. So a pulse is doubtful unless it has this
+/// signal-to-noise ratio within them.
+const WITHIN_BLOCKS: f64 = 5.0;
+
 /// Turns one beam's hits into events, and writes for each block those that start in it. An event with a sweep is a
 /// pulse, and one without is interference.
 ///
@@ -105,6 +109,8 @@ impl Verifier {
         } else if self.grid.measure(pulse.sweep) < self.search.measures[0] / 2.0 {
             // Half, because noise moves the measure of a pulse that is just within the range.
             (pulse, Boxcar { sweep: 0, ..pulse })
+        } else if waterfall.snr_within_blocks(pulse) < WITHIN_BLOCKS {
+            (pulse, pulse.doubted())
         } else {
             (pulse, pulse)
         }
@@ -122,6 +128,7 @@ fn erase_for_good(blocks: &mut VecDeque<Token<i16>>, waterfall: &Waterfall, eras
 impl Kind for Verifier {
     const NAME: &str = "verifier";
     const KEEPS_TIME: bool = true;
+    const VERSION: u32 = 2;
     const SETTINGS: Settings = Settings::named(&["search.threshold"]);
     type State = Evidence;
     /// No deviations once they have ended.

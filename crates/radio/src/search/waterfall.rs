@@ -70,6 +70,35 @@ impl<'a> Waterfall<'a> {
         Boxcar { snr: sum as f64 / self.grid.noise(boxcar.channels().len(), boxcar.width), ..boxcar }
     }
 
+    /// A boxcar's signal-to-noise ratio against the rest of the blocks that it crosses, each with its own mean and noise in
+    /// each channel. No step between blocks can add to that. Zeros are left out, since erasing makes them.
+    pub fn snr_within_blocks(&self, boxcar: Boxcar) -> f64 {
+        let (mut excess, mut variance) = (0.0, 0.0);
+        for channel in boxcar.channels() {
+            let span = self.span(boxcar, channel);
+            for first in (span.start - span.start % POWERS..span.end).step_by(POWERS) {
+                let [count, sum, squares] = self.moments(channel, first..first + POWERS);
+                let [inside, own, _] =
+                    self.moments(channel, span.start.max(first)..span.end.min(first + POWERS));
+                if count > 1.0 {
+                    excess += own - inside * sum / count;
+                    variance +=
+                        (squares - sum * sum / count) / (count - 1.0) * inside * (1.0 - inside / count);
+                }
+            }
+        }
+        if variance > 0.0 { excess / f64::sqrt(variance) } else { 0.0 }
+    }
+
+    /// How many of these values are not 0, their sum, and that of their squares.
+    fn moments(&self, channel: usize, span: Range<usize>) -> [f64; 3] {
+        let values =
+            self.totals[channel][span.start..=span.end].windows(2).map(|pair| f64::from(pair[1] - pair[0]));
+        values.fold([0.0; 3], |[count, sum, squares], it| {
+            [count + f64::from(it != 0.0), sum + it, squares + it * it]
+        })
+    }
+
     /// The best dispersed boxcar across the whole band that can be reached from `hit`.
     pub fn fit_pulse(&self, hit: Boxcar) -> Boxcar {
         let narrowing = if self.grid.is_coarse { &NARROWING_MOVES[..] } else { &[] };

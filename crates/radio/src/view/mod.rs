@@ -35,14 +35,19 @@ impl View for Instrument {
 /// The newest first.
 fn pulses(saved: &mut dyn Saved) -> Result<Figure> {
     let (unread, candidates) = saved.last_rows::<Candidate>("candidates", 1, CANDIDATES_READ)?;
-    let pulses = Vec::from_iter(candidates.iter().rev().filter(|candidate| candidate.confirmed == 1));
+    let pulses =
+        Vec::from_iter(candidates.iter().rev().filter(|candidate| candidate.confirmed == Candidate::PULSE));
+    let doubtful = match candidates.iter().filter(|it| it.confirmed == Candidate::DOUBTFUL).count() {
+        0 => String::new(),
+        count => format!("; doubtful, and dumped too: {count}"),
+    };
     let row = |Candidate { time, beam, measure, snr, .. }: &Candidate| {
         vec![format!("{time:.3} s"), beam.to_string(), format!("{measure:.0}"), format!("{snr:.1}")]
     };
     let which = if unread > 0 { "the last " } else { "" };
     Ok(Figure {
         title: "Pulses".into(),
-        note: format!("candidates confirmed: {} of {which}{}", pulses.len(), candidates.len()),
+        note: format!("candidates confirmed: {} of {which}{}{doubtful}", pulses.len(), candidates.len()),
         chart: Chart::Table {
             headings: ["At", "Beam", "DM", "S/N"].map(String::from).into(),
             rows: pulses.into_iter().take(PULSES_LISTED).map(row).collect(),

@@ -3,6 +3,7 @@
 mod antennas;
 mod arrays;
 mod changes;
+mod frozen;
 mod full_size;
 mod recordings;
 mod same_bytes;

@@ -156,7 +156,7 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
     if unknown := later[: max(observation.first_unfreed_integration() - later.start, 0)]:
         print(
             f"note: whether integrations {unknown[0]} to {unknown[-1]} were calibrated is not known, since their "
-            "weights, gains or events in `rfi_log` have been freed",
+            "weights or gains have been freed",
             file=sys.stderr,
         )
         later = later[len(unknown) :]
@@ -169,8 +169,9 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
         unsolved += is_wrong.mean(axis=2).sum(axis=0) / len(later)
     if unsolved.max() >= 0.001:
         print(
-            f"warning: {unsolved.mean():.1%} of the gains after the first two integrations are unsolved or did not "
-            f"hold; {manifest.input_name(int(unsolved.argmax()))} has the most, with {unsolved.max():.1%}",
+            f"warning: {unsolved.mean():.1%} of the antennas' channels have no weight after the first two integrations, "
+            "as their data was flagged or missing, or their gains were unsolved or did not hold; "
+            f"{manifest.input_name(int(unsolved.argmax()))} has the most, with {unsolved.max():.1%}",
             file=sys.stderr,
         )
 

@@ -5,14 +5,15 @@ from collections.abc import Iterable
 from ..status import Status
 from .manifest import SOLUTION_DELAY, Manifest
 
-COMPLEX_BYTES, POWER_BYTES = 8, 4
+COMPLEX_BYTES, POWER_BYTES, BOUND_BYTES = 8, 4, 4
 
 
 def first_integration(status: Status, manifest: Manifest) -> int:
     """The first of which nothing that UVH5 needs has been freed."""
     solved = _rows(status, ["gains", "gain_quality"], manifest.inputs * manifest.channels * COMPLEX_BYTES)
     firsts = (_rows(status, [sink], size) for sink, size in _integration_bytes(status, manifest).items())
-    return max([solved and solved + SOLUTION_DELAY, *firsts])
+    bounded = _rows(status, ["gain_bounds"], manifest.inputs * manifest.channels * BOUND_BYTES)
+    return max([solved and solved + SOLUTION_DELAY, bounded, *firsts])
 
 
 def first_value(status: Status, manifest: Manifest, beam_sinks: Iterable[str]) -> int:

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from ..errors import BadInput
 
-VERSION = 1
+VERSION = 2
 
 SOLUTION_DELAY = 2
 """The gains solved from integration `n` are applied to integration `n + SOLUTION_DELAY`."""
@@ -21,6 +21,9 @@ CANDIDATE = np.dtype(
     [("time", "<f8"), ("measure", "<f4"), ("snr", "<f4"), ("peak_block", "<u4"), ("first_block", "<u4")]
     + [(name, "<u2") for name in ("verdict_blocks", "beam", "width", "confirmed")]
 )
+INTERFERENCE, PULSE, DOUBTFUL = range(3)
+"""What a candidate's `confirmed` says."""
+
 GAIN_QUALITY = np.dtype([("error", "<f4"), ("weight", "<u2"), ("beam_weight", "<u2")])
 RFI_EVENT = np.dtype(
     [("channel", "<u2"), ("antenna", "<u2"), ("end_block", "<u4")]
@@ -90,8 +93,10 @@ class Manifest:
 
     @classmethod
     def from_json(cls, json: Mapping[str, Any]) -> Self:
-        if json.get("version") != VERSION:
-            raise BadInput(f"the manifest has version {json.get('version')}; this package reads {VERSION}")
+        if json.get("version") not in range(1, VERSION + 1):
+            raise BadInput(
+                f"the manifest has version {json.get('version')}; this package reads up to {VERSION}"
+            )
         site, antennas = json.get("site"), range(len(json["positions"]))
         converted: dict[str, Any] = {
             "sideband": "upper",

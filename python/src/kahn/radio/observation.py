@@ -15,20 +15,14 @@ from ..cluster import Cluster
 from ..errors import BadInput, KahnError
 from ..job import Job
 from ..network import Network
+from . import hindsight
 from .changes import Process, Tap, changes_json
 from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
-from .rfi_log import first_unfreed_block, were_flagged
 
 VISIBILITY = np.dtype("<c8")
 
-GOOD_ERROR = np.float32(0.1)
-"""A gain with a greater error does not calibrate."""
-
-GAIN_JUMP = 0.2
-"""An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""
-
-HINDSIGHT_SECONDS, HINDSIGHT_BYTES = 600, 32 << 20
-"""How far ahead, at most, the fits that bear a gain out are looked for: two of the solver's longest sums."""
+WEIGHT_BYTES = 32 << 20
+"""The weights of several integrations are read together up to this size."""
 
 
 def observation_network(
@@ -53,46 +47,6 @@ def observation_network(
 def truth(cluster: Cluster, **flags: object) -> dict[str, Any]:
     """What the generators put in the sky of that network."""
     return dict(json.loads(cluster.binary.call("observe", truth=True, **flags)))
-
-
-def _judges(
-    gains: NDArray[np.complex64], errors: NDArray[np.float32], count: int, reach: int
-) -> list[NDArray[np.intp]]:
-    """The solutions that judge each of the first `count` gains, starting with that of the integration it was applied to.
-
-    While the solver adds up a faint calibrator it repeats its last gain, which bears nothing out. Then the next fit
-    judges too, and the one after, since the first may straddle a jump.
-    """
-    is_repeat = np.zeros(gains.shape, bool)
-    is_repeat[1:] = (errors[1:] > errors[:-1]) & np.isclose(abs(gains[1:]), abs(gains[:-1]), 1e-5, 0)
-    numbers, end = np.broadcast_to(np.arange(len(gains))[:, None, None], gains.shape), len(gains)
-    rows = slice(SOLUTION_DELAY, SOLUTION_DELAY + count)
-    own, is_summed = numbers[rows], is_repeat[rows] | is_repeat[rows.start - 1 : rows.stop - 1]
-    if not is_summed.any():
-        return [own]
-    next_fit = np.full((end + 2, *gains.shape[1:]), end)
-    next_fit[:end] = np.minimum.accumulate(np.where(is_repeat, end, numbers)[::-1])[::-1]
-    fits = next_fit[rows], np.take_along_axis(next_fit, next_fit[rows] + 1, axis=0)
-    return [own, *(np.where(is_summed & (fit < end) & (fit <= own + reach), fit, own) for fit in fits)]
-
-
-def _held(
-    gains: NDArray[np.complex64], qualities: NDArray[np.void], judges: NDArray[np.intp]
-) -> NDArray[np.bool_]:
-    """For each of the first solutions: whether the one that judges it bore it out."""
-    applied = slice(len(judges))
-    own_errors = np.take_along_axis(qualities["error"], judges, axis=0)
-    both = np.isfinite(qualities["error"][applied]) & np.isfinite(own_errors)
-    change = np.take_along_axis(gains, judges, axis=0) / gains[applied]
-    # The phase that the antennas share means nothing. Those that jumped have little say in it.
-    turn = np.exp(1j * np.angle((change / abs(change) * both).sum(axis=1, keepdims=True)))
-    for _ in range(3):
-        turn = np.exp(
-            1j * np.angle((both * change / (0.01 + abs(change - turn) ** 2)).sum(axis=1, keepdims=True))
-        )
-    error = np.hypot(qualities["error"][applied], own_errors)
-    is_good = (qualities["weight"][applied] == 1) & (qualities["error"][applied] <= GOOD_ERROR)
-    return np.asarray(both & is_good & (abs(change - turn) <= np.maximum(GAIN_JUMP, 5 * error)))
 
 
 def _pointing(
@@ -147,11 +101,13 @@ class Observation:
                 self.blocks = observed
         whole, rest = divmod(self.blocks, manifest.integration_blocks)
         visibilities = min(sinks[f"visibilities_{c}"].saved_bytes for c in range(manifest.channels))
-        solutions = {"gains", "gain_quality"} & sinks.keys()
+        self._needs_hindsight = "gain_quality" in sinks and "gain_bounds" not in sinks
+        sizes = {"gains": VISIBILITY.itemsize, "gain_quality": GAIN_QUALITY.itemsize, "gain_bounds": 4}
+        cells = manifest.inputs * manifest.channels
         self.integrations = min(
             whole + (has_ended and rest > 0),
             visibilities // (manifest.input_pairs * VISIBILITY.itemsize),
-            *(sinks[sink].saved_bytes // self._gains_row.itemsize for sink in solutions),
+            *(sinks[sink].saved_bytes // (sizes[sink] * cells) for sink in sizes.keys() & sinks.keys()),
         )
         """The integrations whose visibilities, weights and solutions are all saved."""
 
@@ -224,59 +180,46 @@ class Observation:
         """`[integration][input][channel]`: the `error`, `weight` and `beam_weight` of each of `solved_gains`."""
         return self._read("gain_quality", (GAIN_QUALITY, self._gains_row.shape), start, stop)
 
+    def gain_bounds(self, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
+        """`[integration][input][channel]`: the error of the applied gain, as that integration measured it.
+
+        It is a fraction of the gain, and infinite where nothing measured it, as in all of an earlier release's night.
+        """
+        integrations, shape = range(self.integrations)[start:stop], self._gains_row.shape
+        if "gain_bounds" not in self.status.sinks:
+            return np.full((len(integrations), *shape), np.inf, np.float32)
+        return self._read("gain_bounds", ("<f4", shape), integrations.start, integrations.stop)
+
     def calibrated(self, start: int = 0, stop: int | None = None) -> NDArray[np.bool_]:
-        """`[integration][input][channel]`: whether the applied gain was solved, and still held in that integration."""
-        integrations = range(self.integrations)[start:stop]
+        """`[integration][input][channel]`: whether it has weight in any block. With no sky model, nothing is."""
+        integrations, length = range(self.integrations)[start:stop], self.manifest.integration_blocks
         result = np.zeros((len(integrations), *self._gains_row.shape), bool)
         later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
         if later and len(self.manifest.sources):
-            seconds = self.manifest.integration_blocks * self.manifest.block_seconds
-            reach = min(int(HINDSIGHT_SECONDS / seconds), HINDSIGHT_BYTES // self._gains_row.itemsize)
-            rows = later.start - SOLUTION_DELAY, min(later.stop + reach, self.integrations)
-            result[-len(later) :] = True
-            if "gain_quality" in self.status.sinks:
-                gains, qualities = self.solved_gains(*rows), self.gain_qualities(*rows)
-                for polarisation in range(self.manifest.polarisations):
-                    own = slice(polarisation, None, self.manifest.polarisations)
-                    for judges in _judges(gains[:, own], qualities["error"][:, own], len(later), reach):
-                        result[-len(later) :, own] &= _held(gains[:, own], qualities[:, own], judges)
-            result[-len(later) :] &= ~self._lost_weight(later)
+            own, step = result[-len(later) :], max(1, WEIGHT_BYTES // (length * result[0].size))
+            for first in range(0, len(later), step):
+                part = later[first : first + step]
+                weights = self.weights(part.start * length, part.stop * length)
+                for number in range(len(part)):
+                    own[first + number] = weights[number * length :][:length].any(axis=0)
+            if self._needs_hindsight:
+                reach = hindsight.reach(self.manifest)
+                rows = later.start - SOLUTION_DELAY, min(later.stop + reach, self.integrations)
+                own &= hindsight.held(
+                    self.manifest, self.solved_gains(*rows), self.gain_qualities(*rows), len(later)
+                )
         return result
 
     def first_unfreed_integration(self) -> int:
         """The first from which `calibrated` needs no output that has been freed."""
-        sinks, manifest = self.status.sinks, self.manifest
-        block = first_unfreed_block(self.job, sinks["rfi_log"])
-        first = self.integrations if block is None else -(-block // manifest.integration_blocks)
+        sinks, manifest, first = self.status.sinks, self.manifest, 0
         for station, members in enumerate(self._stations):
             size = len(members) * manifest.channels * manifest.integration_blocks
-            for stage in "weights", self._summed:
-                first = max(first, -(-sinks[f"{stage}_{station}"].freed_bytes // size))
-        for sink in {"gains", "gain_quality"} & sinks.keys():
+            first = max(first, -(-sinks[f"weights_{station}"].freed_bytes // size))
+        for sink in ("gains", "gain_quality") if self._needs_hindsight else ():
             if freed := sinks[sink].freed_bytes:
                 first = max(first, -(-freed // self._gains_row.itemsize) + SOLUTION_DELAY)
         return first
-
-    def _lost_weight(self, integrations: range) -> NDArray[np.bool_]:
-        """`[integration][input][channel]`: where there was data, and it has no weight.
-
-        That of a gain which was found wrong is not even summed, so only the log tells it from flagged data.
-        """
-        result, is_empty = np.zeros((2, len(integrations), *self._gains_row.shape), bool)
-        length = self.manifest.integration_blocks
-        step = max(1, HINDSIGHT_BYTES // (length * result[0].size))
-        for first in range(0, len(integrations), step):
-            part = integrations[first : first + step]
-            blocks = part.start * length, part.stop * length
-            summed, weights = self.summed(*blocks), self.weights(*blocks)
-            for number in range(len(part)):
-                own = slice(number * length, (number + 1) * length)
-                result[first + number] = (summed[own] > weights[own]).any(axis=0)
-                is_empty[first + number] = ~summed[own].any(axis=0)
-        if np.delete(is_empty, [0, *self.manifest.masked], axis=2).any():
-            whole = range(self.blocks)[integrations.start * length : integrations.stop * length]
-            is_empty &= ~were_flagged(self.job, self.status.sinks["rfi_log"], self.manifest, whole)
-        return np.asarray(result | is_empty)
 
     def beam_sinks(self, beam: int, *, stokes: bool = False) -> list[str]:
         """The sink of a beam's power, and with `stokes` those of its Q, U and V too."""

@@ -13,6 +13,7 @@ from . import astrometry
 from .files import replacing
 from .freed import first_value
 from .imaging import sky_image, waterfall
+from .manifest import DOUBTFUL, INTERFERENCE, PULSE
 from .observation import Observation
 
 MOST_DOTS = 256
@@ -30,8 +31,9 @@ def draw(observation: Observation, *, integration: int | None = None, candidate:
     if integration is None:
         whole = observation.blocks // observation.manifest.integration_blocks
         integration = max(0, min(whole, observation.integrations) - 1)
-    if candidate is None and candidates["confirmed"].any():
-        candidate = int(np.argmax(candidates["snr"] * candidates["confirmed"]))
+    is_pulse = candidates["confirmed"] == PULSE
+    if candidate is None and is_pulse.any():
+        candidate = int(np.argmax(candidates["snr"] * is_pulse))
 
     figure = Figure(figsize=(14, 5.8), dpi=110, layout="constrained")
     figure.suptitle(f"{observation.job.name}: {observation.manifest.antennas} antennas")
@@ -110,5 +112,7 @@ def _draw_pulse(figure: SubFigure, observation: Observation, pulse: np.void) -> 
     bottom.set(xlabel="seconds from the start", ylabel="frequency (MHz)")
     top.plot(found.times, found.profile, linewidth=0.7)
     top.set(ylabel="dedispersed", xlim=extent[:2])
-    what = "Pulse" if pulse["confirmed"] else "Rejected candidate"
+    what = {INTERFERENCE: "Rejected candidate", PULSE: "Pulse", DOUBTFUL: "Doubtful pulse"}[
+        int(pulse["confirmed"])
+    ]
     top.set_title(f"{what} at {time:.3f} s in beam {beam}: DM {measure:.0f}, S/N {pulse['snr']:.1f}")

@@ -29,6 +29,9 @@ SLAB_BASELINES = 4096
 VALUE_BYTES = 13
 """A visibility, its flag and its `nsamples`."""
 
+GAIN_BYTES = 13
+"""An applied gain, its bound, and whether it calibrates."""
+
 ROW_BYTES = 96
 """More than the header has for a baseline at one time."""
 
@@ -69,7 +72,7 @@ def write_uvh5(
 def room_for_uvh5(manifest: Manifest, integrations: int) -> int:
     """The most bytes that so many integrations take while they are written, with their scratch files."""
     values = manifest.baselines * manifest.polarisations**2 * VALUE_BYTES
-    antennas = manifest.inputs * (manifest.integration_blocks + VISIBILITY.itemsize + 1)
+    antennas = manifest.inputs * (manifest.integration_blocks + GAIN_BYTES)
     each = (values + antennas) * manifest.channels + manifest.baselines * ROW_BYTES
     fetched = min(integrations, 2 * _batch_integrations(manifest))
     return integrations * each + fetched * _fetched_bytes(manifest)
@@ -92,6 +95,7 @@ class _Batch:
         self.weights = observation.summed(self.blocks.start, self.blocks.stop)
         self.gains = observation.applied_gains(integrations.start, integrations.stop)
         self.calibrated = observation.calibrated(integrations.start, integrations.stop)
+        self.bounds = observation.gain_bounds(integrations.start, integrations.stop)
         self._first_row = integrations.start * observation.manifest.input_pairs
         self._cleanup, channels = ExitStack(), range(observation.manifest.channels)
         self._paths = self._cleanup.enter_context(
@@ -125,12 +129,14 @@ class _Writer:
         self._weights = file.create_dataset("Kahn/weights", (len(blocks), inputs, channels), "u1")
         self._gains = file.create_dataset("Kahn/applied_gains", (len(integrations), inputs, channels), "<c8")
         self._calibrated = file.create_dataset("Kahn/calibrated", self._gains.shape, bool)
+        self._bounds = file.create_dataset("Kahn/gain_bounds", self._gains.shape, "<f4")
         file["Kahn"].attrs["version"] = 1
 
     def write(self, batch: _Batch, pool: Executor) -> None:
         self._weights[_within(batch.blocks, self._first_block)] = batch.weights
         self._gains[_within(batch.integrations, self._first_integration)] = batch.gains
         self._calibrated[_within(batch.integrations, self._first_integration)] = batch.calibrated
+        self._bounds[_within(batch.integrations, self._first_integration)] = batch.bounds
         for integration in batch.integrations:
             blocks = self._observation.blocks_of(integration)
             coverage = Coverage(batch.weights[_within(blocks, batch.blocks.start)])

@@ -26,8 +26,9 @@ struct Scene {
     gains: Vec<Complex32>,
     blocks: u32,
     calibration: Calibration,
-    /// The solutions of the next two integrations.
+    /// The solutions of the next two integrations as they are sent, and as the solver keeps them.
     coming: VecDeque<Vec<Solution>>,
+    latest: VecDeque<Vec<Solution>>,
     /// For each antenna, whether the last integration contradicted its applied gain, and what it told the band's check.
     were_wrong: Vec<bool>,
     checks: Vec<Check>,
@@ -49,6 +50,7 @@ impl Scene {
             cross_phase: CrossPhase::default(),
             calibration: Calibration::default(),
             coming: vec![vec![Solution::NONE; positions.len()]; 2].into(),
+            latest: vec![vec![Solution::NONE; positions.len()]; 2].into(),
             were_wrong: Vec::new(),
             checks: Vec::new(),
             random,
@@ -67,12 +69,20 @@ impl Scene {
         }
         Estimates::choose_phase(&mut polarisations.each_mut().map(|scene| &mut scene.calibration.estimates));
         for scene in polarisations {
-            scene.coming.push_back(scene.calibration.estimates.solutions());
+            let mut solutions = scene.calibration.estimates.solutions();
+            solutions
+                .iter_mut()
+                .zip(&scene.were_wrong)
+                .for_each(|(it, &was_wrong)| it.was_wrong = was_wrong.into());
+            scene.latest.push_back(solutions.clone());
+            scene.calibration.estimates.withdraw_doubted(&mut solutions);
+            scene.coming.pop_front();
+            scene.coming.push_back(solutions);
         }
     }
 
     fn measure(&mut self, seconds: f32) {
-        let (applied, blocks) = (self.coming.pop_front().unwrap(), self.blocks as f32);
+        let (applied, blocks) = (self.latest.pop_front().unwrap(), self.blocks as f32);
         let left = Vec::from_iter(self.gains.iter().zip(&applied).map(|(gain, applied)| gain / applied.gain));
         let expected = |i: usize, j: usize| {
             let kept =
@@ -85,7 +95,7 @@ impl Scene {
         let measured =
             Vec::from_iter(pairs.zip(means).map(|((i, j), mean)| mean * blocks * left[i] * left[j].conj()));
         let model = self.told.as_deref().unwrap_or(&self.model[..self.model.len() - self.unlisted]);
-        let word = [(1 << self.blocks) - 1];
+        let word = [0, 64].map(|first| (((1_u128 << self.blocks) - 1) >> first) as u64);
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
         let integration = Integration { measured, presence, model, applied: &applied, seconds };
         let verdicts = self.calibration.update(&integration, true);
@@ -426,9 +436,7 @@ fn an_array_that_is_plugged_in_backwards_loses_its_weight() {
     assert!(wrong < 0.01);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the fault passes for interference")]
 fn an_array_that_is_plugged_in_backwards_as_a_source_lights_up_loses_its_weight() {
     let wrong = |is_reversed: bool| {
         let change = |sky: &mut Vec<ModelSource>, mut third: ModelSource| {
@@ -455,9 +463,7 @@ fn solved_scene() -> (Scene, ModelSource) {
     (scene, third)
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the last error is stated")]
 fn a_gain_that_jumps_while_fits_are_ignored_is_within_its_stated_error() {
     let is_within = |is_disturbed: bool| {
         let (mut scene, third) = solved_scene();
@@ -470,26 +476,60 @@ fn a_gain_that_jumps_while_fits_are_ignored_is_within_its_stated_error() {
     assert!(is_within(true), "the last error is stated");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "they stay in the beams")]
 fn antennas_that_change_places_leave_the_beams() {
     let (mut scene, _) = solved_scene();
     scene.model.iter_mut().for_each(|it| it.voltages.swap(0, 1));
     (0..6).for_each(|_| _ = scene.integrate(1.0));
     assert_eq!(scene.were_wrong[..2], [true; 2]);
     assert!(scene.coming[1][..2].iter().all(|it| it.quality.beam_weight == 0), "they stay in the beams");
+    assert!(scene.coming[1][2..].iter().all(|it| it.quality.beam_weight > 0));
+    scene.model.iter_mut().for_each(|it| it.voltages.swap(0, 1));
+    assert!(scene.integrate(1.0).iter().all(|it| it.quality.is_solved() && it.quality.beam_weight > 0));
 }
 
 #[test]
-fn a_source_that_lights_up_is_no_antennas_fault() {
-    assert!([6, 16].iter().all(|&antennas| wrong_and_kept(antennas, Vec::push).1 > 0.95));
+fn a_sky_that_changes_has_no_weight_but_keeps_its_gains_and_its_beams() {
+    for lights_up in [true, false] {
+        let (mut scene, third) = solved_scene();
+        let before = scene.coming[1].clone();
+        let gone = if lights_up { None } else { scene.model.pop() };
+        scene.model.extend(lights_up.then_some(third));
+        for _ in 0..6 {
+            for (now, before) in scene.integrate(1.0).iter().zip(&before) {
+                assert!((now.gain / before.gain - 1.0).norm() < 0.01);
+                assert!(now.quality.weight == 1 && now.quality.beam_weight > 0);
+            }
+            assert!(scene.were_wrong.iter().filter(|&&was_wrong| !was_wrong).count() <= 1);
+        }
+        scene.model.truncate(2);
+        scene.model.extend(gone);
+        scene.integrate(1.0);
+        assert!(!scene.were_wrong.contains(&true) && scene.baselines().len() == 28);
+    }
 }
 
 #[test]
-fn a_source_that_fades_is_no_antennas_fault() {
-    let kept = [(8, 0.0), (8, 0.6), (24, 0.6), (24, 0.8)].map(|(antennas, left)| {
-        wrong_and_kept(antennas, |sky, _| sky[1].voltages.iter_mut().for_each(|it| *it *= left)).1
-    });
-    assert!(kept.iter().all(|&kept| kept > 0.95), "{kept:?}");
+fn a_change_of_the_sky_that_lasts_five_minutes_is_taken_into_the_errors() {
+    let (mut scene, mut third) = solved_scene();
+    third.voltages.iter_mut().for_each(|it| *it *= 0.5);
+    scene.model.push(third);
+    for seconds in (10..400).step_by(10) {
+        scene.integrate(10.0);
+        assert!(seconds > 10 || scene.were_wrong.contains(&true));
+    }
+    assert!(!scene.were_wrong.contains(&true) && scene.baselines().len() == 28);
+    assert!(scene.baselines().iter().all(|(flux, variance)| (flux - 1.0).norm_sqr() < 16.0 * variance));
+}
+
+/// No array can tell this from a change of gains, and none is blamed for it for long.
+#[test]
+fn a_calibrator_with_a_wrong_flux_passes_for_gains() {
+    let (mut scene, _) = solved_scene();
+    scene.model.iter_mut().flat_map(|it| &mut it.voltages).for_each(|it| *it *= 0.8);
+    scene.integrate(1.0);
+    assert!(!scene.were_wrong.contains(&false));
+    (0..10).for_each(|_| _ = scene.integrate(1.0));
+    assert!(!scene.were_wrong.contains(&true));
+    assert!((mean(scene.baselines().iter().map(|(flux, _)| flux.re)) * 0.64 - 1.0).abs() < 0.03);
 }
