@@ -24,6 +24,7 @@ with Site() as site:
     site.kill(*workers, how=signal.SIGKILL)
     before = site.kahn(store, "cat", "night", "out", binary=OLD).stdout
 
+    site.kahn(store, "init")
     site.workers(store, 1, "--allow-programs")
     until(
         lambda: b"`recording`" in site.kahn(store, "status", "night").stdout, 60, "the status names the kind"
