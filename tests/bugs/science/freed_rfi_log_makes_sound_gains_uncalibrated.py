@@ -1,5 +1,5 @@
 """A finished night's `rfi_log` is archived and freed. Its gains are what they were, so `calibrated`, the UVH5 file and the
-closing warning must say what they said before, or that they cannot tell. The control frees only the dumps."""
+closing warning must say what they said before. The control frees only the dumps."""
 
 import re
 
@@ -17,7 +17,7 @@ def told(here):
         return None
     with h5py.File(here / "night.uvh5") as file:
         count = int((~file["Kahn/calibrated"][2:]).sum())
-    return re.findall(r"([\d.]+%) of the gains", done.stderr), count
+    return re.findall(r"([\d.]+%) of the antennas", done.stderr), count
 
 
 with folder() as here:
@@ -28,6 +28,6 @@ with folder() as here:
     kahn("export", "observation", "archive", "--sink", "rfi_log", "--free", cwd=here)
     after = told(here)
 verdict(
-    after not in (before, None) and f"the gains that did not hold were {before}, and are now {after}",
+    after != before and f"the gains that did not hold were {before}, and are now {after}",
     "freeing the log blames no gain",
 )
