@@ -70,6 +70,11 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.kahn_job }} has gaps in its live input" }
 
+      - alert: KahnInputLost
+        expr: increase(kahn_job_events_total{event="lost"}[5m]) > 0
+        labels: { severity: critical }
+        annotations: { summary: "The workers' disks have lost some of {{ $labels.kahn_job }}'s input" }
+
       - alert: KahnPacketsLost
         expr: increase(kahn_job_events_total{event="gap"}[5m]) > 0
         labels: { severity: warning }

@@ -45,7 +45,14 @@ tests:
       - { series: 'kahn_job_fed_bytes_total{kahn_job="night"}', values: 0+1000x41 }
       - { series: 'kahn_job_gap_bytes_total{kahn_job="night"}', values: 0x36 50x4 }
       - { series: 'kahn_job_events_total{kahn_job="night", event="gap"}', values: 0x36 1x4 }
+      - { series: 'kahn_job_events_total{kahn_job="night", event="lost"}', values: 0x36 1x4 }
     alert_rule_test:
+      - { alertname: KahnInputLost, eval_time: 5m }
+      - alertname: KahnInputLost
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { severity: critical, kahn_job: night, event: lost }
+            exp_annotations: { summary: "The workers' disks have lost some of night's input" }
       - { alertname: KahnSamplesLost, eval_time: 5m }
       - { alertname: KahnPacketsLost, eval_time: 5m }
       - alertname: KahnSamplesLost

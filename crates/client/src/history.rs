@@ -1,10 +1,11 @@
 //! Going through a job's saved output or events, across its chapters.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use kahn_protocol::ledger::{self, Chapter, Event, Extent, Job};
+use kahn_protocol::ledger::{self, Chapter, Event, EventKind, Extent, Job, length, outside};
 
 use crate::Client;
 use crate::damage::is_damage;
@@ -65,17 +66,49 @@ impl Client {
             Picked { numbers, items: events.to_vec(), bytes: events.len() << 10, needs_earlier }
         };
         let mut chapters = std::pin::pin!(self.replay(job, pick).await?);
-        let mut damage = None;
+        let (mut damage, mut time) = (None, 0.0);
         while let Some(chapter) = chapters.try_next().await? {
             match chapter {
                 Ok(Picked { numbers, items, .. }) => {
-                    items.iter().try_for_each(&mut each)?;
+                    items
+                        .iter()
+                        .filter_map(|event| job.own_part(event))
+                        .try_for_each(|event| each(&event))?;
+                    time = items.last().map_or(time, |event| event.time);
                     cursor.0 = numbers.end;
                 }
                 Err(cause) => damage = Some(cause),
             }
         }
+        if let Some(kind) = job.withheld_loss().filter(|_| from == Cursor::default()) {
+            each(&Event { time, kind })?;
+        }
         damage.map_or(Ok(()), |cause| bail!("some of the job's events are lost: {cause}"))
+    }
+
+    /// By source: the length of the gaps that holders have logged beyond an offset.
+    pub async fn gaps_beyond(&self, job: &Job, end: u64) -> Result<BTreeMap<String, u64>> {
+        let is_any = job.gaps_told.values().any(|&told| told > end);
+        let pick = move |chapter: &Chapter| {
+            let (numbers, events) = Cursor::default().unread(chapter.first_event, &chapter.events);
+            let (mut items, mut needs_earlier) = (Vec::new(), is_any);
+            for event in events {
+                let EventKind::Gap { ranges, .. } = &event.kind else { continue };
+                // They are logged in the order of their offsets.
+                needs_earlier &= ranges.values().flatten().all(|&[from, _]| from >= end);
+                items.extend(
+                    ranges.iter().map(|(source, it)| (source.clone(), length(&outside(it, &[[0, end]])))),
+                );
+            }
+            Picked { numbers, bytes: items.len() << 6, items, needs_earlier }
+        };
+        let (mut chapters, mut lengths) = (std::pin::pin!(self.replay(job, pick).await?), BTreeMap::new());
+        while let Some(chapter) = chapters.try_next().await? {
+            for (source, bytes) in chapter.into_iter().flat_map(|picked| picked.items) {
+                *lengths.entry(source).or_default() += bytes;
+            }
+        }
+        Ok(lengths)
     }
 
     /// What `pick` wants of the job's chapters, oldest first. They are linked from the newest, so this first

@@ -101,12 +101,7 @@ impl Journal {
             binding = self.array.binding(folder).await?;
         }
         if let Some(&station) = binding.as_ref().and_then(|it| it.stations.get(source)) {
-            let read = async {
-                let read = self.array.read(folder, station, offset, (least, most), patience).await?;
-                let length: u64 = read.iter().flat_map(|it| &it.0).map(|piece| piece.len() as u64).sum();
-                self.array.tell_of_given_up(folder, source, offset..offset + length).await?;
-                anyhow::Ok(read)
-            };
+            let read = self.array.read(folder, station, offset, (least, most), patience);
             return read.await.with_context(|| format!("cannot read the journal of `{source}`"));
         }
         if !self.reaches_within(folder, source, offset + least, patience).await? {

@@ -32,11 +32,12 @@ fn without_unknowns<S: Serializer>(sources: &BTreeMap<String, Progress>, to: S) 
         durable: Option<u64>,
         ended: bool,
         gap_bytes: u64,
+        lost_bytes: u64,
         trimmed: u64,
     }
     to.collect_map(sources.iter().map(
-        |(name, &Progress { durable, ended, gap_bytes, trimmed, is_unknown })| {
-            (name, Known { durable: (!is_unknown).then_some(durable), ended, gap_bytes, trimmed })
+        |(name, &Progress { durable, ended, gap_bytes, lost_bytes, trimmed, is_unknown })| {
+            (name, Known { durable: (!is_unknown).then_some(durable), ended, gap_bytes, lost_bytes, trimmed })
         },
     ))
 }
@@ -64,7 +65,8 @@ impl JournalStatus {
             return Self::default();
         }
         let (folder, array) = (&job.submission.folder, journal.array());
-        match tokio::try_join!(journal.progress(folder), array.disk_status(), array.binding(folder)) {
+        let progress = kahn_watch::input_progress(client, &journal, job);
+        match tokio::try_join!(progress, array.disk_status(), array.binding(folder)) {
             Ok((mut live_sources, disks, binding)) => {
                 sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
                 Self {
@@ -105,11 +107,12 @@ impl fmt::Display for JournalStatus {
                 if let [(name, _)] = sources[..] { name.clone() } else { stage },
                 if_known(total(|progress| progress.durable)),
                 total(|progress| progress.gap_bytes),
+                total(|progress| progress.lost_bytes),
                 if_known(total(|progress| progress.durable - progress.trimmed)),
                 format!("{ended} of {}", sources.len()),
             ]
         });
-        write!(formatter, "\n{}", table(["LIVE SOURCE", "DURABLE", "GAPS", "KEPT", "ENDED"], rows))?;
+        write!(formatter, "\n{}", table(["LIVE SOURCE", "DURABLE", "GAPS", "LOST", "KEPT", "ENDED"], rows))?;
         if let Some(DiskStatus { up, down, kept_bytes, free_bytes, seconds_left, kept_for, .. }) = &self.disks
         {
             let (kept, free) = (ByteSize(*kept_bytes), ByteSize(*free_bytes));

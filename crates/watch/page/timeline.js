@@ -5,7 +5,7 @@ import { bytes, clock, counted, duration, number, sum, time, words } from "./for
 
 const LANES = [
   ["growths", ["grow", "spill"]],
-  ["stalls, gaps", ["stall", "gap"]],
+  ["stalls, gaps", ["stall", "gap", "lost"]],
   ["recoveries", ["recovery"]],
   ["moves, changes", ["move", "resume", "change", "mend"]],
   ["failures", ["deadlock", "out_of_memory", "failure"]],

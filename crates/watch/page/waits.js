@@ -21,6 +21,7 @@ export function ofEvent({ event, grown, stages }) {
     out_of_memory: () => ["Out of memory", `Each waits on the next, and no queue can grow. ${event.advice}`],
     stall: () => ["Stall", event.cause],
     gap: () => ["Gap", `${bytes(event.gap_bytes)} lost: ${event.cause}`],
+    lost: () => ["Input lost", `Later output may have zeros for ${bytes(event.lost_bytes)}: ${event.cause}`],
     move: () => ["Move", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     recovery: () => ["Recovery", `Paused for ${duration(event.paused_ms / 1000)}: ${event.cause}`],
     failure: () => ["Failure", event.cause],

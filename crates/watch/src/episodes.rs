@@ -23,6 +23,7 @@ pub enum Sort {
     Deadlock,
     OutOfMemory,
     Gap,
+    Lost,
     Move,
     Failure,
     Resume,
@@ -32,9 +33,9 @@ pub enum Sort {
 }
 
 impl Sort {
-    pub const ALL: [Self; 12] = {
+    pub const ALL: [Self; 13] = {
         use Sort::*;
-        [Grow, Stall, Recovery, Deadlock, OutOfMemory, Gap, Move, Failure, Resume, Change, Mend, Spill]
+        [Grow, Stall, Recovery, Deadlock, OutOfMemory, Gap, Lost, Move, Failure, Resume, Change, Mend, Spill]
     };
 }
 
@@ -136,6 +137,7 @@ impl Episode {
             EventKind::Move { cause, paused_ms } => (Sort::Move, cause.clone(), *paused_ms, 0),
             EventKind::Gap { sources, cause, .. } if sources.is_empty() => (Sort::Gap, cause.clone(), 0.0, 0),
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
+            EventKind::Lost { sources, .. } => (Sort::Lost, stages(sources), 0.0, 0),
             EventKind::Failure { cause, .. } => (Sort::Failure, cause.clone(), 0.0, 0),
             EventKind::Resume { cause, paused_ms } => (Sort::Resume, cause.clone(), *paused_ms, 0),
             EventKind::Change { .. } => (Sort::Change, event.kind.to_string(), 0.0, 0),

@@ -317,6 +317,7 @@ fn total<'a>(sources: impl Iterator<Item = &'a Progress>) -> Progress {
         is_unknown: sum.is_unknown || source.is_unknown,
         ended: sum.ended && source.ended,
         gap_bytes: sum.gap_bytes + source.gap_bytes,
+        lost_bytes: sum.lost_bytes + source.lost_bytes,
         trimmed: sum.trimmed + source.trimmed,
     };
     sources.copied().reduce(add).unwrap_or_default()

@@ -26,7 +26,7 @@ mod workers;
 
 pub use access::Access;
 pub use lag::Lag;
-pub use loss::Loss;
+pub use loss::{Loss, input_progress};
 pub use outline::Outline;
 pub use server::serve;
 pub use troubles::{disk_trouble, unfit_workers};

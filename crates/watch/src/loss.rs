@@ -1,8 +1,31 @@
 //! What each live source has lost.
 
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use kahn_client::Client;
+use kahn_ingest::{Journal, Progress};
+use kahn_protocol::ledger::Job;
 use serde::Serialize;
 
 use crate::Sample;
+
+/// How far a job's live sources have come, with the same gaps and losses as its events.
+pub async fn input_progress(
+    client: &Client,
+    journal: &Journal,
+    job: &Job,
+) -> Result<BTreeMap<String, Progress>> {
+    let mut progress = journal.array().progress_of(job).await?;
+    if let Some(end) = job.antenna_token_bytes.and_then(|size| job.read_end(size)) {
+        for (source, beyond) in client.gaps_beyond(job, end).await? {
+            progress.entry(source).and_modify(|it| it.gap_bytes = it.gap_bytes.saturating_sub(beyond));
+        }
+    }
+    progress.values_mut().for_each(|it| it.gap_bytes = it.gap_bytes.min(it.durable));
+    progress.extend(journal.stored_progress(&job.submission.folder).await?);
+    Ok(progress)
+}
 
 /// The gaps of one live source.
 #[derive(Clone, Debug, Serialize)]

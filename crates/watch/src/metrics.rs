@@ -135,6 +135,7 @@ impl Metrics {
                 "kahn_job_fed_bytes_total", "Live input that is durable": fed.durable;
                 "kahn_job_gap_bytes_total", "The part of that which is gaps": fed.gap_bytes;
                 "kahn_job_received_bytes_total", "The part that is not": fed.durable.saturating_sub(fed.gap_bytes);
+                "kahn_job_lost_bytes_total", "Live input that went with its disks": fed.lost_bytes;
                 "kahn_job_unread_bytes", "Live input that it has yet to read": unread;
             });
         }

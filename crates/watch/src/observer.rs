@@ -191,8 +191,8 @@ impl Observer {
             return Ok(view.clone());
         }
         followed.watch.read_events(&self.archive, job).await;
-        let live =
-            async { tokio::try_join!(self.journal.progress(folder), self.journal.array().binding(folder)) };
+        let progress = crate::input_progress(&self.archive, &self.journal, job);
+        let live = async { tokio::try_join!(progress, self.journal.array().binding(folder)) };
         let (journal, binding) = match job.submission.live_sources.is_empty() {
             true => (None, None),
             false => deadline.promptly(live).await.ok().unzip(),

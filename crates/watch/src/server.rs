@@ -217,7 +217,9 @@ async fn episode(
         | EventKind::Spill { cycle, .. }
         | EventKind::Deadlock { cycle, .. }
         | EventKind::OutOfMemory { cycle, .. } => &cycle[..],
-        EventKind::Stall { chain, .. } | EventKind::Gap { sources: chain, .. } => chain,
+        EventKind::Stall { chain, .. }
+        | EventKind::Gap { sources: chain, .. }
+        | EventKind::Lost { sources: chain, .. } => chain,
         EventKind::Failure { .. }
         | EventKind::Change { .. }
         | EventKind::Mend(_)

@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _leads_live import FPS, FRAME, Cluster, comes_true, spans, verdict
+from _losses import lost_frames
 
 
 def trial(wipes):
@@ -24,7 +25,6 @@ def trial(wipes):
 
         comes_true(has_used_unlogged_gaps, 60)
         cluster.kill(0, 1, 2)
-        lost_at = int((time.time() - start) * FPS)
         if wipes:
             cluster.wipe(0, 1, 2)
         cluster.start(0, 1, 2)
@@ -41,7 +41,11 @@ def trial(wipes):
         cluster.kahn("stop", "night")
         _, zeros, wrong = cluster.judge("night", 0, start)
         assert not wrong
-        untold = lambda: sorted({it for it in zeros if it > lost_at} - set(cluster.reported("night", 0)))
+        # The outage is part of what is lost, and the later silence is not.
+        lost = set(lost_frames(cluster, "night", 0))
+        assert bool(lost) == wipes and zeros[-1] not in lost
+        zeros = set(zeros) - lost
+        untold = lambda: sorted(zeros - set(cluster.reported("night", 0)))
         comes_true(lambda: time.sleep(2) or not untold(), 135)
         print(f"disks lost: {wipes}; last gap event: {cluster.events('night', 'gap')[-1]['cause']}")
         return untold()
@@ -52,6 +56,4 @@ with ThreadPoolExecutor() as pool:
 if control:
     print(f"the control has gaps with no event: {spans(control)}")
     sys.exit(2)
-verdict(
-    untold and f"no event places the saved zeros at {spans(untold)}", "events place every gap after the loss"
-)
+verdict(untold and f"no event places the saved zeros at {spans(untold)}", "events place every zero")

@@ -1,9 +1,10 @@
 """A job has saved an antenna's samples beyond its last checkpoint, which a slow command holds up. All disks are lost, and given up.
-Right: no event places a gap where real samples are saved, also once the replay has failed. An export of its zeros places them."""
+Right: no event places a gap where real samples are saved, also once the replay has failed. A `lost` event has the zeros that are exported."""
 
 import time
 
 from _leads_live import FPS, FRAME, RATE, Cluster, comes_true, spans, verdict
+from _losses import lost_frames
 
 with Cluster(3, ["--disk-size", "512MiB", "--allow-programs"]) as cluster:
     cluster.antennas(cluster.map({0: [0, 1, 2]}))
@@ -28,5 +29,5 @@ with Cluster(3, ["--disk-size", "512MiB", "--allow-programs"]) as cluster:
     false = sorted(set(cluster.reported("night", 0)) & set(range(count)) - set(zeros))
     cluster.kahn("export", "night", cluster.folder / "input", "--input")
     assert (cluster.folder / "input/antenna_0.bin").read_bytes().startswith(bytes(count * FRAME))
-    assert set(cluster.reported("night", 0)) >= set(range(count)), "exported zeros have no event"
+    assert set(lost_frames(cluster, "night", 0)) >= set(range(count)), "exported zeros have no event"
 verdict(false and f"an event has a gap in real samples, at {spans(false)}", "saved samples are in no gap")

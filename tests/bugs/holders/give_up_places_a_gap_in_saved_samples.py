@@ -4,6 +4,7 @@ Right: no event places a gap where the first antenna's real samples are saved, b
 import time
 
 from _leads_live import FPS, FRAME, RATE, Cluster, comes_true, spans, verdict
+from _losses import lost_frames
 
 with Cluster(3) as cluster:
     cluster.antennas(cluster.map({0: [0, 1, 2], 1: [0, 1, 2]}))
@@ -24,7 +25,7 @@ with Cluster(3) as cluster:
     cluster.start(0, 1, 2)
     time.sleep(10)
     assert comes_true(lambda: cluster.kahn("give-up", "night", check=False).returncode == 0, 40)
-    assert cluster.reported("night", 1), "the unread antenna's loss has no event"
+    assert lost_frames(cluster, "night", 1), "the unread antenna's loss has no event"
     early = set(range(8 * FPS))
     false = sorted(early & set(cluster.reported("night", 0)) - set(cluster.judge("night", 0, start)[1]))
     verdict(false and f"an event has a gap in real samples, at {spans(false)}", "saved samples are in no gap")

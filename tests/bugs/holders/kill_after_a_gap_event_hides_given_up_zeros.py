@@ -8,6 +8,7 @@ import time
 from pathlib import Path
 
 from _leads_live import FPS, KAHN, Cluster, comes_true, free_port, spans, verdict
+from _losses import lost_frames
 
 sys.path.append(str(Path(__file__).parents[1] / "leads"))
 from _leads_store import Proxy
@@ -54,8 +55,9 @@ def untold(is_sudden):
         cluster.spawn([KAHN, "worker", "--threads", "1", "--memory", "256MiB"], "fourth")
         assert cluster.reaches("n", "finished", 60)
         zeros = set(cluster.judge("n", 0, start)[1])
-        comes_true(lambda: zeros <= set(cluster.reported("n", 0)), 15)
-        return sorted(zeros - set(cluster.reported("n", 0)))
+        placed = lambda: {*cluster.reported("n", 0), *lost_frames(cluster, "n", 0)}
+        comes_true(lambda: zeros <= placed(), 15)
+        return sorted(zeros - placed())
 
 
 assert not untold(False), "the control failed"

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kahn_journal::{Block, Drops, Epoch, Gaps, HolderStatus, Reply, Request, Station, keepers};
-use kahn_protocol::ledger::EventKind;
+use kahn_protocol::ledger::{EventKind, Job, JobState, Stretches, outside};
 
 use super::jobs::Jobs;
 use super::map::{Change, Cut, Logged, Rest};
@@ -42,8 +42,7 @@ impl Array {
         let log = self.log().await?;
         let (map, job, cuts) = {
             let array = &log.view().state;
-            let job = array.jobs.get(folder).filter(|_| !array.was_closed_without_an_end(folder));
-            (array.map.clone(), job.cloned(), array.cuts.get(folder).cloned())
+            (array.map.clone(), array.jobs.get(folder).cloned(), array.cuts.get(folder).cloned())
         };
         let Some((map, job)) = map.zip(job).filter(|(_, job)| job.has_unlogged()) else { return Ok(()) };
         let (binding, mut within) = (&job.binding, job.unlogged());
@@ -96,18 +95,38 @@ impl Array {
         // The job may have finished with no holder noticing, so its log is asked before anything is reported.
         let is_whole = |station| best.get(station).is_some_and(|it| it.1 == 0) && cut(station).is_none();
         let is_uneventful = within.is_empty() || binding.stations.values().all(is_whole);
-        let read =
-            if is_uneventful && job.needed.is_some() { None } else { jobs.read_in_all(folder).await? };
-        let own_end = read.and_then(|tokens| binding.early_end(tokens)).filter(|&end| end <= within.end);
+        let (own_end, lost) = match is_uneventful && job.needed.is_some() {
+            true => Default::default(),
+            false => {
+                jobs.look(folder, |job| (own_end(job, binding), job.lost.clone())).await?.unwrap_or_default()
+            }
+        };
+        let own_end =
+            own_end.map(|end| binding.origin().saturating_add(end)).filter(|&end| end <= within.end);
         within.end = own_end.map_or(within.end, |end| end.max(within.start));
 
         let uncut =
             |station: &Station| within.start..cut(station).map_or(within.end, |it| it.at.min(within.end));
-        let lossy = best.iter().filter(|(station, it)| it.1 > 0 && !uncut(station).is_empty());
-        let lossy = Vec::from_iter(lossy.map(|(&station, it)| (station, it.2)));
-        let lists =
-            stream::iter(lossy).map(|(station, holder)| self.list_gaps(holder, station, uncut(&station)));
-        let mut found: BTreeMap<_, _> = lists.buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
+        // The journal has zeros for what it has lost, whether or not a listener had delivered it.
+        let positions = |ranges: &Vec<[u64; 2]>| {
+            Vec::from_iter(ranges.iter().map(|it| it.map(|at| binding.origin() + at)))
+        };
+        let lost = lost
+            .iter()
+            .filter_map(|(source, ranges)| Some((*binding.stations.get(source)?, positions(ranges))));
+        let (lost, mut asked) = (BTreeMap::from_iter(lost), Vec::new());
+        for (station, &(.., holder)) in best.iter().filter(|(_, it)| it.1 > 0) {
+            let parts =
+                outside(&[[within.start, uncut(station).end]], lost.get(station).map_or(&[], Vec::as_slice));
+            asked.extend(parts.into_iter().map(|[from, to]| (holder, *station, from..to)));
+        }
+        let lists = stream::iter(asked).map(|(holder, station, part)| self.list_gaps(holder, station, part));
+        let mut found = BTreeMap::<Station, (Gaps, Drops)>::new();
+        for (station, (gaps, drops)) in lists.buffered(CALLS_AT_ONCE).try_collect::<Vec<_>>().await? {
+            let (all, _) = found.entry(station).or_insert((Gaps::default(), drops));
+            all.bytes += gaps.bytes;
+            all.ranges.extend(gaps.ranges);
+        }
         for station in BTreeSet::from_iter(binding.stations.values()) {
             let filled = uncut(station).end.max(within.start)..within.end;
             if cut(station).is_some_and(|cut| cut.rest == Rest::Gap) && !filled.is_empty() {
@@ -117,17 +136,16 @@ impl Array {
             }
         }
         if found.values().any(|(gaps, _)| gaps.bytes > 0) {
-            jobs.report(folder, |job| event(binding, &found, &job.gaps_told)).await?;
+            jobs.report(folder, binding, |job| event(binding, &found, &job.gaps_told)).await?;
         }
-        let mut unknown =
+        let unknown =
             binding.stations.iter().filter(|(_, it)| !best.contains_key(it) && !uncut(it).is_empty());
-        if let Some((source, _)) = unknown.next() {
-            let ([from, to], more) =
-                ([within.start, within.end].map(|at| at - binding.origin()), unknown.count());
-            let cause = format!(
-                "no holder has bytes {from} to {to} of {source} and {more} more, so their gaps are unknown"
-            );
-            jobs.report(folder, |_| Some(alarm(cause.clone(), 0))).await?;
+        let offsets = |station| vec![[within.start, uncut(station).end].map(|at| at - binding.origin())];
+        let unknown =
+            Stretches::from_iter(unknown.map(|(source, station)| (source.clone(), offsets(station))));
+        if !unknown.is_empty() {
+            let cause = "the job had read it, but its gaps were never logged";
+            jobs.report(folder, binding, |job| job.newly_lost(&unknown, cause)).await?;
         }
 
         let ranges: usize = found.values().map(|(gaps, _)| gaps.ranges.len()).sum();
@@ -189,9 +207,10 @@ impl Array {
     }
 }
 
-/// A `gap` event that warns of losses, and places none.
-pub(super) fn alarm(cause: String, dropped_packets: u64) -> EventKind {
-    EventKind::Gap { sources: vec![], gap_bytes: 0, ranges: BTreeMap::new(), dropped_packets, cause }
+/// The offset beyond which no gap is a job's own. One that an earlier release finished may not say, and gets no more.
+pub(super) fn own_end(job: &Job, binding: &Binding) -> Option<u64> {
+    let is_closed = job.state == JobState::Finished && job.antenna_token_bytes.is_none();
+    job.read_end(binding.token_bytes).or(is_closed.then_some(0))
 }
 
 /// It leaves out the gaps that are `told`, which a holder may have logged just before it died.

@@ -1,22 +1,19 @@
 //! The little that a holder needs of the cluster's own log, which it reads only then.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
 use kahn_journal::{Block, Station};
-use kahn_protocol::ledger::{
-    self, Event, EventKind, GivenUp, Job, JobChange, JobState, Ledger, LogTail, Record,
-};
+use kahn_protocol::ledger::{self, Event, EventKind, Job, JobChange, JobState, Ledger, LogTail, Record};
 use kahn_store::Store;
 use tokio::sync::{Mutex, MutexGuard};
 use tokio::time::sleep;
 
 use crate::Complaints;
-use crate::array::Array;
 use crate::array::map::{Bound, Change};
+use crate::array::{Array, Binding};
 use crate::packets::moment;
 
 /// Some holder or other looks for jobs that are over about this often.
@@ -29,6 +26,10 @@ pub struct Jobs {
 
 fn in_folder<'a>(ledger: &'a Ledger, folder: &str) -> Option<(&'a String, &'a Job)> {
     ledger.jobs.iter().find(|(_, job)| job.submission.folder == folder)
+}
+
+fn beginning(job: &Job, binding: &Binding) -> Option<JobChange> {
+    job.antenna_token_bytes.is_none().then_some(JobChange::AntennasBegun(binding.token_bytes))
 }
 
 impl Jobs {
@@ -70,62 +71,46 @@ impl Jobs {
         Ok(array.jobs.iter().filter_map(mark).max().unwrap_or(0))
     }
 
-    /// See [`Job::read_in_all`].
-    pub async fn read_in_all(&self, folder: &str) -> Result<Option<u64>> {
-        Ok(in_folder(&*self.ledger().await?, folder).and_then(|(_, job)| job.read_in_all()))
-    }
-
-    /// The offset from which each live source reads after the job's checkpoint.
-    pub async fn used(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
-        let ledger = self.ledger().await?;
-        let Some((_, job)) = in_folder(&ledger, folder) else { return Ok(BTreeMap::new()) };
-        let fed = BTreeMap::from_iter(job.checkpoint.iter().flat_map(|last| &last.fed).copied());
-        let sources = job.submission.live_sources.iter();
-        Ok(sources.filter_map(|(id, name)| Some((name.clone(), *fed.get(id)?))).collect())
-    }
-
-    /// Whether a run of the job, or its light checkpoint, may have outlived these holders with what it had read from them.
-    /// One that shares a worker with them has begun since.
-    pub async fn may_outlive(&self, folder: &str, holders: &BTreeSet<SocketAddr>) -> Result<bool> {
-        Ok(in_folder(&*self.ledger().await?, folder).is_some_and(|(_, job)| {
-            let is_running = job.run != 0 && job.run == job.started_run && !job.state.has_stopped();
-            (is_running || job.light.is_some()) && !job.workers.iter().any(|it| holders.contains(&it.address))
-        }))
-    }
-
-    /// See [`Job::gaps_told`].
-    pub async fn gaps_told(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
-        Ok(in_folder(&*self.ledger().await?, folder)
-            .map(|(_, job)| job.gaps_told.clone())
-            .unwrap_or_default())
-    }
-
-    /// The input that has been given up, and that no event has placed yet.
-    pub async fn given_up(&self, folder: &str) -> Result<GivenUp> {
-        Ok(in_folder(&*self.ledger().await?, folder).map(|(_, job)| job.given_up.clone()).unwrap_or_default())
+    /// What `look` finds in a job, unless that has been removed.
+    pub async fn look<T>(&self, folder: &str, look: impl FnOnce(&Job) -> T) -> Result<Option<T>> {
+        Ok(in_folder(&*self.ledger().await?, folder).map(|(_, job)| look(job)))
     }
 
     /// Logs the event, if any, that `make` makes in view of the job as it then is.
-    pub async fn report(&self, folder: &str, make: impl Fn(&Job) -> Option<EventKind>) -> Result<()> {
+    pub async fn report(
+        &self,
+        folder: &str,
+        binding: &Binding,
+        make: impl Fn(&Job) -> Option<EventKind>,
+    ) -> Result<()> {
         self.change(folder, |job, time| {
-            let (kind, mut told) = (make(job)?, BTreeMap::new());
-            if let EventKind::Gap { ranges, .. } = &kind {
-                told.extend(
-                    ranges.iter().filter_map(|(source, gaps)| Some((source.clone(), gaps.last()?[1]))),
-                );
-            }
-            Some(JobChange::ReportGaps(Event { time, kind }, told))
+            let Some(kind) = make(job) else { return vec![] };
+            let told = match &kind {
+                EventKind::Gap { ranges, .. } if !ranges.is_empty() => ranges
+                    .iter()
+                    .filter_map(|(source, gaps)| Some((source.clone(), gaps.last()?[1])))
+                    .collect(),
+                EventKind::Lost { .. } => BTreeMap::new(),
+                _ => return vec![JobChange::Report(Event { time, kind })],
+            };
+            beginning(job, binding)
+                .into_iter()
+                .chain([JobChange::ReportGaps(Event { time, kind }, told)])
+                .collect()
         })
         .await
     }
 
-    /// Logs the change, if any, that `make` makes in view of the job and the time.
-    pub async fn change(&self, folder: &str, make: impl Fn(&Job, f64) -> Option<JobChange>) -> Result<()> {
+    /// Logs the changes that `make` makes in view of the job and the time.
+    async fn change(&self, folder: &str, make: impl Fn(&Job, f64) -> Vec<JobChange>) -> Result<()> {
         loop {
             let (ledger, time) = (self.ledger().await?, moment().date.as_secs_f64());
             let Some((name, job)) = in_folder(&ledger, folder) else { return Ok(()) };
-            let Some(change) = make(job, time) else { return Ok(()) };
-            let changes = vec![ledger::Change::Job(name.clone(), change)];
+            let changes =
+                Vec::from_iter(make(job, time).into_iter().map(|it| ledger::Change::Job(name.clone(), it)));
+            if changes.is_empty() {
+                return Ok(());
+            }
             let record = ledger::encode(&Record { author: crate::unique(), time, changes });
             if self.store.log().append(ledger.index + 1, record).await? {
                 return Ok(());
@@ -152,8 +137,7 @@ impl Jobs {
     }
 
     pub async fn release_if_spent(&self, array: &Array, folder: String) -> Result<()> {
-        let state = in_folder(&*self.ledger().await?, &folder).map(|(_, job)| job.state);
-        match state {
+        match self.look(&folder, |job| job.state).await? {
             Some(JobState::Finished) => {
                 array.trim(&folder, |_| u64::MAX).await?;
                 array.end_finished(&folder).await

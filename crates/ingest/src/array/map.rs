@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Refused;
 use crate::lane::unless_absent;
-use crate::replica::State;
+use crate::replica::{State, decode, decode_as};
 
 /// A window of blocks must fit in a message.
 const HIGHEST_SAMPLE_RATE: u32 = 40_000_000;
@@ -122,13 +122,6 @@ impl Binding {
         self.rate().bytes(Duration::from_secs(self.start))
     }
 
-    /// The position after so many tokens, unless the streams have no whole token beyond it.
-    pub(super) fn early_end(&self, tokens: u64) -> Option<u64> {
-        let bytes = tokens.checked_mul(self.token_bytes)?;
-        let rest = self.length.unwrap_or(u64::MAX / 4).saturating_sub(bytes);
-        (rest >= self.token_bytes).then(|| self.origin() + bytes)
-    }
-
     /// The blocks that have any of the first `length` bytes of the streams.
     pub(super) fn blocks(&self, length: u64) -> Range<Block> {
         let end = self.origin() + length.min(self.length.unwrap_or(u64::MAX / 4));
@@ -203,19 +196,28 @@ pub struct Array {
     pub map: Option<Arc<AntennaMap>>,
     /// By the job's folder.
     pub jobs: BTreeMap<String, Bound>,
-    /// By the job's folder. Older snapshots end before this field.
+    /// By the job's folder.
+    pub cuts: Cuts,
+    /// See [`Plan::dropped`].
+    dropped: Dropped,
+    /// The folders of the jobs whose samples give way to others'.
+    pub expendable: BTreeSet<String>,
+}
+
+type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
+type Dropped = BTreeMap<Station, BTreeMap<SocketAddr, Block>>;
+
+/// The beginning of a snapshot of format 1, which may end after `jobs`.
+#[derive(Deserialize)]
+struct FirstFormat {
+    map: Option<Arc<AntennaMap>>,
+    jobs: BTreeMap<String, Bound>,
     #[serde(deserialize_with = "unless_absent")]
-    pub cuts: BTreeMap<String, BTreeMap<Station, Cut>>,
-    /// The folders of the jobs that [`Change::Release`] has named. Older snapshots end before this field too.
+    cuts: Cuts,
     #[serde(deserialize_with = "unless_absent")]
-    released: BTreeSet<String>,
-    /// See [`Plan::dropped`]. Older snapshots end before this field too.
+    _released: BTreeSet<String>,
     #[serde(deserialize_with = "unless_absent")]
-    dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
-    /// By folder and source: the given-up offsets of which a reader must tell the job's log. Older snapshots end before
-    /// this field too.
-    #[serde(deserialize_with = "unless_absent")]
-    pub withheld: BTreeMap<String, BTreeMap<String, Range<u64>>>,
+    dropped: Dropped,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -229,16 +231,28 @@ pub enum Change {
     /// Its `bytes` and `turns` are added.
     Logged(String, Logged),
     Cut(String, BTreeMap<Station, Cut>),
-    /// The job needs no more samples, but its gaps are still logged. Earlier builds said `Need`, and logged no more.
+    /// The job needs no more samples, but its gaps are still logged.
     Release(String),
     /// With its date.
     MapAt(AntennaMap, Block),
-    /// These take the place of those sources' [`Array::withheld`].
+    /// Only in format 1, and ignored.
     Withhold(String, BTreeMap<String, Range<u64>>),
+    Expendable(String, bool),
 }
 
 impl State for Array {
     type Change = Change;
+    const FORMAT: u8 = 2;
+
+    fn from_snapshot(bytes: &[u8]) -> Result<Self> {
+        let [1, ..] = bytes else { return decode_as(Self::FORMAT, bytes) };
+        let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
+        Ok(Self { map, jobs, cuts, dropped, ..Self::default() })
+    }
+
+    fn from_record(bytes: &[u8]) -> Result<Change> {
+        if let [1, ..] = bytes { decode(bytes) } else { decode_as(Self::FORMAT, bytes) }
+    }
 
     fn apply(&mut self, change: Change) {
         match change {
@@ -255,12 +269,8 @@ impl State for Array {
             }
             Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
             Change::End(folder, length) => {
-                let is_closed = self.was_closed_without_an_end(&folder);
                 let Some(job) = self.jobs.get_mut(&folder) else { return };
                 Arc::make_mut(&mut job.binding).length = Some(length);
-                if is_closed {
-                    job.logged.to = length;
-                }
             }
             Change::Logged(folder, Logged { to, bytes, by, turns, spell }) => {
                 let Some(Bound { logged, .. }) = self.jobs.get_mut(&folder) else { return };
@@ -270,15 +280,13 @@ impl State for Array {
                     .for_each(|(station, more)| *logged.bytes.entry(station).or_default() += more);
             }
             Change::Cut(folder, cuts) => self.cuts.entry(folder).or_default().extend(cuts),
-            Change::Withhold(folder, offsets) => self.withheld.entry(folder).or_default().extend(offsets),
+            Change::Withhold(..) => {}
+            Change::Expendable(folder, true) => _ = self.expendable.insert(folder),
+            Change::Expendable(folder, false) => _ = self.expendable.remove(&folder),
             Change::Forget(folder) => {
-                self.withheld.remove(&folder);
-                _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.released.remove(&folder))
+                _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
             }
-            Change::Release(folder) => {
-                self.apply(Change::Need(folder.clone(), None));
-                self.released.insert(folder);
-            }
+            Change::Release(folder) => self.apply(Change::Need(folder, None)),
         }
     }
 }
@@ -286,12 +294,6 @@ impl State for Array {
 impl Array {
     pub fn cut(&self, folder: &str, station: Station) -> Option<Cut> {
         self.cuts.get(folder)?.get(&station).copied()
-    }
-
-    /// Whether an earlier build was done with the job and its gaps. Whatever its antennas have lost since is not its own.
-    pub fn was_closed_without_an_end(&self, folder: &str) -> bool {
-        let is_open_ended = |job: &Bound| job.needed.is_none() && job.binding.length.is_none();
-        self.jobs.get(folder).is_some_and(is_open_ended) && !self.released.contains(folder)
     }
 
     fn note_dropped(&mut self, next: &AntennaMap, date: Block) {
@@ -307,10 +309,10 @@ impl Array {
     }
 
     fn kept(&self) -> Kept {
-        self.jobs
-            .values()
-            .filter_map(|job| Some(Claim { blocks: job.kept()?, is_expendable: false }))
-            .collect()
+        let claim = |(folder, job): (&String, &Bound)| {
+            Some(Claim { blocks: job.kept()?, is_expendable: self.expendable.contains(folder) })
+        };
+        self.jobs.iter().filter_map(claim).collect()
     }
 
     pub fn machines(&self) -> usize {

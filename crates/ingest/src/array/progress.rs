@@ -10,9 +10,11 @@ use kahn_journal::{
     BLOCK_TIME, Block, Cluster, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus,
     decided_end,
 };
+use kahn_protocol::ledger::{self, Job, outside};
 use tokio::time::{Instant, sleep};
 
 use super::Array;
+use super::gaps::own_end;
 use super::map::{Cut, Rest};
 use super::survey::{CALLS_AT_ONCE, by_station};
 use crate::Progress;
@@ -48,14 +50,32 @@ impl Array {
         self.measure(folder, Cover::Heard).await
     }
 
+    /// The progress by source, with what only the job's own log knows: what is lost, and where it has ended. Gaps
+    /// beyond that count only if they were logged before.
+    pub async fn progress_of(&self, job: &Job) -> Result<BTreeMap<String, Progress>> {
+        self.measure_with(&job.submission.folder, Cover::Nearly, Some(job)).await
+    }
+
     pub(super) async fn measure(&self, folder: &str, cover: Cover) -> Result<BTreeMap<String, Progress>> {
+        self.measure_with(folder, cover, None).await
+    }
+
+    async fn measure_with(
+        &self,
+        folder: &str,
+        cover: Cover,
+        record: Option<&Job>,
+    ) -> Result<BTreeMap<String, Progress>> {
         let map = self.map().await?;
         let (job, cuts) = {
             let array = &self.log().await?.view().state;
             (array.jobs.get(folder).cloned(), array.cuts.get(folder).cloned().unwrap_or_default())
         };
         let Some((map, job)) = map.zip(job) else { return Ok(BTreeMap::new()) };
-        let (binding, holders) = (&job.binding, self.ask_holders(map.machines(), job.unlogged()).await);
+        let (binding, mut unlogged) = (&job.binding, job.unlogged());
+        let end = record.and_then(|record| own_end(record, binding)).unwrap_or(u64::MAX);
+        unlogged.end = unlogged.end.min(binding.origin().saturating_add(end));
+        let holders = self.ask_holders(map.machines(), unlogged).await;
         let (stations, length) = (by_station(&holders), binding.length.unwrap_or(u64::MAX));
         let offset = |block| binding.rate().positions(block).start.saturating_sub(binding.origin());
         let told = |station: Station| stations.get(&station).copied().unwrap_or_default();
@@ -79,7 +99,7 @@ impl Array {
         let doubtful = binding.stations.values().copied().filter(is_doubtful).map(reached).collect();
         let vouched = self.vouch(doubtful, &holders, cover).await?;
 
-        let progress = |&station: &Station| {
+        let progress = |source: &str, &station: &Station| {
             let StationStatus { released, gap_bytes, .. } = told(station);
             let (released, is_unknown) = match vouched.get(&station) {
                 Some(&(least, is_known)) => (offset(released.max(least)), !is_known),
@@ -88,7 +108,7 @@ impl Array {
             let (durable, ended, is_unknown, filled) = match cuts.get(&station) {
                 Some(&Cut { at, rest: Rest::Nothing }) => (at, true, false, 0),
                 Some(&Cut { at, rest: Rest::Gap }) => {
-                    (length, true, false, length - at.max(job.logged.to).min(length))
+                    (length, true, false, length.min(end).saturating_sub(at.max(job.logged.to)))
                 }
                 cut => {
                     let is_over = job.needed.is_none() && binding.length.is_some();
@@ -96,11 +116,18 @@ impl Array {
                     (durable, durable == length && cut.is_none(), is_unknown, 0)
                 }
             };
-            let gap_bytes = gap_bytes + filled + job.logged.bytes.get(&station).unwrap_or(&0);
+            let lost = outside(record.map_or(&[], |record| record.lost_of(source)), &[[end, u64::MAX]]);
+            // Holders cannot tell those zeros from gaps.
+            let unlogged = if lost.iter().any(|&[_, to]| to > job.logged.to) { 0 } else { gap_bytes };
+            let gap_bytes = unlogged + filled + job.logged.bytes.get(&station).unwrap_or(&0);
             let trimmed = job.needed.unwrap_or(durable).min(durable);
-            Progress { durable, ended, gap_bytes: gap_bytes.min(durable), trimmed, is_unknown }
+            Progress { durable, ended, gap_bytes, lost_bytes: ledger::length(&lost), trimmed, is_unknown }
         };
-        Ok(binding.stations.iter().map(|(source, station)| (source.clone(), progress(station))).collect())
+        Ok(binding
+            .stations
+            .iter()
+            .map(|(source, station)| (source.clone(), progress(source, station)))
+            .collect())
     }
 
     /// For each station: the blocks that its log shows as released, and whether nothing more is but what these holders

@@ -26,6 +26,9 @@ pub struct Progress {
     pub ended: bool,
     /// How many of those bytes are the zeros of gaps.
     pub gap_bytes: u64,
+    /// How many the job's `lost` events have.
+    #[serde(skip)]
+    pub lost_bytes: u64,
     /// The offset below which bytes are no longer kept.
     pub trimmed: u64,
     /// Whether more may be durable, since the workers that would know don't answer.

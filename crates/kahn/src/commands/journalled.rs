@@ -51,7 +51,6 @@ pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool)
             input.read(source, |bytes| Ok(file.write_all(bytes)?)).await?;
         }
     }
-    input.journal.array().place_given_up(folder).await?;
     partial.finish_new(&paths)?;
     let line = |(source, held): (&String, &Range<u64>)| {
         format!("{source}: {} from byte {}", ByteSize(held.end - held.start), held.start)

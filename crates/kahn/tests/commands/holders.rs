@@ -136,23 +136,29 @@ impl Night {
         (sent, saved)
     }
 
-    /// Waits until the events place every gap in what the job saved, once each, and nothing else.
+    /// How many events of a kind place each of the first antenna's first bytes.
+    fn reports(&self, job: &str, kind: &str, length: usize) -> Vec<u8> {
+        let mut reports = vec![0; length];
+        for event in self.scene.events(job, kind) {
+            let ranges: Option<Vec<[usize; 2]>> =
+                serde_json::from_value(event["ranges"]["antenna_0"].clone()).unwrap();
+            for [from, to] in ranges.into_iter().flatten() {
+                reports[from.min(length)..to.min(length)].iter_mut().for_each(|it| *it += 1);
+            }
+        }
+        reports
+    }
+
+    /// Waits until the events place every gap and loss in what the job saved, once each, and nothing else.
     fn await_gap_events(&self, job: &str) {
         let saved = self.scene.expect(0, &format!("cat {job} out_0")).out;
         eventually("every gap to be reported", || {
-            let mut reports = vec![0; saved.len()];
-            for event in self.scene.events(job, "gap") {
-                let ranges: Option<Vec<[usize; 2]>> =
-                    serde_json::from_value(event["ranges"]["antenna_0"].clone()).unwrap();
-                for [from, to] in ranges.into_iter().flatten() {
-                    reports[from.min(saved.len())..to.min(saved.len())].iter_mut().for_each(|it| *it += 1);
-                }
-            }
-            let is_right = |(bytes, reports): (&[u8], &[u8])| {
-                let is_gap = bytes.iter().all(|&byte| byte == 0);
-                reports.iter().all(|&count| count == u8::from(is_gap))
+            let [gaps, lost] = ["gap", "lost"].map(|kind| self.reports(job, kind, saved.len()));
+            let is_right = |(index, bytes): (usize, &[u8])| {
+                let is_zero = bytes.iter().all(|&byte| byte == 0);
+                (400 * index..400 * (index + 1)).all(|at| gaps[at].max(lost[at]) == u8::from(is_zero))
             };
-            saved.chunks_exact(400).zip(reports.chunks(400)).all(is_right).then_some(())
+            saved.chunks_exact(400).enumerate().all(is_right).then_some(())
         });
     }
 
@@ -301,12 +307,32 @@ fn samples_whose_disks_are_all_lost_are_waited_for_until_they_are_given_up() {
     assert!(night.scene.expect(0, "cat night out_0").out == vec![0; seconds * SECOND]);
     night.await_gap_events("night");
     eventually("the other job's events", || {
-        let events = night.scene.events("keeper", "gap");
-        let ranges = events.iter().filter_map(|event| event["ranges"]["antenna_0"].as_array()).flatten();
-        let within = |at: &serde_json::Value| (at.as_u64().unwrap() as usize).min(seconds * SECOND);
-        let told: usize = ranges.map(|range| within(&range[1]) - within(&range[0])).sum();
-        (told == seconds * SECOND).then_some(())
+        let [gaps, lost] = ["gap", "lost"].map(|kind| night.reports("keeper", kind, seconds * SECOND));
+        (lost.contains(&1) && gaps.iter().zip(&lost).all(|(gap, lost)| *gap.max(lost) == 1)).then_some(())
     });
+}
+
+#[test]
+fn gaps_that_were_logged_beyond_a_jobs_end_are_not_its_own() {
+    let (night, start) = (Night::new(3, 3, ""), unix_second());
+    night.scene.write_network(&format!(
+        "name = 'night'\nlockstep = true\nchannels = [{{ from = 'antenna_0', to = 'first' }}, {{ from = 'first', to = 'out_0' }}]\n\
+         [processes]\nfirst = {{ kind = 'slice', take = 1 }}\nout_0 = {{ kind = 'sink' }}\n\
+         antenna_0 = {{ kind = 'live', size = 400, antenna = {{ station = 0, sample_rate = {RATE}, start = {} }} }}",
+        start - 1000
+    ));
+    night.scene.expect(0, "submit network.toml --workers 4");
+    let _antennas = night.send(60, "");
+    let counts = || {
+        let told =
+            night.scene.events("night", "gap").iter().filter_map(|it| it["gap_bytes"].as_u64()).sum::<u64>();
+        [told, night.scene.status("night")["live_sources"]["antenna_0"]["gap_bytes"].as_u64().unwrap()]
+    };
+    eventually("the silence to be logged", || (counts()[0] >= 1000 * SECOND as u64).then_some(()));
+    night.scene.expect(0, "submit network.toml");
+    night.scene.expect(0, "wait night");
+    let [told, counted] = counts();
+    assert!(told == counted && (400..200 * SECOND as u64).contains(&told), "{told} and {counted}");
 }
 
 #[test]
@@ -336,7 +362,7 @@ fn a_full_disk_makes_a_gap_and_keeps_what_a_job_needs() {
 
 #[test]
 fn a_side_job_keeps_only_its_own_second_and_one_that_comes_too_late_is_refused() {
-    let night = Night::new(3, 3, "--disk-size 12MB");
+    let night = Night::new(3, 3, "--disk-size 16MB");
     let (start, antennas) = (unix_second(), night.send(20, ""));
     let ask_for = |name: &str, second: u64, code| {
         let antenna =

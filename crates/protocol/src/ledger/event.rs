@@ -7,6 +7,8 @@ use bytesize::ByteSize;
 use kahn_network::changes::{Positions, SettingChange};
 use serde::{Deserialize, Serialize};
 
+use super::Stretches;
+
 /// Something that happened to a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Event {
@@ -56,15 +58,17 @@ pub enum EventKind {
     Recovery { lost: Vec<String>, paused_ms: f64, cause: String },
     /// The job's processes were moved on purpose.
     Move { paused_ms: f64, cause: String },
-    /// Antennas' samples or packets were lost.
+    /// No listener delivered some samples, or packets were dropped.
     Gap {
         sources: Vec<String>,
         gap_bytes: u64,
         #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-        ranges: BTreeMap<String, Vec<[u64; 2]>>,
+        ranges: Stretches,
         dropped_packets: u64,
         cause: String,
     },
+    /// The journal no longer has these stretches, so output that is saved from now on may have zeros there.
+    Lost { sources: Vec<String>, lost_bytes: u64, ranges: Stretches, cause: String },
 }
 
 /// What one process waits on.
@@ -138,6 +142,14 @@ impl fmt::Display for WaitList<'_> {
     }
 }
 
+fn from(sources: &[String]) -> String {
+    match sources {
+        [] => String::new(),
+        [source] => format!(" from {source}"),
+        [first, others @ ..] => format!(" from {first} and {} more", others.len()),
+    }
+}
+
 impl fmt::Display for EventKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -176,13 +188,15 @@ impl fmt::Display for EventKind {
             }
             Self::Stall { cause, waits, .. } => write!(f, "stall: {cause}{}", WaitList(waits)),
             Self::Gap { sources, gap_bytes, dropped_packets, cause, .. } => {
-                write!(f, "gap: {} lost", ByteSize(*gap_bytes))?;
-                match &sources[..] {
-                    [] => {}
-                    [source] => write!(f, " from {source}")?,
-                    [first, others @ ..] => write!(f, " from {first} and {} more", others.len())?,
-                }
-                write!(f, ", and {dropped_packets} packets dropped: {cause}")
+                let (bytes, from) = (ByteSize(*gap_bytes), from(sources));
+                write!(f, "gap: {bytes} lost{from}, and {dropped_packets} packets dropped: {cause}")
+            }
+            Self::Lost { sources, lost_bytes, cause, .. } => {
+                let (bytes, from) = (ByteSize(*lost_bytes), from(sources));
+                write!(
+                    f,
+                    "lost: the journal no longer has {bytes}{from}, so later output may have zeros there: {cause}"
+                )
             }
             Self::Move { paused_ms, cause } => write!(f, "moved processes in {paused_ms:.0} ms: {cause}"),
             Self::Failure { cause, fatal: true } => write!(f, "failed: {cause}"),

@@ -1,6 +1,6 @@
 //! One job as the log has it, and how each change alters that.
 
-pub(super) mod given_up;
+pub(super) mod losses;
 
 use std::collections::BTreeMap;
 
@@ -105,16 +105,25 @@ pub struct Job {
     /// By live source, how far events have its gaps: an offset if workers listen to it, and otherwise their length.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub gaps_told: BTreeMap<String, u64>,
-    /// The input that has been given up, and that no event has placed yet.
-    #[serde(default, skip_serializing_if = "GivenUp::is_empty")]
-    pub given_up: GivenUp,
+    /// What its `lost` events have.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lost: Stretches,
+    /// See [`Job::withheld_loss`].
+    #[serde(default, skip_serializing_if = "losses::GivenUp::is_empty")]
+    pub given_up: losses::GivenUp,
+    /// See [`JobChange::AntennasBegun`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub antenna_token_bytes: Option<u64>,
+    /// See [`RunChange::DurableAtEnd`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub durable_at_end: Option<u64>,
     /// By live source: the bytes that its readers are known to have taken, or `u64::MAX` for all of an ended stream.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub taken: BTreeMap<String, u64>,
     /// The same in its latest run, of readers that will take no more.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub taken_in_run: BTreeMap<String, u64>,
-    /// See [`Job::read_in_all`].
+    /// Once it has finished: the most tokens that any of its live sources has read, or `u64::MAX` if that is unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub read_to: Option<u64>,
     /// By worker: the number of its last finding in this run that the log has. It may tell a new leader again.
@@ -272,7 +281,10 @@ impl Job {
             pause: None,
             stopping: None,
             gaps_told: BTreeMap::new(),
-            given_up: GivenUp::default(),
+            lost: BTreeMap::new(),
+            given_up: Default::default(),
+            antenna_token_bytes: None,
+            durable_at_end: None,
             taken: BTreeMap::new(),
             taken_in_run: BTreeMap::new(),
             read_to: None,
@@ -291,11 +303,6 @@ impl Job {
     /// Whether it can always start again from its beginning. Live input is freed, and a mend leaves a network behind.
     pub fn can_replay(&self) -> bool {
         self.submission.live_sources.is_empty() && self.mends == 0
-    }
-
-    /// Once it has finished: the most tokens that any of its live sources has read, or `u64::MAX` if that is unknown.
-    pub fn read_in_all(&self) -> Option<u64> {
-        (self.state == JobState::Finished).then(|| self.read_to.unwrap_or(u64::MAX))
     }
 
     /// Whether it has given its last checkpoint up for the one before.
@@ -342,14 +349,15 @@ impl Job {
             }
             JobChange::Report(event) => self.recent.events.push(event.clone()),
             JobChange::ReportGaps(event, told) => {
-                self.recent.events.extend(self.given_up.withhold_from(event.clone()));
+                self.note_losses(event);
                 for (source, &told) in told {
                     let before = self.gaps_told.entry(source.clone()).or_default();
                     *before = told.max(*before);
                 }
             }
             JobChange::InputUsed(..) => {}
-            JobChange::GivenUp(change) => self.change_given_up(change, time),
+            JobChange::GivenUp(change) => self.given_up.apply(change),
+            JobChange::AntennasBegun(token_bytes) => self.antenna_token_bytes = Some(*token_bytes),
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
                 let blank = Stopping { asked_at: time, fed: BTreeMap::new(), positions: None, looping: None };
@@ -412,7 +420,9 @@ impl Job {
                 recent.earlier.splice(..0, recent.previous.replace(extent.clone()));
                 recent.earlier.truncate(Chapter::MOST_EARLIER);
                 recent.first_output += recent.outputs.drain(..*outputs).len() as u64;
-                recent.first_event += recent.events.drain(..*events).len() as u64;
+                // Format 6 made events of its own for input that was given up.
+                recent.events.drain(..recent.events.len().min(*events));
+                recent.first_event += *events as u64;
             }
             _ => {}
         }
@@ -448,7 +458,6 @@ impl Job {
     }
 
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
-        self.place_given_up_before(change, time);
         match change {
             RunChange::Running { workers, origin, memory } => {
                 self.most_memory = self.most_memory.max(*memory);
@@ -551,6 +560,7 @@ impl Job {
                 }
             }
             RunChange::Unsurveyed => self.read_to = Some(u64::MAX),
+            RunChange::DurableAtEnd(bytes) => self.durable_at_end = Some(*bytes),
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
             RunChange::SettingAt(number, at) => {
                 // This run may not have restored it, and so may be behind it.

@@ -11,7 +11,7 @@ use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
-pub use super::job::given_up::{Dependence, GivenUp, GivenUpChange, Stretches, extract};
+pub use super::job::losses::{GivenUpChange, Stretches, length, outside};
 use super::{Archive, Event, RunId, WorkerId};
 use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;
@@ -65,9 +65,11 @@ pub enum JobChange {
     Cancel,
     /// Something happened outside its runs.
     Report(Event),
-    /// A `gap` event, which raises [`Job::gaps_told`](super::Job::gaps_told) to these.
+    /// A `gap` or `lost` event, which raises [`Job::gaps_told`](super::Job::gaps_told) to these.
     ReportGaps(Event, BTreeMap<String, u64>),
-    /// Something happens to input that is given up.
+    /// Holders have come to the first samples of its antennas, whose tokens have this size.
+    AntennasBegun(u64),
+    /// Only in format 6.
     GivenUp(GivenUpChange),
     /// Before format 6: a live source has come to its end. It is ignored, since its last tokens may never have been read.
     InputUsed(RunId, ProcessId),
@@ -171,6 +173,8 @@ pub enum RunChange {
     Taken(Vec<(String, u64)>),
     /// Its last sinks end with no [`RunChange::Reached`], since a shard has not answered.
     Unsurveyed,
+    /// After that, no live source had more bytes than this.
+    DurableAtEnd(u64),
     /// The change of settings with this number takes effect here.
     SettingAt(usize, Positions),
     /// The sources with these names end here.

@@ -170,6 +170,7 @@ impl Checker<'_> {
             | RunChange::Standing
             | RunChange::Reached(_)
             | RunChange::Taken(_)
+            | RunChange::DurableAtEnd(_)
             | RunChange::SettingsReached(_)
             | RunChange::Consumed(_)
             | RunChange::WritesOutside(_)

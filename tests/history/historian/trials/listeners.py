@@ -117,6 +117,8 @@ class Array:
         """Every frame is what was sent, or a gap if it is one of those that nobody could keep."""
         yield self.site.reaches("finished")
         events = [event for event in self.site.events() if event["event"] == "gap"]
+        lost = [event for event in self.site.events() if event["event"] == "lost"]
+        yield Evidence(not lost, f"nothing was given up, yet {self.site.folder} has {lost}")
         for station, saved in enumerate(self.saved(self.site)):
             frames = [saved[at : at + FRAME_BYTES] for at in range(0, len(saved), FRAME_BYTES)]
             what = f"station {station} in {self.site.folder}"

@@ -41,6 +41,8 @@ struct Spent {
 
 enum Step {
     Trim,
+    /// Finding how far the job can have read, since no survey has said.
+    Measure,
     /// The objects of tails, up to these offsets.
     Tails(Vec<(ProcessId, u64)>),
     Checkpoints(Obsolete),
@@ -199,6 +201,10 @@ impl Cleanup {
         let used = |(source, name): &(ProcessId, String)| Some((*source, *job.taken.get(name)?));
         let used = job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
         self.begin(scope, (&used, &BTreeSet::new()), Obsolete::All);
+        if job.read_to == Some(u64::MAX) {
+            let request = Request::MeasureJournal { folder: job.submission.folder.clone() };
+            self.requests.ask(scope.io, request, Step::Measure);
+        }
         wait
     }
 
@@ -238,9 +244,15 @@ impl Cleanup {
 
     pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
         let Some((step, reply)) = self.requests.answer(scope.io, ticket, result) else { return };
-        let mut names = if let Reply::Names(names) = reply { names } else { vec![] };
+        let mut names = match reply {
+            Reply::Lengths(lengths) => {
+                return scope.commit(RunChange::DurableAtEnd(lengths.into_values().max().unwrap_or(0)));
+            }
+            Reply::Names(names) => names,
+            _ => vec![],
+        };
         match step {
-            Step::Trim => {}
+            Step::Trim | Step::Measure => {}
             Step::Tails(offsets) => scope.commit(RunChange::Dropped(offsets)),
             Step::Checkpoints(obsolete) => {
                 names.retain(|name| obsolete.includes(name));

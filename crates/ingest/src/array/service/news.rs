@@ -11,7 +11,6 @@ use tokio::time::sleep;
 
 use crate::Complaints;
 use crate::array::Array;
-use crate::array::gaps::alarm;
 use crate::array::jobs::Jobs;
 use crate::array::map::Bound;
 
@@ -118,7 +117,7 @@ impl News {
                     is_quiet = false;
                     let unless_finished =
                         |job: &Job| (job.state != JobState::Finished).then(|| event.clone());
-                    if let Err(error) = jobs.report(&folder, unless_finished).await {
+                    if let Err(error) = jobs.report(&folder, &job.binding, unless_finished).await {
                         self.lock().complaints.make(format_args!("cannot log an event: {error:#}"));
                     }
                 }
@@ -127,6 +126,11 @@ impl News {
             rest = if is_quiet { SHORTEST_REST } else { LONGEST_REST.min(2 * rest) };
         }
     }
+}
+
+/// A `gap` event that warns of losses, and places none.
+fn alarm(cause: String, dropped_packets: u64) -> EventKind {
+    EventKind::Gap { sources: vec![], gap_bytes: 0, ranges: BTreeMap::new(), dropped_packets, cause }
 }
 
 fn events(job: &Bound, stations: &BTreeMap<Station, Happened>) -> Vec<EventKind> {
