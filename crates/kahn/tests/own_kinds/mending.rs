@@ -146,3 +146,52 @@ pub fn a_stage_that_a_mend_adds_starts_fresh() {
     let scene = mend_copies(&new[..1], &new, |scene| _ = scene.await_saved("job", "out_0", 8 * 899));
     assert_eq!(scene.status("job")["sinks"]["out_1"]["saved_bytes"], 800);
 }
+
+/// Deals tokens by their values.
+#[derive(Serialize, Deserialize, JsonSchema)]
+pub struct ByValue {
+    parts: usize,
+}
+
+impl Kind for ByValue {
+    const NAME: &str = "by_value";
+    type State = ();
+    type Input = Token<u64>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(IN);
+        for part in 0..self.parts {
+            declare.output(Out::<u64>::new(part, ""), Size::Exactly(8));
+        }
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<Token<u64>> {
+        reads.read(IN)
+    }
+
+    fn fire(&mut self, (): &mut (), token: Token<u64>, writes: &mut Writes) -> Result<()> {
+        writes.write(Out::new(token[0] as usize % self.parts, ""), token);
+        Ok(())
+    }
+}
+
+pub fn another_number_of_parts_needs_a_word_on_their_states() {
+    let parts = |parts| {
+        copies(&vec![String::new(); parts]).replace("'fork'", &format!("'by_value', parts = {parts}"))
+    };
+    let scene = Scene::new(std::env::current_exe().unwrap(), &parts(2));
+    scene.expect(0, "submit network.toml");
+    let _worker = scene.start("worker --threads 1 --memory 128MiB");
+    feed_up_to(&scene, 100, "--keep-open");
+    (0..2).for_each(|part| _ = scene.await_saved("job", &format!("out_{part}"), 8 * 49));
+    for count in [1, 3] {
+        scene.write_network(&parts(count));
+        scene
+            .expect(2, "submit network.toml --mend")
+            .complains_of(&["--afresh 'sum_*'", "--keep-state 'sum_*'"]);
+    }
+    scene.expect(2, "submit network.toml --mend --keep-state sun_*").complains_of(&["no process `sun_*`"]);
+    scene.expect(2, "submit network.toml --mend --keep-state sum_0");
+    scene.expect(0, "submit network.toml --mend --keep-state sum_0 --afresh sum_1");
+}
