@@ -65,7 +65,9 @@ def test_the_units_run_a_worker_and_the_page(group, sandbox):
     blocks = re.findall("```sh\n(.*?)```", (sandbox.repository / "docs/systemd.md").read_text(), re.DOTALL)
     worker, page = (re.sub(".*sysctl.*\n", "", block) for block in blocks[:2])
     sandbox.run(f"cd {sandbox.repository}\n{worker}\n{page}")
-    assert "denied" in sandbox.run("setpriv --reuid kahn cat /etc/kahn/client.key", check=False)
+    for user, gid, secret in ("kahn", "kahn", "environment"), (65534, 65534, "client.key"):
+        line = f"setpriv --reuid {user} --regid {gid} --clear-groups cat /etc/kahn/{secret}"
+        assert "denied" in sandbox.run(line, check=False)
 
     sandbox.shows(f"{KAHN} workers", ":7400")
     sandbox.run(f"{KAHN} submit {sandbox.repository}/examples/uneven.toml; kahn wait uneven")

@@ -78,7 +78,7 @@ struct Identity {
     certificate: PemFile,
     key: PemFile,
     provider: Arc<CryptoProvider>,
-    /// The last pair that matched. The files are renewed one by one, and systemd gives only a copy of the key.
+    /// The last pair that matched. The files are renewed one by one.
     last: Mutex<Option<Arc<CertifiedKey>>>,
 }
 
