@@ -256,7 +256,7 @@ impl Journal {
             .await?;
         let (lanes, needed) = (self.all_lanes(folder).await?, &needed);
         let trim = |(lane, names): (Arc<Lane>, BTreeMap<usize, String>)| async move {
-            lane.trim(|source| needed(&names[&source])).await
+            lane.trim(names.iter().map(|(&source, name)| (source, needed(name))).collect()).await
         };
         let trims: Vec<_> = lanes.into_iter().map(trim).collect();
         stream::iter(trims).buffer_unordered(TRIMS_AT_ONCE).try_collect().await
@@ -287,6 +287,7 @@ impl Journal {
 
     pub(crate) async fn writer(&self, folder: &str, lane: usize) -> Result<Writer> {
         let lane = self.lane(folder, lane).await?;
+        lane.contents.make().await?;
         lane.contents.refresh().await?;
         Ok(Writer { lane, id: crate::unique() })
     }

@@ -15,7 +15,7 @@ const FORMAT: u8 = 1;
 const RECORDS_PER_SNAPSHOT: u64 = 256;
 const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(200);
-/// Polling keeps the log busy for one part in this many, and adds as little to a silence.
+/// Polling adds one part in this many to a silence.
 const POLL_SHARE: u32 = 20;
 
 pub fn encode(value: &impl Serialize) -> Bytes {
@@ -82,6 +82,11 @@ impl<S: State> Replica<S> {
         Ok(Arc::new(replica))
     }
 
+    /// See [`Log::make`].
+    pub async fn make(&self) -> Result<()> {
+        Ok(self.log.make().await?)
+    }
+
     /// What was last read, which may be out of date.
     pub fn view(&self) -> MutexGuard<'_, View<S>> {
         self.view.lock().expect("no holder panics")
@@ -90,7 +95,7 @@ impl<S: State> Replica<S> {
     /// Takes in everything that was committed before this call.
     pub async fn refresh(&self) -> Result<()> {
         let index = self.view().index;
-        self.take_in(index, self.log.read(index + 1).await?)
+        self.take_in(index, self.log.read_news(index + 1).await?)
     }
 
     /// Like [`Replica::refresh`], but first waits for a new record, for as long as `patience`. A log that cannot be
@@ -116,7 +121,7 @@ impl<S: State> Replica<S> {
         Ok(())
     }
 
-    /// Waits until `look` finds something. All who wait share one poll of the log.
+    /// Waits until `look` finds something. All who wait share one watch of the log, or one poll.
     pub async fn wait_for<T>(&self, mut look: impl FnMut(&S) -> Option<T>) -> Result<T> {
         loop {
             let (seen, reads) = {
@@ -132,11 +137,11 @@ impl<S: State> Replica<S> {
             }
             sleep_until(polling.next).await;
             let asked = Instant::now();
-            self.refresh().await?;
+            self.take_in(seen, self.log.watch(seen + 1, asked + LONGEST_POLL).await?)?;
             if self.view().index > seen {
-                polling.last_news = asked;
+                polling.last_news = Instant::now();
             }
-            let pause = (asked.elapsed() * POLL_SHARE).max(polling.last_news.elapsed() / POLL_SHARE);
+            let pause = polling.last_news.elapsed() / POLL_SHARE;
             polling.next = asked + pause.clamp(SHORTEST_POLL, LONGEST_POLL);
         }
     }

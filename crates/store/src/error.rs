@@ -67,6 +67,10 @@ impl Error {
         matches!(self.kind, Kind::Unavailable | Kind::Throttled)
     }
 
+    pub(crate) fn is_refused(&self) -> bool {
+        self.kind == Kind::Refused
+    }
+
     pub(crate) fn is_throttled(&self) -> bool {
         self.kind == Kind::Throttled
     }

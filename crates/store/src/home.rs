@@ -7,18 +7,26 @@
 //!
 //! A store from before these keys has none, and can only be read, until `kahn init` opens it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::time::Instant;
 
 use crate::descriptor::Descriptor;
 use crate::etcd::{Client, Compare, Length, NO_LOG, Operation, Outcome, Relation, Transaction};
 use crate::files::off_thread;
 use crate::log::padded;
+use crate::objects::Objects;
 use crate::place::Place;
 use crate::{Error, Result};
 
 /// etcd, as one store's logs reach it.
 pub struct Home {
     pub etcd: Arc<Client>,
+    /// Where processes take turns at making room in etcd, if this one may write there.
+    turns: Option<Objects>,
+    /// When etcd last answered, and had this store's key.
+    checked_at: Mutex<Instant>,
     prefix: String,
     fingerprint: String,
     pub is_recorded: bool,
@@ -56,10 +64,13 @@ impl Home {
         descriptor: &Descriptor,
         place: &Place,
         claim: Claim,
+        turns: Option<Objects>,
     ) -> Result<Self> {
         let prefix = format!("kahn/{}/", descriptor.cluster);
         let mut home = Self {
             etcd,
+            turns,
+            checked_at: Instant::now().into(),
             prefix,
             fingerprint: descriptor.credentials.fingerprint(),
             is_recorded: false,
@@ -127,24 +138,31 @@ impl Home {
 
     async fn transact_for(&self, mut transaction: Transaction, length: Length) -> Result<Outcome> {
         let [last, key] = ["last", "key"].map(|name| self.key(name));
-        if self.is_recorded {
+        if self.is_recorded && transaction.reads().is_none() {
             transaction.compare.push(Compare::text(&key, Relation::Equal, self.fingerprint.clone()));
         }
         for branch in [&mut transaction.success, &mut transaction.failure] {
-            branch.extend([Operation::get(&last), Operation::get(&key)]);
+            // No key lies between the two.
+            branch.push(Operation::range(&key, &format!("{last}\0")));
         }
         let outcome = self.transact_unchecked(transaction, length).await?;
         if outcome.value(&key).map_or(self.is_recorded, |key| key != self.fingerprint) {
             return Err(crate::guard::key_replaced(self.etcd.place()));
         }
+        *self.checked_at.lock().expect("no holder panics") = Instant::now();
         Ok(outcome)
+    }
+
+    /// How long ago a transaction last succeeded.
+    pub fn silence(&self) -> Duration {
+        self.checked_at.lock().expect("no holder panics").elapsed()
     }
 
     /// It must read the key `last`.
     async fn transact_unchecked(&self, transaction: Transaction, length: Length) -> Result<Outcome> {
         let outcome = self.etcd.transact_finding(&self.key("last"), transaction, length).await;
-        if outcome.as_ref().is_err_and(Error::is_full) {
-            self.etcd.make_room();
+        if let Some(turns) = self.turns.as_ref().filter(|_| outcome.as_ref().is_err_and(Error::is_full)) {
+            self.etcd.make_room(turns.clone());
         }
         outcome?.ok_or_else(|| self.lost())
     }

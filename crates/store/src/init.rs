@@ -78,6 +78,14 @@ impl Site {
         let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
         store.log().read(u64::MAX).await?;
         store.refill_ballast().await;
+        if let Root::S3(objects) = &root
+            && objects.keeps_versions().await.unwrap_or(false)
+        {
+            tracing::warn!(
+                "the bucket keeps versions, so what kahn deletes still takes room: turn that off, or have a lifecycle \
+                 rule expire old versions and delete markers"
+            );
+        }
         Ok(store)
     }
 

@@ -51,6 +51,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod turn;
 
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};

@@ -24,6 +24,9 @@ const LEAP: u64 = 1000;
 /// A listing can miss both the mark that comes and the one that goes.
 const LOOKS: usize = 3;
 
+/// A bucket that keeps versions must pass every deleted key in a listing. So one starts this many marks before the newest.
+const RECENT: u64 = 64;
+
 /// A cluster that has a leader makes a mark within this.
 const MARKING_TIME: Duration = Duration::from_secs(4);
 
@@ -31,7 +34,7 @@ const MARKING_TIME: Duration = Duration::from_secs(4);
 const TIDYING_TIME: Duration = Duration::from_secs(1);
 
 /// For this long, what etcd has said of the newest mark will do.
-const MEMORY: Duration = Duration::from_secs(2);
+pub const MEMORY: Duration = Duration::from_secs(2);
 
 pub const APPENDS: &str = "appends";
 
@@ -105,8 +108,12 @@ impl Marks {
     }
 
     async fn look(&self) -> Result<InEtcd> {
+        self.look_with(vec![Operation::get(&self.home.key(APPENDS))]).await
+    }
+
+    async fn look_with(&self, mut success: Vec<Operation>) -> Result<InEtcd> {
         let keys = ["mark", "marked", APPENDS].map(|name| self.home.key(name));
-        let success = keys.iter().map(|key| Operation::get(key)).collect();
+        success.push(Operation::range(&keys[0], &format!("{}\0", keys[1])));
         let asked_at = Some(Instant::now());
         let outcome = self.home.transact(Transaction { success, ..Transaction::default() }).await?;
         let count =
@@ -122,9 +129,10 @@ impl Marks {
     /// The store's count follows etcd's. So it is ahead only of a later look at etcd, and behind only an earlier one.
     async fn counts(&self) -> Result<Counts> {
         let (mut least, mut looks) = (None, 0);
+        let known = Some(self.known().newest).filter(|&newest| newest > 0);
+        let mut newest = if let Some(known) = known { known } else { self.look().await?.reached() };
         loop {
-            let mut names = self.objects.list("").await?;
-            names.retain(|name| count_of(name).is_some() || sight_of(name).is_some());
+            let names = self.names_from(newest.saturating_sub(RECENT)).await?;
             let in_store = names.iter().filter_map(|name| count_of(name)).max().unwrap_or(0);
             let sight = names.iter().filter_map(|name| sight_of(name)).max().unwrap_or_default();
             let etcd @ InEtcd { mark: in_etcd, marked, appends, .. } = self.look().await?;
@@ -132,13 +140,24 @@ impl Marks {
             let is_stray =
                 marked > 0 && [in_store, in_etcd] == [marked + 1; 2] && !names.contains(&padded(marked));
             let is_store_behind = in_store < *least.get_or_insert(etcd.reached()) || is_stray;
-            looks += 1;
+            (looks, newest) = (looks + 1, etcd.reached().min(newest));
             if !is_store_behind || looks > LOOKS {
                 self.known().sight = sight;
                 let is_etcd_behind = in_store > in_etcd || sight > (in_etcd, appends);
                 return Ok(Counts { names, in_store, in_etcd, is_store_behind, is_etcd_behind });
             }
         }
+    }
+
+    /// The marks and the readers' notes, from this count on.
+    async fn names_from(&self, count: u64) -> Result<Vec<String>> {
+        let mut names = self.objects.list_from("", &padded(count)).await?;
+        // Deletes have failed, so there may be older ones.
+        if count > 0 && names.contains(&padded(count)) {
+            names = self.objects.list("").await?;
+        }
+        names.retain(|name| count_of(name).is_some() || sight_of(name).is_some());
+        Ok(names)
     }
 
     async fn checked_counts(&self) -> Result<Counts> {
@@ -172,7 +191,7 @@ impl Marks {
     pub async fn is_newest_there(&self) -> bool {
         let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
         for _ in 0..LOOKS {
-            if must_ask && self.look().await.is_err() {
+            if must_ask && self.look_with(Vec::new()).await.is_err() {
                 break;
             }
             let newest = self.known().newest;
@@ -257,7 +276,7 @@ impl Marks {
     /// The count leaps to the time in milliseconds, past those of every history before, even one whose marks are all gone.
     /// So a backup of any of them is known for older.
     pub async fn accept(&self) -> Result<()> {
-        let counts = self.counts().await?;
+        let counts = Counts { names: self.names_from(0).await?, ..self.counts().await? };
         let seen = self.known().sight.0;
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |time| time.as_millis() as u64);
         self.count_up(counts.in_store.max(counts.in_etcd).max(seen).max(now) + 1, 0, counts).await
@@ -304,7 +323,7 @@ impl Marks {
     async fn unless_overtaken(&self, count: u64, put: Result<()>) -> Result<()> {
         let Err(error) = put else { return Ok(()) };
         for _ in 0..LOOKS {
-            let Ok(whole) = self.objects.sizes("").await else { break };
+            let Ok(whole) = self.objects.sizes_from("", &padded(count)).await else { break };
             if whole.keys().any(|name| count_of(name) > Some(count)) {
                 return Ok(());
             }

@@ -19,7 +19,7 @@ use crate::files::off_thread;
 use crate::home::{Claim, Home};
 use crate::location::Location;
 use crate::marks::Marks;
-use crate::objects::Objects;
+use crate::objects::{Objects, trial_name};
 use crate::origin::UNRECORDED;
 use crate::site::{Found, MARKS, Site};
 use crate::{Error, Result, s3};
@@ -172,7 +172,7 @@ fn gateways(home: &Home) -> (String, String) {
 
 /// Whether an object that is put in one shows in the other. `None` if none can be put.
 async fn are_one(own: &Objects, theirs: &Objects) -> Result<Option<bool>> {
-    let trial = format!("kahn-trial-{:016x}", fastrand::u64(..));
+    let trial = trial_name();
     match own.put_in_place(&trial, "?".into(), PutMode::Overwrite).await {
         Err(error) if !error.is_unavailable() => return Ok(None),
         put => put?,

@@ -160,7 +160,8 @@ impl Site {
             return Ok(None);
         }
         let etcd = self.etcd(&found.descriptor).await?.into();
-        let home = Home::open(etcd, &found.descriptor, &found.place, claim).await?;
+        let turns = found.read_only.is_none().then(|| objects.within(LOG).within("turns"));
+        let home = Home::open(etcd, &found.descriptor, &found.place, claim, turns).await?;
         let home = Arc::new(home);
         found.read_only =
             self.refuse_namesake(objects, &home, found, claim).await?.or(found.read_only.take());

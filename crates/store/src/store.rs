@@ -258,7 +258,7 @@ impl Store {
         self.0.log.clone()
     }
 
-    /// Another log, with the guarantees of the cluster's, which is made if need be. A name is a path
+    /// Another log, with the guarantees of the cluster's. One that nobody has made is empty. A name is a path
     /// such as `jobs/x/index`, and must not be the folder of another log's.
     pub async fn named_log(&self, name: &str) -> Result<Log> {
         let Parts { named_logs, descriptor, guard, .. } = &*self.0;
@@ -267,7 +267,7 @@ impl Store {
         Ok(Log::new(backend, guard.clone(), false))
     }
 
-    /// Deletes the named logs in a folder, at any depth. Their handles fail from then on.
+    /// Deletes the named logs in a folder, at any depth. Handles that have seen them fail from then on.
     pub async fn remove_named_logs(&self, folder: &str) -> Result<()> {
         self.0.guard.may_delete().await?;
         self.0.named_logs.remove(&self.0.descriptor, folder).await

@@ -6,6 +6,7 @@ mod contents;
 mod reading;
 mod writing;
 
+use std::collections::BTreeMap;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
@@ -64,8 +65,13 @@ impl Lane {
 
     /// Drops what lies below the offset from which each source is `needed`, and deletes the objects that
     /// are then of no use, those of writers that crashed or lost a race included.
-    pub async fn trim(&self, needed: impl Fn(usize) -> u64) -> Result<()> {
-        self.contents.change(|contents| Ok(contents.trim(&needed))).await?;
+    pub async fn trim(&self, needed: BTreeMap<usize, u64>) -> Result<()> {
+        // Every checkpoint asks this of every lane, however silent.
+        if needed.iter().any(|(&source, &offset)| self.progress(source).trimmed < offset) {
+            self.contents
+                .change(|contents| Ok(contents.trim(|source| needed.get(&source).copied().unwrap_or(0))))
+                .await?;
+        }
         let horizon = self.contents.view().state.horizon();
         if horizon <= *self.collected.lock().expect("no holder panics") {
             return Ok(());

@@ -17,6 +17,13 @@ pub struct Transaction {
 }
 
 impl Transaction {
+    /// What it is about.
+    pub fn first_key(&self) -> Option<&str> {
+        let Operation { range, put, delete } = self.success.first()?;
+        let start = range.as_ref().or(delete.as_ref()).map(|range| &*range.start);
+        start.or(put.as_ref().map(|put| &*put.key))
+    }
+
     /// The reads of the branches for success and for failure, unless either does anything else.
     pub fn reads(&self) -> Option<[Vec<&KeyRange>; 2]> {
         let [success, failure] = [&self.success, &self.failure]
@@ -195,6 +202,8 @@ impl Outcome {
 struct Header {
     #[prost(uint64, tag = 1)]
     cluster: u64,
+    #[prost(uint64, tag = 2)]
+    member: u64,
     #[prost(int64, tag = 3)]
     revision: i64,
 }
@@ -240,11 +249,17 @@ pub struct Status {
     header: Option<Header>,
     #[prost(int64, tag = 3)]
     pub bytes: i64,
+    #[prost(uint64, tag = 4)]
+    leader: u64,
     #[prost(int64, tag = 9)]
     pub bytes_in_use: i64,
 }
 
 impl Status {
+    pub fn is_leader(&self) -> bool {
+        self.header.as_ref().is_some_and(|header| header.member == self.leader)
+    }
+
     pub fn revision(&self) -> i64 {
         self.header.as_ref().map_or(0, |header| header.revision)
     }
@@ -306,23 +321,35 @@ pub struct WatchRequest {
 }
 
 impl WatchRequest {
-    pub fn new(key: &str, start_revision: i64) -> Self {
-        Self { create: Some(Watch { key: key.into(), start_revision }) }
+    pub fn new(start: &str, end: &str, start_revision: i64) -> Self {
+        Self { create: Some(Watch { start: start.into(), end: end.into(), start_revision }) }
     }
 }
 
 #[derive(Clone, Message)]
 struct Watch {
     #[prost(string, tag = 1)]
-    key: String,
+    start: String,
+    #[prost(string, tag = 2)]
+    end: String,
     #[prost(int64, tag = 3)]
     start_revision: i64,
 }
 
 #[derive(Clone, Message)]
 pub struct WatchReply {
+    #[prost(bool, tag = 3)]
+    pub created: bool,
     #[prost(bool, tag = 4)]
     pub canceled: bool,
-    #[prost(bytes = "vec", repeated, tag = 11)]
-    pub events: Vec<Vec<u8>>,
+    #[prost(message, repeated, tag = 11)]
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Message)]
+pub struct Event {
+    #[prost(bool, tag = 1)]
+    pub is_deletion: bool,
+    #[prost(message, optional, tag = 2)]
+    pub entry: Option<KeyValue>,
 }

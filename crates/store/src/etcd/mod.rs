@@ -1,23 +1,27 @@
 //! A small etcd client: unary gRPC calls with failover, and a watch.
 
+mod login;
 mod messages;
 mod reads;
 mod room;
+mod watch;
 
 use std::collections::HashSet;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, Once};
+use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes, BytesMut};
 use futures_util::future::join_all;
 use http_body_util::BodyExt;
-use messages::{Compaction, Login, Session, WatchReply, WatchRequest};
+use login::Logins;
+use messages::{Compaction, Login, Session};
 pub use messages::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use percent_encoding::percent_decode;
 use prost::Message;
 use tokio::time::timeout;
+pub use watch::Watch;
 
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::{Kind, optional};
@@ -30,8 +34,8 @@ const TIMEOUTS: Timeouts = Timeouts {
 };
 /// A second reply would only share the link with the first. A member that falls silent is given up much sooner.
 const LONG_TIMEOUTS: Timeouts = Timeouts::fixed(Duration::from_secs(3600), Duration::from_secs(3600));
-/// A member is silent until these are done.
-const SLOW_METHODS: [&str; 2] = ["KV/Compact", "Maintenance/Defragment"];
+/// A member is silent until these are done, and works on even if they are given up.
+const SLOW_METHODS: [&str; 3] = ["Auth/Authenticate", "KV/Compact", "Maintenance/Defragment"];
 const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
 const TLS: tls::Service = tls::Service {
     authorities: "KAHN_ETCD_CA",
@@ -47,6 +51,10 @@ const INVALID_ARGUMENT: &[u8] = b"3";
 const PERMISSION_DENIED: &[u8] = b"7";
 const RESOURCE_EXHAUSTED: &[u8] = b"8";
 const OUT_OF_RANGE: &[u8] = b"11";
+const UNAUTHENTICATED: &[u8] = b"16";
+
+/// How etcd and gRPC say that a request is over their limits.
+const TOO_LARGE: [&str; 3] = ["request is too large", "larger than max", "too many operations"];
 
 /// How long a reply may be.
 #[derive(Clone, Copy)]
@@ -59,7 +67,6 @@ pub enum Length {
 pub struct Client {
     http: http::Clients,
     members: Endpoints<Member>,
-    login: Option<Login>,
     place: String,
     warning: Once,
     /// From then on a denial may pass, since a user or a role may be being changed.
@@ -69,7 +76,7 @@ pub struct Client {
 
 struct Member {
     url: String,
-    token: Mutex<Option<String>>,
+    logins: Option<Arc<Logins>>,
 }
 
 impl Client {
@@ -82,11 +89,13 @@ impl Client {
         })?;
         let password = settings.get("KAHN_ETCD_PASSWORD").unwrap_or_default().into();
         let login = settings.get("KAHN_ETCD_USER").map(|name| Login { name: name.into(), password });
-        let members = urls.into_iter().map(|url| Member { url, token: Mutex::default() }).collect();
+        let members = urls
+            .into_iter()
+            .map(|url| Member { logins: login.clone().map(|user| Logins::of(&url, user)), url })
+            .collect();
         Ok(Self {
             http,
             members: Endpoints::new(members, Role::ConsensusMember),
-            login,
             place,
             warning: Once::new(),
             has_worked: AtomicBool::new(false),
@@ -100,7 +109,12 @@ impl Client {
 
     /// The transaction may run more than once, even after this has returned.
     pub async fn transact(&self, transaction: Transaction) -> Result<Outcome> {
-        self.call("KV/Txn", &transaction).await.inspect(|_| self.has_worked.store(true, Relaxed))
+        let body = encode(&transaction);
+        let attempt = |member| self.transact_on(member, &transaction, &body);
+        self.members
+            .call(&self.place, TIMEOUTS, attempt)
+            .await
+            .inspect(|_| self.has_worked.store(true, Relaxed))
     }
 
     /// As [`Client::transact`], but passes over a member whose answer lacks this key, since its address may lead to
@@ -154,28 +168,6 @@ impl Client {
         }
     }
 
-    /// Returns when the key may have changed since `revision`, or the watch has broken. If the member has fallen
-    /// silent it never returns, so it is a hint for a caller that has a timeout.
-    pub async fn watch(&self, key: &str, revision: i64) -> Option<()> {
-        let member = self.members.best();
-        let token = member.token.lock().expect("no holder panics").clone();
-        let request = encode(&WatchRequest::new(key, revision + 1));
-        let mut replies = self.request(member, "Watch/Watch", request, token.as_deref()).send().await.ok()?;
-        let mut received = Vec::new();
-        loop {
-            received.extend(replies.chunk().await.ok()??);
-            while let Some(([_, length @ ..], rest)) = received.split_first_chunk::<PREFIX_BYTES>()
-                && let Some(message) = rest.get(..u32::from_be_bytes(*length) as usize)
-            {
-                match WatchReply::decode(message).ok()? {
-                    reply if reply.canceled => return None,
-                    reply if !reply.events.is_empty() => return Some(()),
-                    _ => received = rest[message.len()..].to_vec(),
-                }
-            }
-        }
-    }
-
     /// Lets etcd reuse the space of what was overwritten or deleted before `revision`.
     ///
     /// Some versions let only their `root` do that. The log works without it, and the next call makes up for this one.
@@ -203,17 +195,21 @@ impl Client {
         method: &str,
         body: &Bytes,
     ) -> Result<Reply> {
-        let Some(login) = &self.login else { return self.post(member, method, body.clone(), None).await };
-        let known = member.token.lock().expect("no holder panics").clone();
-        if let Some(token) = known
-            && let Ok(reply) = self.post(member, method, body.clone(), Some(&token)).await
-        {
-            return Ok(reply);
-        }
-        // Tokens expire, and etcd's versions differ in how they say so.
-        let Session { token } = self.post(member, "Auth/Authenticate", encode(login), None).await?;
-        *member.token.lock().expect("no holder panics") = Some(token.clone());
-        self.post(member, method, body.clone(), Some(&token)).await
+        let Some(logins) = &member.logins else { return self.post(member, method, body.clone(), None).await };
+        let log_in = || {
+            let session = self.post::<Session>(member, "Auth/Authenticate", encode(&logins.user), None);
+            async move { Ok(session.await?.token) }
+        };
+        let token = logins.token(None, log_in).await?;
+        let reply = match self.post(member, method, body.clone(), Some(&token)).await {
+            // Tokens expire, and etcd's versions differ in how they say so.
+            Err(error) if error.is_denied() || error.is_refused() => {
+                let token = logins.token(Some(&token), log_in).await?;
+                self.post(member, method, body.clone(), Some(&token)).await
+            }
+            reply => reply,
+        };
+        reply.inspect(|_| logins.note_success())
     }
 
     fn request(
@@ -228,48 +224,65 @@ impl Client {
         if let Some(token) = token { request.header("token", token) } else { request }
     }
 
-    async fn post<Reply: Message + Default>(
+    fn post<Reply: Message + Default>(
         &self,
         member: &Member,
         method: &str,
         body: Bytes,
         token: Option<&str>,
-    ) -> Result<Reply> {
-        let place = format!("etcd at {}", member.url);
-        let unreachable =
-            |error: reqwest::Error| Error::caused_by(Kind::Unavailable, &place, &error.without_url());
-        let request = self.request(member, method, body, token);
+    ) -> impl Future<Output = Result<Reply>> + use<Reply> {
         let silence = if SLOW_METHODS.contains(&method) { LONG_TIMEOUTS } else { TIMEOUTS }.give_up;
-        let silent = |_| Error::unavailable(&place, format!("no answer in {silence:.0?}"));
-        let response = timeout(silence, request.send()).await.map_err(silent)?;
-        let response = response.and_then(reqwest::Response::error_for_status).map_err(unreachable)?;
-        // A failed call has its status among the headers, or else (over TLS) in trailers after an empty body.
-        let (head, mut body) = ::http::Response::from(response).into_parts();
-        let (mut received, mut trailers) = (BytesMut::new(), head.headers);
-        while let Some(frame) = timeout(silence, body.frame()).await.map_err(silent)? {
-            match frame.map_err(unreachable)?.into_data() {
-                Ok(data) => received.extend_from_slice(&data),
-                Err(frame) => trailers = frame.into_trailers().unwrap_or(trailers),
-            }
-        }
-        let field = |name| trailers.get(name).map_or(&[][..], |value| value.as_bytes());
-        let message = percent_decode(field("grpc-message")).decode_utf8_lossy();
-        let kind = match field("grpc-status") {
-            b"0" => {
-                let frame = received.freeze();
-                let message = frame.slice(PREFIX_BYTES.min(frame.len())..);
-                return Reply::decode(message).map_err(|error| Error::unavailable(&place, error));
-            }
-            b"" => return Err(Error::unavailable(&place, "the reply is not gRPC")),
-            INVALID_ARGUMENT | PERMISSION_DENIED if self.has_worked.load(Relaxed) => Kind::Denied,
-            RESOURCE_EXHAUSTED if message.contains("space exceeded") => Kind::Full,
-            INVALID_ARGUMENT | PERMISSION_DENIED => Kind::Refused,
-            // That revision has been compacted already.
-            OUT_OF_RANGE => Kind::NotFound,
-            _ => Kind::Unavailable,
-        };
-        Err(Error::new(kind, &place, message))
+        let denial = if self.has_worked.load(Relaxed) { Kind::Denied } else { Kind::Refused };
+        exchange(
+            self.request(member, method, body, token),
+            format!("etcd at {}", member.url),
+            silence,
+            denial,
+        )
     }
+}
+
+async fn exchange<Reply: Message + Default>(
+    request: reqwest::RequestBuilder,
+    place: String,
+    silence: Duration,
+    denial: Kind,
+) -> Result<Reply> {
+    let unreachable =
+        |error: reqwest::Error| Error::caused_by(Kind::Unavailable, &place, &error.without_url());
+    let silent = |_| Error::unavailable(&place, format!("no answer in {silence:.0?}"));
+    let response = timeout(silence, request.send()).await.map_err(silent)?;
+    let response = response.and_then(reqwest::Response::error_for_status).map_err(unreachable)?;
+    // A failed call has its status among the headers, or else (over TLS) in trailers after an empty body.
+    let (head, mut body) = ::http::Response::from(response).into_parts();
+    let (mut received, mut trailers) = (BytesMut::new(), head.headers);
+    while let Some(frame) = timeout(silence, body.frame()).await.map_err(silent)? {
+        match frame.map_err(unreachable)?.into_data() {
+            Ok(data) => received.extend_from_slice(&data),
+            Err(frame) => trailers = frame.into_trailers().unwrap_or(trailers),
+        }
+    }
+    let field = |name| trailers.get(name).map_or(&[][..], |value| value.as_bytes());
+    let message = percent_decode(field("grpc-message")).decode_utf8_lossy();
+    let kind = match field("grpc-status") {
+        b"0" => {
+            let frame = received.freeze();
+            let message = frame.slice(PREFIX_BYTES.min(frame.len())..);
+            return Reply::decode(message).map_err(|error| Error::unavailable(&place, error));
+        }
+        b"" => return Err(Error::unavailable(&place, "the reply is not gRPC")),
+        _ if TOO_LARGE.iter().any(|words| message.contains(words)) => {
+            let advice = "kahn needs etcd's --max-request-bytes and --max-txn-ops at their defaults or above";
+            return Err(Error::refused(&place, format!("{message}: {advice}")));
+        }
+        RESOURCE_EXHAUSTED if message.contains("space exceeded") => Kind::Full,
+        INVALID_ARGUMENT | PERMISSION_DENIED => denial,
+        code if code == UNAUTHENTICATED || message.starts_with("auth:") => Kind::Denied,
+        // That revision has been compacted already.
+        OUT_OF_RANGE => Kind::NotFound,
+        _ => Kind::Unavailable,
+    };
+    Err(Error::new(kind, &place, message))
 }
 
 fn encode(message: &impl Message) -> Bytes {

@@ -16,6 +16,7 @@ impl Client {
         transaction: &Transaction,
         body: &Bytes,
     ) -> Result<Outcome> {
+        tracing::trace!(key = transaction.first_key(), writes = transaction.reads().is_none(), "asking etcd");
         let full = match self.call_member(member, "KV/Txn", body).await {
             Err(error) if error.is_full() => error,
             outcome => return outcome,

@@ -7,7 +7,7 @@
 //! A copy is named `INDEX-REVISION-SINCE`: it has the keys that were put after the revision `SINCE`, up to `REVISION`,
 //! when the cluster's log ended at `INDEX`. One since 0 is whole, and replaces those that sort before it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use prost::Message;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::etcd::HEADS;
 use super::frame::Slot;
 use super::padded;
 use super::pieces::PIECE_BYTES;
@@ -40,6 +41,7 @@ const REST: u32 = 4;
 const LONGEST_WORK: Duration = Duration::from_secs(5);
 /// etcd takes 128 operations and 1.5 MiB in a transaction, unless it is told otherwise.
 const PUTS_AT_ONCE: usize = 64;
+const LOGS_AT_ONCE: usize = 60;
 const BYTES_AT_ONCE: usize = 4 * PIECE_BYTES;
 
 pub struct Copies {
@@ -57,6 +59,8 @@ struct Made {
     allowance: (usize, usize),
     read_at: Option<Instant>,
     rests_until: Option<Instant>,
+    /// The named logs that had changed for the last addition, and so may have again.
+    busy: BTreeSet<String>,
 }
 
 type Keys = BTreeMap<String, Bytes>;
@@ -93,7 +97,7 @@ impl Copies {
         sleep_until(made.rests_until.unwrap_or(asked_at)).await;
         let (copies, bytes) = made.allowance;
         let (read_at, since) = (Instant::now(), if copies.min(bytes) > 0 { made.revision } else { 0 });
-        let found = self.read_logs(since).await?;
+        let found = self.read_changes(since, &mut made.busy).await?;
         made.rests_until = Some(Instant::now() + read_at.elapsed().min(LONGEST_WORK) * REST);
         let (index, revision) = (self.index_in(found.value(&self.home.key("last")))?, found.revision());
         let name = [index, revision as u64, since as u64].map(padded).join("-");
@@ -116,18 +120,41 @@ impl Copies {
         self.objects.delete_all(&others).await
     }
 
+    /// As [`Copies::read_logs`]. etcd fetches a whole range before it drops the old keys, so this names only the logs that
+    /// have changed.
+    async fn read_changes(&self, since: i64, busy: &mut BTreeSet<String>) -> Result<Outcome> {
+        let heads = self.home.key(&format!("{HEADS}/"));
+        loop {
+            let is_whole = since == 0 || busy.len() > LOGS_AT_ONCE;
+            let mut ranges = self.all_but(NAMED_LOGS, since);
+            for log in busy.iter().map(|name| self.home.key(&format!("{NAMED_LOGS}/{name}"))) {
+                ranges.push(Operation::range_since(&format!("{log}/"), &format!("{log}0"), since));
+                // They may be older than the change that they are part of.
+                ranges.push(Operation::range(&format!("{log}/pieces/"), &format!("{log}/pieces0")));
+            }
+            let found =
+                if is_whole { self.read_logs(since).await } else { self.home.read_much(ranges).await }?;
+            let changed = found.found().filter_map(|entry| entry.key.strip_prefix(&heads)).map(String::from);
+            let changed = BTreeSet::from_iter(changed.filter(|_| since > 0));
+            if is_whole || changed.is_subset(busy) {
+                *busy = changed;
+                return Ok(found);
+            }
+            busy.extend(changed);
+        }
+    }
+
     async fn read_logs(&self, since: i64) -> Result<Outcome> {
-        let (all, fleeting) = (self.home.key(""), self.home.key(&format!("{NAMED_LOGS}/{FLEETING_LOGS}")));
+        self.home.read_much(self.all_but(&format!("{NAMED_LOGS}/{FLEETING_LOGS}"), since)).await
+    }
+
+    fn all_but(&self, folder: &str, since: i64) -> Vec<Operation> {
+        let (all, folder) = (self.home.key(""), self.home.key(folder));
         // '0' is the byte after '/'.
-        let ranges = vec![
-            Operation::range_since(&all, &format!("{fleeting}/"), since),
-            Operation::range_since(
-                &format!("{fleeting}0"),
-                &format!("{}0", all.trim_end_matches('/')),
-                since,
-            ),
-        ];
-        self.home.read_much(ranges).await
+        vec![
+            Operation::range_since(&all, &format!("{folder}/"), since),
+            Operation::range_since(&format!("{folder}0"), &format!("{}0", all.trim_end_matches('/')), since),
+        ]
     }
 
     fn index_in(&self, value: Option<Bytes>) -> Result<u64> {

@@ -7,8 +7,12 @@
 //! | `turn` | a request from a writer that keeps losing, until the next append takes it |
 //! | `snapshot`, `records/INDEX` | a frame that holds the bytes, or their digest and the number of their pieces |
 //! | `pieces/` | the [pieces](super::pieces) of large entries |
+//!
+//! A named log has the same under `logs/NAME/`. Each change to one puts `heads/NAME`, for the [copies](super::copies).
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
 
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
@@ -16,14 +20,16 @@ use tokio::time::{Instant, timeout_at};
 
 use super::frame::Slot;
 use super::pieces::{PIECE_BYTES, Pieces};
-use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
-use crate::etcd::{Compare, KeyValue, Operation, Relation, Transaction};
+use super::{Attempt, FLEETING_LOGS, Tail, beyond_the_end, missing, padded, removed};
+use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction, Watch};
 use crate::files::off_thread;
 use crate::home::Home;
-use crate::marks::APPENDS;
+use crate::marks::{APPENDS, MEMORY};
 use crate::objects::Objects;
+use crate::site::NAMED_LOGS;
 use crate::{Error, Result};
 
+pub const HEADS: &str = "heads";
 const RECORDS_PER_PAGE: u64 = 64;
 const INLINE: u8 = 0;
 /// The digest of an object. It is no longer written, and such objects stay, for the backups that name them.
@@ -32,9 +38,14 @@ const PIECES: u8 = 2;
 
 pub struct EtcdLog {
     pub home: Arc<Home>,
+    cluster: String,
     keys: Keys,
     large: Objects,
     pieces: Pieces,
+    /// Whether it has been seen to exist. Until then it is empty if it is absent, and not removed.
+    is_made: AtomicBool,
+    /// With the index of the newest record when it began.
+    watch: Mutex<Option<(u64, Watch)>>,
 }
 
 struct Keys {
@@ -43,13 +54,22 @@ struct Keys {
     turn: String,
     snapshot: String,
     records: String,
+    head: Option<String>,
 }
 
 impl Keys {
     fn new(cluster: &str) -> Self {
         let [last, trimmed, turn, snapshot, records] =
             ["last", "trimmed", "turn", "snapshot", "records/"].map(|name| format!("kahn/{cluster}/{name}"));
-        Self { last, trimmed, turn, snapshot, records }
+        let named = cluster
+            .split_once(&format!("/{NAMED_LOGS}/"))
+            .filter(|(_, name)| !name.starts_with(FLEETING_LOGS));
+        let head = named.map(|(cluster, name)| format!("kahn/{cluster}/{HEADS}/{name}"));
+        Self { last, trimmed, turn, snapshot, records, head }
+    }
+
+    fn note_change(&self) -> Option<Operation> {
+        self.head.as_ref().map(|head| Operation::put(head, ""))
     }
 
     fn record(&self, index: u64) -> String {
@@ -67,7 +87,9 @@ impl EtcdLog {
     /// Only this makes the counters, so an etcd that has lost its data can't pass for an empty log.
     pub fn creation(cluster: &str) -> Transaction {
         let keys = Keys::new(cluster);
-        let success = vec![Operation::put(&keys.last, padded(0)), Operation::put(&keys.trimmed, padded(0))];
+        let mut success =
+            vec![Operation::put(&keys.last, padded(0)), Operation::put(&keys.trimmed, padded(0))];
+        success.extend(keys.note_change());
         let compare = vec![Compare::absent(&keys.last)];
         Transaction { compare, success, failure: Vec::new() }
     }
@@ -75,15 +97,36 @@ impl EtcdLog {
     /// Deletes every log whose keys start with `kahn/FOLDER/`.
     pub async fn remove_all(home: &Home, folder: &str) -> Result<()> {
         // '0' is the byte after '/'.
-        let success = vec![Operation::delete(&format!("kahn/{folder}/"), &format!("kahn/{folder}0"))];
+        let delete = |folder| Operation::delete(&format!("{folder}/"), &format!("{folder}0"));
+        let success =
+            [format!("kahn/{folder}")].into_iter().chain(Keys::new(folder).head).map(delete).collect();
         home.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
     }
 
     pub fn new(home: Arc<Home>, cluster: &str, large: Objects) -> Self {
-        Self { home, keys: Keys::new(cluster), large, pieces: Pieces(format!("kahn/{cluster}/pieces/")) }
+        Self {
+            home,
+            cluster: cluster.into(),
+            keys: Keys::new(cluster),
+            large,
+            pieces: Pieces(format!("kahn/{cluster}/pieces/")),
+            // Only `kahn init` makes the cluster's own.
+            is_made: (!cluster.contains('/')).into(),
+            watch: Mutex::default(),
+        }
+    }
+
+    /// Makes the log, unless it has been seen.
+    pub async fn make(&self) -> Result<()> {
+        if !self.is_made.load(SeqCst) {
+            self.home.transact(Self::creation(&self.cluster)).await?;
+            self.is_made.store(true, SeqCst);
+        }
+        Ok(())
     }
 
     pub async fn append(&self, index: u64, record: Bytes, request: Option<String>) -> Result<Attempt> {
+        self.make().await?;
         let (keys, slot) = (&self.keys, Slot::Record(index));
         let is_open = Compare::text(&keys.last, Relation::Equal, padded(index - 1));
         let (key, (frame, pieces)) = (keys.record(index), self.seal(slot, record, is_open.clone()).await?);
@@ -99,7 +142,7 @@ impl EtcdLog {
             ],
             failure: [Operation::get(&keys.last), Operation::get(&key)].into_iter().chain(request).collect(),
         };
-        transaction.success.extend(pieces);
+        transaction.success.extend(pieces.into_iter().chain(keys.note_change()));
         let outcome = self.home.transact(transaction).await?;
         if outcome.succeeded {
             return Ok(Attempt::Won { request: outcome.value(&keys.turn) });
@@ -112,15 +155,54 @@ impl EtcdLog {
         Ok(if found == frame { Attempt::Won { request: None } } else { Attempt::Lost })
     }
 
-    /// Returns when the log may reach `index` or fall short of `seen`, or at the deadline.
-    pub async fn watch(&self, index: u64, seen: u64, deadline: Instant) -> Result<()> {
-        let last = &self.keys.last;
-        let look = Transaction { success: vec![Operation::get(last)], ..Transaction::default() };
-        let outcome = self.home.transact(look).await?;
-        if (seen..index).contains(&self.counter(outcome.value(last))?) {
-            _ = timeout_at(deadline, self.home.etcd.watch(last, outcome.revision())).await;
+    /// Whether this is its newest record, at the cost of one key. False proves nothing.
+    pub async fn ends_at(&self, index: u64) -> Result<bool> {
+        let found = self.home.etcd.transact(self.look_at_end()).await?;
+        Ok(found.value(&self.keys.last).is_some_and(|last| last == padded(index)))
+    }
+
+    fn look_at_end(&self) -> Transaction {
+        Transaction { success: vec![Operation::get(&self.keys.last)], ..Transaction::default() }
+    }
+
+    /// Waits for the record at `index` until the deadline. Returns `None` if only a read can tell what the log has.
+    pub async fn watch(&self, index: u64, seen: u64, deadline: Instant) -> Result<Option<Tail>> {
+        let (keys, etcd) = (&self.keys, &self.home.etcd);
+        let kept = self.watch.lock().expect("no holder panics").clone();
+        let (last, mut watch) = match kept.filter(|(_, watch)| etcd.serves(watch)) {
+            Some(kept) => kept,
+            None => {
+                let (last, found) = self.transact_finding_end(self.look_at_end()).await?;
+                if last < seen {
+                    return Ok(None);
+                }
+                let watch = etcd.watch(&keys.records, &keys.trimmed, found.revision());
+                self.watch.lock().expect("no holder panics").insert((last, watch)).clone()
+            }
+        };
+        if last >= index {
+            return Ok(None);
         }
-        Ok(())
+        let key = keys.record(index);
+        Ok(match timeout_at(deadline, watch.reach(&key)).await {
+            Ok(Some(newest)) if newest.key == key => {
+                self.is_made.store(true, SeqCst);
+                let record = self.unseal(Slot::Record(index), newest.value).await;
+                record.ok().map(|record| Tail { snapshot: None, records: vec![record] })
+            }
+            Ok(_) => None,
+            // A member that answers other calls would have told of a record.
+            Err(_) => (etcd.serves(&watch) && self.home.silence() < MEMORY / 2).then(Tail::default),
+        })
+    }
+
+    /// The transaction must read the key `last`, whose index is returned too.
+    async fn transact_finding_end(&self, transaction: Transaction) -> Result<(u64, Outcome)> {
+        let was_made = self.is_made.load(SeqCst);
+        let outcome = self.home.transact(transaction).await?;
+        let last = outcome.value(&self.keys.last);
+        self.is_made.fetch_or(last.is_some(), SeqCst);
+        Ok((if last.is_some() || was_made { self.counter(last)? } else { 0 }, outcome))
     }
 
     /// Returns `None` if the log falls short of `seen`.
@@ -171,7 +253,9 @@ impl EtcdLog {
             ],
             failure: vec![Operation::get(&keys.trimmed)],
         };
-        transaction.success.extend(pieces.into_iter().chain(self.pieces.trim(index)));
+        transaction
+            .success
+            .extend(pieces.into_iter().chain(self.pieces.trim(index)).chain(keys.note_change()));
         let outcome = self.home.transact(transaction).await?;
         let trimmed = if outcome.succeeded { index } else { self.counter(outcome.value(&keys.trimmed))? };
         if trimmed < index {
@@ -190,9 +274,8 @@ impl EtcdLog {
             success: vec![Operation::get(&keys.last), Operation::range(&keys.record(first), &end)],
             failure: [&keys.last, &keys.trimmed, &keys.snapshot].map(|key| Operation::get(key)).into(),
         };
-        let outcome = self.home.transact(transaction).await?;
-        let last = self.counter(outcome.value(&keys.last))?;
-        if outcome.succeeded {
+        let (last, outcome) = self.transact_finding_end(transaction).await?;
+        if outcome.succeeded || last == 0 {
             let records = outcome.found().filter(|entry| entry.key.starts_with(&keys.records));
             return Ok((last, Page::Records(records.cloned().collect())));
         }

@@ -113,6 +113,13 @@ impl Log {
         }
     }
 
+    /// Makes sure that the log exists, so that this handle fails once it is removed. An append does that too.
+    pub async fn make(&self) -> Result<()> {
+        self.guard.may_write()?;
+        let Backend::Etcd(log) = &self.backend else { return Ok(()) };
+        self.guard.heed(log.make().await)
+    }
+
     /// Tries to make `record` the record at `index`, which must follow one that the caller has read.
     ///
     /// Returns true if these bytes are durably there, also when an earlier try put them there, so
@@ -151,11 +158,36 @@ impl Log {
             Backend::Etcd(log) => log.read(from, seen).await,
         };
         let Some(tail) = self.guard.heed(tail)? else { return Err(self.gone_back().await) };
+        Ok(self.note_seen(from, tail))
+    }
+
+    fn note_seen(&self, from: u64, tail: Tail) -> Tail {
         if tail != Tail::default() {
             let before = tail.snapshot.as_ref().map_or(from - 1, |(index, _)| *index);
             self.seen.fetch_max(before + tail.records.len() as u64, SeqCst);
         }
-        Ok(tail)
+        tail
+    }
+
+    /// Like [`Log::read`], for one who asks often and expects nothing. It may not notice that the store is superseded.
+    pub async fn read_news(&self, from: u64) -> Result<Tail> {
+        if let (Backend::Etcd(log), 2..) = (&self.backend, from)
+            && log.ends_at(from - 1).await?
+        {
+            return self.guard.may_read().map(|()| Tail::default());
+        }
+        self.read(from).await
+    }
+
+    /// Waits until the deadline for records from `from` on, and returns one or more. A log that cannot be watched is only
+    /// read.
+    pub async fn watch(&self, from: u64, deadline: Instant) -> Result<Tail> {
+        if let Backend::Etcd(log) = &self.backend
+            && let Some(tail) = self.guard.heed(log.watch(from, self.seen.load(SeqCst), deadline).await)?
+        {
+            return self.guard.may_read().map(|()| self.note_seen(from, tail));
+        }
+        self.read(from).await
     }
 
     /// Like [`Log::read`], but if there is no such record yet, waits up to `timeout` for one.
@@ -167,10 +199,7 @@ impl Log {
     pub async fn wait_polling(&self, from: u64, timeout: Duration, poll: Duration) -> Result<Tail> {
         let (start, deadline) = (Instant::now(), Instant::now() + timeout);
         loop {
-            if let Backend::Etcd(log) = &self.backend {
-                self.guard.heed(log.watch(from, self.seen.load(SeqCst), deadline).await)?;
-            }
-            let tail = self.read(from).await?;
+            let tail = self.watch(from, deadline).await?;
             if tail != Tail::default() || Instant::now() >= deadline {
                 return Ok(tail);
             }

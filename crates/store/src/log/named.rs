@@ -35,7 +35,6 @@ impl NamedLogs {
             }
             Self::Etcd(home, objects) => {
                 let prefix = format!("{}/{path}", descriptor.cluster);
-                home.transact(EtcdLog::creation(&prefix)).await?;
                 Ok(Backend::Etcd(EtcdLog::new(home.clone(), &prefix, within(objects, &path)).into()))
             }
         }

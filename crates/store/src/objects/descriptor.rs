@@ -30,6 +30,15 @@ impl Objects {
         self.servers.call(place, timeouts("put", 0).one_at_a_time(), attempt).await
     }
 
+    /// Whether the bucket keeps old versions of its objects.
+    pub async fn keeps_versions(&self) -> Result<bool> {
+        let (path, place) = self.locate(&trial_name())?;
+        let put = self
+            .call(&place, timeouts("put", 0).one_at_a_time(), |server| server.put(&path, "?".into()))
+            .await?;
+        self.delete_key(&path, &place).await.map(|()| put.version.is_some())
+    }
+
     /// A server that is restarting denies objects that exist. So a denial counts only from one that has just
     /// stored another object and shown it. Also returns when the object was written, in Unix seconds.
     pub async fn get_or_prove_absent<'a>(&'a self, name: &str) -> Result<(Bytes, i64)> {
@@ -40,6 +49,11 @@ impl Objects {
         };
         self.servers.call(&place, timeouts("get", 0), attempt).await
     }
+}
+
+/// For an object that is put only to learn something of the bucket.
+pub fn trial_name() -> String {
+    format!("kahn-trial-{:016x}", fastrand::u64(..))
 }
 
 async fn read_or_prove_absent(
@@ -61,7 +75,7 @@ async fn read(server: &dyn ObjectStore, path: &Path) -> object_store::Result<(By
 }
 
 async fn check_health(server: &dyn ObjectStore, prefix: &Path) -> object_store::Result<()> {
-    let trial = prefix.clone().join(format!("kahn-trial-{:016x}", fastrand::u64(..)));
+    let trial = prefix.clone().join(trial_name());
     match server.put(&trial, "?".into()).await {
         // Keys that can only read can't make a second store over the first.
         Err(PermissionDenied { .. }) => return Ok(()),

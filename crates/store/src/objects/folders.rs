@@ -64,8 +64,9 @@ impl Objects {
         }
         for (folder, names) in folders {
             let (path, place) = self.locate_folder(folder)?;
+            let first = names.iter().filter_map(|name| self.locate(name).ok()).map(|(key, _)| key).min();
             let mut keys =
-                Vec::from_iter(self.keys(&path, &place).await?.into_iter().map(|key| key.location));
+                Vec::from_iter(self.keys(&path, first, &place).await?.into_iter().map(|key| key.location));
             keys.retain(|key| names.contains(self.name_of(key.as_ref()).as_str()));
             self.delete_keys(&keys, &place, Patience::NONE).await?;
             if let Some(directory) = self.local_path(&path) {
@@ -126,9 +127,17 @@ impl Objects {
         stream::iter(Vec::from_iter(singly)).buffer_unordered(DELETES_AT_ONCE).try_collect().await
     }
 
-    /// Spare keys included.
-    async fn keys(&self, folder: &Path, place: &str) -> Result<Vec<ObjectMeta>> {
-        self.call(place, LISTING, |server| server.list(Some(folder)).try_collect()).await
+    /// Spare keys included. It may leave out those that sort before `first`.
+    async fn keys(&self, folder: &Path, first: Option<Path>, place: &str) -> Result<Vec<ObjectMeta>> {
+        // A listing starts after a key, and keys are ASCII.
+        let before = first
+            .and_then(|key| Path::parse(&key.as_ref()[..key.as_ref().len() - 1]).ok())
+            .filter(|key| key != folder);
+        let list = |server: &dyn ObjectStore| match &before {
+            Some(before) => server.list_with_offset(Some(folder), before),
+            None => server.list(Some(folder)),
+        };
+        self.call(place, LISTING, |server| list(server).try_collect()).await
     }
 
     /// It lists one page at most.
@@ -140,16 +149,27 @@ impl Objects {
 
     /// With the objects whose puts have begun in a directory, and may never end.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        self.list_from(folder, "").await
+    }
+
+    /// As [`Objects::list`], but it may leave out those whose keys sort before `first`'s.
+    pub async fn list_from(&self, folder: &str, first: &str) -> Result<Vec<String>> {
         let (path, place) = self.locate_folder(folder)?;
-        let mut names = BTreeSet::from_iter(self.sizes(folder).await?.into_keys());
+        let mut names = BTreeSet::from_iter(self.sizes_from(folder, first).await?.into_keys());
         names.extend(self.unfinished(&path, &place).await?.into_iter().map(|(name, _)| name));
         Ok(names.into_iter().collect())
     }
 
     /// By object: the length of its longest copy.
     pub async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        self.sizes_from(folder, "").await
+    }
+
+    /// See [`Objects::list_from`].
+    pub async fn sizes_from(&self, folder: &str, first: &str) -> Result<BTreeMap<String, u64>> {
+        let first = self.locate(first).ok().map(|(key, _)| key);
         let ((path, place), mut sizes) = (self.locate_folder(folder)?, BTreeMap::new());
-        for key in self.keys(&path, &place).await? {
+        for key in self.keys(&path, first, &place).await? {
             let size = sizes.entry(self.name_of(key.location.as_ref())).or_default();
             *size = key.size.max(*size);
         }

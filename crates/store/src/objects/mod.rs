@@ -18,6 +18,7 @@ use object_store::path::Path;
 use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
+pub use self::descriptor::trial_name;
 pub use self::errors::DISBELIEF;
 use self::errors::{Doubt, convert};
 use crate::anchor::{Anchor, Held};

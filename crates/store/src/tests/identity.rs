@@ -272,6 +272,31 @@ async fn a_restored_etcd_catches_up_with_the_logs_as_they_were_at_the_last_delet
 }
 
 #[tokio::test]
+async fn additions_to_the_copy_have_every_log_that_has_changed() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    let (store, mut records) = (&fixture.store, vec![Vec::new(); 70]);
+    append(store, 1).await;
+    let older = fixture.back_etcd_up().await;
+    for (logs, bytes) in
+        [(0..1, 8), (1..3, 8), (0..70, 8), (5..6, 8), (0..60, 8), (9..10, 8), (69..70, 2 << 20)]
+    {
+        for number in logs {
+            let (log, record) = (store.named_log(&format!("x/{number}")).await.unwrap(), super::noise(bytes));
+            records[number].push(record.clone());
+            assert!(log.append(records[number].len() as u64, record).await.unwrap());
+        }
+        store.prepare_to_free().await.unwrap();
+    }
+    assert_eq!(store.0.objects.list("marks/copies").await.unwrap().len(), 7);
+    fixture.restore_etcd(&older).await;
+    let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+    for (number, records) in records.into_iter().enumerate() {
+        let log = store.named_log(&format!("x/{number}")).await.unwrap();
+        assert!(log.read(1).await.unwrap().records == records, "log {number}");
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_copy_of_the_logs_costs_only_what_follows_it() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let older = fixture.back_etcd_up().await;

@@ -4,6 +4,7 @@
 mod congestion;
 mod failover;
 mod identity;
+mod load;
 mod log;
 mod objects;
 mod opening;
