@@ -78,7 +78,8 @@ impl<W: World> Holder<W> {
     }
 
     pub(super) async fn greet(&self, to: SocketAddr) -> Option<Hello> {
-        let asked = Instant::now();
+        // One that was silent already may answer another call meanwhile.
+        let (asked, was_silent) = (Instant::now(), self.lock().silent.contains_key(&to));
         let reply = timeout(GREETING_PATIENCE, self.world.call(to, Request::Hello)).await;
         let mut state = self.lock();
         match reply {
@@ -86,7 +87,9 @@ impl<W: World> Holder<W> {
                 state.silent.remove(&to);
                 return Some(hello);
             }
-            Err(_) if !state.was_held_up_since(asked) => _ = state.silent.entry(to).or_insert(asked),
+            Err(_) if !was_silent && !state.was_held_up_since(asked) => {
+                _ = state.silent.entry(to).or_insert(asked)
+            }
             _ => {}
         }
         None
