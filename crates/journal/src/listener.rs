@@ -1,11 +1,10 @@
 //! Cutting what a machine hears into drafts of blocks.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::assembler::{Assembler, Choice, Dropped, Held, Moment, Rate};
-use crate::{Block, Content, Station};
+use crate::assembler::{Assembler, Choice, Dropped, Frame, Held, Measurement, Moment, Rate};
+use crate::{Block, Content, Holder, Station, World};
 
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
 const REORDERING: Duration = Duration::from_millis(30);
@@ -23,8 +22,10 @@ pub enum Heard {
     Draft(Block, Content),
     /// It takes no more frames for blocks before this one.
     Over(Block),
-    /// Whose frames it keeps, as of a block.
-    Sender(Block, SocketAddr),
+    /// Whose frames it keeps, and with what delay, as of a block.
+    Route(Block, SocketAddr, Option<Measurement>),
+    /// Samples that are left out of the drafts, though their time may be right.
+    SetAside(Frame),
     /// It keeps one of two senders out.
     Chose(Choice),
     /// Whether two antennas now agree on its time, or one and the machine's date.
@@ -45,8 +46,6 @@ pub struct Listener {
     pub assembler: Assembler,
     /// See [`Holder::is_date_right`](crate::Holder::is_date_right).
     pub is_date_right: bool,
-    /// Whether packets wait to be read, so that those which it is given only look late.
-    pub is_behind: bool,
     astray_since: Option<Duration>,
     rate: Rate,
     ticked_at: Duration,
@@ -60,7 +59,6 @@ impl Listener {
         Self {
             assembler: Assembler::of_blocks(rate, lateness, memory),
             is_date_right: false,
-            is_behind: false,
             astray_since: None,
             rate,
             ticked_at: Duration::ZERO,
@@ -82,10 +80,13 @@ impl Listener {
         self.is_confirmed = None;
     }
 
-    /// Takes the senders that [its holder has noted](crate::Holder::senders). One of those wins where two begin together.
-    pub fn recall(&mut self, senders: &BTreeMap<Station, SocketAddr>) {
+    /// Takes the senders and delays that its holder has noted, and what the operator has stated of routes. A noted sender
+    /// wins where two begin together.
+    pub fn recall(&mut self, holder: &Holder<impl World>) {
         for station in Vec::from_iter(self.assembler.stations()) {
-            self.assembler.stream_mut(station).senders.recalled = senders.get(&station).copied();
+            let (sender, statement, measured) = holder.route(station);
+            self.assembler.stream_mut(station).senders.recalled = sender;
+            self.assembler.follow(station, statement, measured);
         }
     }
 
@@ -94,12 +95,12 @@ impl Listener {
     pub fn tick(&mut self, moment: Moment, mut tell: impl FnMut(Station, Heard)) -> Vec<Dropped> {
         let mut dropped = self.assembler.tick(moment);
         if self.is_date_right && self.astray_since.is_some() {
-            dropped.extend(self.assembler.side_with_date(moment));
+            dropped.extend(self.assembler.side_with_date());
         }
-        if self.assembler.has_quicker(moment) {
-            self.assembler.stations().for_each(|station| tell(station, Heard::Astray));
-            dropped.extend(self.assembler.admit_quicker(moment, self.is_date_right));
-        }
+        self.assembler
+            .take_doubted(moment.now)
+            .into_iter()
+            .for_each(|it| tell(it.station, Heard::SetAside(it)));
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
         let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))
         else {
@@ -107,8 +108,7 @@ impl Listener {
             self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;
         };
-        // A backlog is no reason to begin doubting an antenna, nor to stop.
-        let astray = self.assembler.astray(moment).filter(|_| !self.is_behind || self.astray_since.is_some());
+        let astray = self.assembler.astray();
         self.astray_since = astray.map(|_| self.astray_since.unwrap_or(moment.now));
         if let Some(since) = self.astray_since {
             self.assembler.stations().for_each(|station| tell(station, Heard::Astray));
@@ -147,7 +147,9 @@ impl Listener {
             if over > rate.block(held.closed()) {
                 held.release(rate.positions(over).start);
                 tell(station, Heard::Over(over));
-                held.senders.kept().into_iter().for_each(|sender| tell(station, Heard::Sender(over, sender)));
+                if let Some(sender) = held.senders.kept().or(held.senders.recalled) {
+                    tell(station, Heard::Route(over, sender, self.assembler.measurement(station)));
+                }
             }
         }
         dropped

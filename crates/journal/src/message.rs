@@ -93,6 +93,8 @@ pub enum Request {
     Why { station: Station, block: Block },
     /// Which epochs was its disk a holder of?
     Epochs { station: Station },
+    /// The first samples among these positions that its listener has doubted.
+    Aside { station: Station, within: Range<u64> },
 }
 
 /// Who has answered a greeting.
@@ -200,6 +202,8 @@ pub enum Reply {
     Why(Option<String>),
     /// With how many blocks it has of each.
     Epochs(Member, BTreeMap<u64, u64>),
+    /// With their position.
+    Aside(u64, Bytes),
 }
 
 /// A station's gaps, from the position that was asked about.

@@ -27,6 +27,8 @@ def send(ports, start, done):
 
 with Cluster(3) as cluster:
     cluster.map(dict.fromkeys(BEHIND, (0, 1, 2)), "--lateness", 1)
+    # A clock that is slow from the start would be measured as a slow route.
+    cluster.kahn("map", "--route-delay", "0=0,1=0")
     start, done = int(time.time()) + 4, threading.Event()
     threading.Thread(target=send, args=(cluster.ports, start, done), daemon=True).start()
     cluster.submit("night", BEHIND, start, SECONDS)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kahn_journal::assembler::Rate;
+use kahn_journal::assembler::{Rate, Statement};
 use kahn_journal::{Block, Claim, Kept, Plan, Station, blocks};
 use kahn_protocol::control::Listening;
 use kahn_vdif::Sideband;
@@ -202,6 +202,8 @@ pub struct Array {
     dropped: Dropped,
     /// The folders of the jobs whose samples give way to others'.
     pub expendable: BTreeSet<String>,
+    /// See [`Plan::statements`].
+    statements: BTreeMap<Station, Statement>,
 }
 
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
@@ -238,6 +240,7 @@ pub enum Change {
     /// Only in format 1, and ignored.
     Withhold(String, BTreeMap<String, Range<u64>>),
     Expendable(String, bool),
+    State(BTreeMap<Station, Statement>),
 }
 
 impl State for Array {
@@ -283,6 +286,7 @@ impl State for Array {
             Change::Withhold(..) => {}
             Change::Expendable(folder, true) => _ = self.expendable.insert(folder),
             Change::Expendable(folder, false) => _ = self.expendable.remove(&folder),
+            Change::State(statements) => self.statements.extend(statements),
             Change::Forget(folder) => {
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
             }
@@ -325,6 +329,7 @@ impl Array {
             rate: Rate(self.map.as_ref().map_or(kahn_vdif::SAMPLE_RATE, |map| map.sample_rate)),
             listeners: routes.map(|(&station, route)| (station, route.listeners.clone())).collect(),
             dropped: self.dropped.clone(),
+            statements: self.statements.clone(),
             machines: self.map.iter().flat_map(|map| map.machines()).collect(),
             kept: self.kept(),
         }

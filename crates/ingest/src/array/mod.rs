@@ -2,6 +2,7 @@
 //!
 //! The rules are in [`kahn_journal`]. This is their network, log and disk.
 
+mod delays;
 mod ending;
 mod gaps;
 mod giving_up;

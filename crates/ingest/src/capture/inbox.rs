@@ -70,10 +70,11 @@ struct Receiver {
 
 impl Receiver {
     fn receive(&mut self, socket: &mut Socket, inbox: &Inbox) {
-        let moment = moment();
-        if let Err(error) = socket.receive(|packet, sender| self.take(inbox, packet, sender, moment)) {
+        if let Err(error) = socket.receive(|packet, sender, moment| self.take(inbox, packet, sender, moment))
+        {
             self.complaints.make(format_args!("cannot receive packets: {error}"));
         }
+        let moment = socket.read_to();
         if moment.now < self.ticked_at + TICK {
             return;
         }
@@ -107,6 +108,10 @@ impl Receiver {
         match self.overruns.vet(frame, sender, now).map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),
+            Ok(Err(why @ Dropped::Doubted { .. })) => self.lose(format!(
+                "{}. If its clock is right, restart this capture, which accepts a delay within `--lateness`",
+                cause(&why)
+            )),
             Ok(Err(why)) => self.lose(cause(&why)),
             Err(why) => self.lose(cause(&why)),
         }

@@ -7,13 +7,17 @@ use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kahn_journal::assembler::Moment;
 use nix::errno::Errno;
 use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::net::if_::if_nametoindex;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::socket::sockopt::RcvBufForce;
-use nix::sys::socket::{MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt};
+use nix::sys::socket::sockopt::{RcvBufForce, ReceiveTimestampns};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, setsockopt};
+use nix::sys::time::TimeSpec;
 use socket2::{Domain, SockRef, Type};
+
+use super::moment;
 
 const BUFFER_BYTES: usize = 32 << 20;
 /// Room for the longest packet. At a power of two apart, packets would push each other out of the cache.
@@ -27,6 +31,9 @@ pub struct Socket {
     address: SocketAddr,
     senders: Vec<IpAddr>,
     joined_at: Duration,
+    /// When it was last seen to be empty.
+    emptied_at: Duration,
+    read_to: Moment,
 }
 
 impl Socket {
@@ -34,13 +41,23 @@ impl Socket {
     pub fn bind(address: SocketAddr, senders: &[IpAddr]) -> Result<Self> {
         let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
         socket.set_reuse_address(address.ip().is_multicast())?;
+        setsockopt(&socket, ReceiveTimestampns, &true)?;
+        let read_to = moment();
         socket.bind(&address.into())?;
         // Only a privileged process may pass `net.core.rmem_max`.
         if setsockopt(&socket, RcvBufForce, &BUFFER_BYTES).is_err() {
             socket.set_recv_buffer_size(BUFFER_BYTES)?;
         }
         let (packets, senders) = (vec![0; PACKETS_PER_CALL * LONGEST_PACKET], senders.to_vec());
-        let socket = Self { socket: socket.into(), packets, address, senders, joined_at: Duration::ZERO };
+        let socket = Self {
+            socket: socket.into(),
+            packets,
+            address,
+            senders,
+            joined_at: Duration::ZERO,
+            emptied_at: read_to.now,
+            read_to,
+        };
         socket.join().map(|()| socket)
     }
 
@@ -109,9 +126,16 @@ impl Socket {
         _ = poll(&mut watched, PollTimeout::try_from(time).unwrap_or(PollTimeout::MAX));
     }
 
-    /// Hands over some of the packets that have come, and returns whether more may be waiting.
-    pub fn receive(&mut self, mut take: impl FnMut(&[u8], SocketAddr)) -> io::Result<bool> {
-        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(PACKETS_PER_CALL, None);
+    /// Every packet that came before this moment has been handed over.
+    pub fn read_to(&self) -> Moment {
+        self.read_to
+    }
+
+    /// Hands over some of the packets that have come, each with the moment at which the kernel got it. Returns whether
+    /// more may be waiting.
+    pub fn receive(&mut self, mut take: impl FnMut(&[u8], SocketAddr, Moment)) -> io::Result<bool> {
+        let (before, stamp) = (moment(), nix::cmsg_space!(TimeSpec));
+        let mut headers = MultiHeaders::<SockaddrStorage>::preallocate(PACKETS_PER_CALL, Some(stamp));
         let mut slices: Vec<_> =
             self.packets.chunks_mut(LONGEST_PACKET).map(|packet| [IoSliceMut::new(packet)]).collect();
         let packets = match recvmmsg(
@@ -121,15 +145,25 @@ impl Socket {
             MsgFlags::MSG_DONTWAIT,
             None,
         ) {
-            Err(Errno::EAGAIN | Errno::EINTR) => return Ok(false),
-            packets => packets?,
+            Err(Errno::EAGAIN) => None,
+            packets => Some(packets?),
         };
-        let mut count = 0;
-        for packet in packets {
+        let (mut count, after) = (0, moment());
+        for packet in packets.into_iter().flatten() {
             count += 1;
+            let age = packet.cmsgs().into_iter().flatten().find_map(|message| match message {
+                ControlMessageOwned::ScmTimestampns(date) => after.date.checked_sub(date.into()),
+                _ => None,
+            });
+            // The kernel goes by the date, which may have been set meanwhile.
+            let age = age.filter(|&age| self.emptied_at + age <= after.now).unwrap_or_default();
+            self.read_to = Moment { now: after.now - age, date: after.date - age };
             if let Some((bytes, sender)) = packet.iovs().next().zip(packet.address.and_then(plain)) {
-                take(bytes, SocketAddr::new(sender.ip().to_canonical(), sender.port()));
+                take(bytes, SocketAddr::new(sender.ip().to_canonical(), sender.port()), self.read_to);
             }
+        }
+        if count < PACKETS_PER_CALL {
+            (self.emptied_at, self.read_to) = (before.now, before);
         }
         Ok(count == PACKETS_PER_CALL)
     }

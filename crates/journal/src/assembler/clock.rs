@@ -4,18 +4,19 @@
 //! wide. A clock fault then costs about its own length. The machine's date can confirm what the packets say, but
 //! never sets the time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use super::pace::Pace;
-use super::{Arrival, Moment, Rate};
+use super::route::{Delay, Judged, Route, Terms};
+use super::{Arrival, JITTER, Moment, Rate};
 use crate::Station;
 
 /// How far a frame may be ahead of its station's earlier ones. It is less than a frame may be late by default,
 /// so a wrong time within it makes no gap.
 const LEEWAY: Duration = Duration::from_millis(250);
-/// Clocks that are no further apart than this agree.
-const CLOSE: Duration = Duration::from_millis(100);
 /// How far stations may be apart. A wrong clock is mostly wrong by whole seconds.
 const SPREAD: Duration = Duration::from_millis(900);
 /// A station that has been silent for this long has no say in the time.
@@ -27,8 +28,6 @@ const COAST_FOR: Duration = Duration::from_secs(3600);
 const DATE_WITHIN: Duration = Duration::from_secs(2);
 /// A frame that is this far behind is not just late.
 pub const FAR_BACK: Duration = Duration::from_secs(3);
-/// Late frames with no timely one among them for this long are those of a clock that has stepped.
-const STEP_AFTER: Duration = Duration::from_millis(50);
 const MOST_RIVALS: usize = 4;
 
 /// The samples for each station that make a timeline believable, if the machine's date agrees with it.
@@ -61,64 +60,27 @@ impl Timeline {
         Self { stations, spread, first, heard_at: arrival.at, heard_bytes: 0, waiting, waiting_bytes: 0 }
     }
 
-    fn admits(&self, rate: Rate, Arrival { frame, at, .. }: &Arrival) -> bool {
+    fn admits(&self, rate: Rate, Arrival { frame, at, lead, .. }: &Arrival) -> bool {
         let Some(pace) = self.stations.get(&frame.station) else {
             return self.running(rate, *at).abs_diff(frame.end()) <= self.spread;
         };
-        frame.end() + self.spread >= pace.last.0 && frame.position <= pace.ceiling(rate, *at + LEEWAY)
+        frame.end() + self.spread >= pace.last.0
+            && lead - frame.samples.len() as i64 <= pace.quickest + rate.signed(LEEWAY)
     }
 
-    /// The other stations that are being heard.
-    fn others(&self, &Arrival { ref frame, at, .. }: &Arrival) -> impl Iterator<Item = &Pace> {
-        let own = frame.station;
-        self.stations
-            .iter()
-            .filter(move |&(&it, pace)| it != own && pace.last.1 + RECENT >= at)
-            .map(|it| it.1)
+    /// Returns whether any station is left.
+    fn forget(&mut self, station: Station) -> bool {
+        if self.stations.contains_key(&station) {
+            self.heard_bytes -= self.proof();
+            self.stations.remove(&station);
+            self.waiting.retain(|it| it.frame.station != station);
+            self.waiting_bytes = self.waiting.iter().map(|it| it.frame.cost()).sum();
+        }
+        !self.stations.is_empty()
     }
 
-    /// Whether a station that was behind has leapt forward, but no further than another, or to a `date` that does not
-    /// set it apart from them all. Its clock has been set right then, or its packets have a quicker route.
-    fn has_caught_up(&self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival, date: u64) -> bool {
-        let is_dated = frame.end().abs_diff(date) <= rate.bytes(CLOSE);
-        let lead = if is_dated { SPREAD } else { CLOSE };
-        let foremost = || self.others(arrival).map(|other| other.ceiling(rate, *at + lead)).max();
-        self.stations.get(&frame.station).is_some_and(|pace| frame.position > pace.ceiling(rate, *at))
-            && foremost().map_or(is_dated, |foremost| frame.position <= foremost)
-    }
-
-    /// Whether a station has sent two frames for one time, and has since been behind itself, most others and the
-    /// `date`. That shows a step back which is too small to show by its size.
-    ///
-    /// A clock that is set right on a slow route looks the same, so one that stays within the `lateness` is believed
-    /// in the end.
-    fn has_slipped(
-        &mut self,
-        rate: Rate,
-        arrival @ Arrival { frame, at, .. }: &Arrival,
-        date: u64,
-        lateness: Duration,
-    ) -> bool {
-        let Some(own) = self.stations.get(&frame.station) else { return false };
-        let has_lasted = own.stepped_at.is_some_and(|then| then + LONGEST_PROOF <= *at);
-        let allowed = rate.bytes(if has_lasted { lateness.max(CLOSE) } else { CLOSE });
-        let is_behind_most = || {
-            let others = self.others(arrival).count();
-            let ahead = self.others(arrival).filter(|it| frame.end() + allowed < it.typical(rate, *at));
-            // None may have been heard for a while because the listener was held up.
-            2 * ahead.count() > others || others == 0 && own.stepped_at.is_some()
-        };
-        let has_slipped = frame.end() + rate.bytes(CLOSE) < own.floor(rate, *at)
-            && (own.stepped_at.is_some() || own.is_contradicted_by(arrival))
-            && is_behind_most()
-            && frame.end().abs_diff(date) > allowed;
-        let stepped_at = has_slipped.then(|| own.stepped_at.unwrap_or(*at));
-        self.stations.entry(frame.station).and_modify(|own| own.stepped_at = stepped_at);
-        has_slipped
-    }
-
-    fn hear(&mut self, rate: Rate, arrival @ Arrival { frame, at, .. }: &Arrival) {
-        self.stations.entry(frame.station).or_insert_with(|| Pace::new(arrival)).hear(rate, arrival);
+    fn hear(&mut self, arrival @ Arrival { frame, at, .. }: &Arrival) {
+        self.stations.entry(frame.station).or_insert_with(|| Pace::new(arrival)).hear(arrival);
         self.first.0 = self.first.0.min(frame.position);
         (self.heard_at, self.heard_bytes) = (*at, self.heard_bytes + frame.samples.len() as u64);
     }
@@ -147,41 +109,34 @@ impl Timeline {
     }
 }
 
-/// What the clock makes of a frame.
-pub enum Verdict {
-    /// It is not ahead of the time. The number says how far off the usual delay it came, in bytes.
-    Usable(Arrival, u64),
-    /// It waits until its time is believed, if ever.
-    Doubted,
-}
-
-/// See [`Clock::quicker`].
-pub struct Quicker {
-    rival: usize,
-    station: Station,
-    /// Whether it is so near the date that each confirms the other.
-    pub is_dated: bool,
-}
-
 /// Times are positions in an antenna's stream.
 pub struct Clock {
     rate: Rate,
-    /// The most bytes of frames that a rival keeps.
-    pub memory: u64,
+    /// The most bytes of frames that rivals keep.
+    memory: u64,
+    pub lateness: Duration,
     /// Whether it only drafts, so that other listeners' clocks check it, and a wrong time can be taken back.
     pub is_one_of_many: bool,
     believed: Option<Timeline>,
     rivals: Vec<Timeline>,
+    pub routes: BTreeMap<Station, Route>,
+    /// Those of the believed time.
+    terms: Option<Terms>,
+    pub judged: Judged,
     first: Option<u64>,
     reviewed: Moment,
 }
 
 impl Clock {
-    pub fn new(rate: Rate, memory: u64) -> Self {
+    pub fn new(rate: Rate, lateness: Duration) -> Self {
         let reviewed = Moment { now: Duration::ZERO, date: Duration::ZERO };
         Self {
             rate,
-            memory,
+            memory: 0,
+            lateness,
+            routes: BTreeMap::new(),
+            terms: None,
+            judged: Judged::default(),
             is_one_of_many: false,
             believed: None,
             rivals: Vec::new(),
@@ -190,19 +145,46 @@ impl Clock {
         }
     }
 
-    pub fn hear(&mut self, arrival: Arrival, fills_hole: bool, lateness: Duration) -> Verdict {
-        let rate = self.rate;
-        let skew = self.skew(&arrival);
-        let date = rate.bytes(self.reviewed.date + arrival.at.saturating_sub(self.reviewed.now));
-        let has_slipped =
-            self.believed.as_mut().is_some_and(|it| it.has_slipped(rate, &arrival, date, lateness));
-        // A frame that fills a hole is just late.
-        let has_stepped = has_slipped || !fills_hole && self.has_stepped_back(&arrival);
-        let admits = |it: &Timeline| it.admits(rate, &arrival) || it.has_caught_up(rate, &arrival, date);
-        if let Some(believed) = self.believed.as_mut().filter(|it| !has_stepped && admits(it)) {
-            believed.hear(rate, &arrival);
-            return Verdict::Usable(arrival, skew);
+    /// Changes the stations, each of which may have `memory` bytes in doubt.
+    pub fn listen_to(&mut self, stations: impl Iterator<Item = Station>, memory: u64) {
+        self.routes = stations.map(|it| (it, self.routes.remove(&it).unwrap_or_default())).collect();
+        self.memory = memory * self.routes.len() as u64;
+    }
+
+    /// Adds to what is [judged](Clock::judged). If this frame is in doubt, it returns by how many bytes it is late.
+    pub fn hear(&mut self, arrival: Arrival) -> Option<i64> {
+        let (station, sender, before) = (arrival.frame.station, arrival.sender, self.judged.kept.len());
+        let Some((believed, terms)) = self.believed.as_mut().zip(self.terms.as_ref()) else {
+            self.hear_rival(arrival);
+            return None;
+        };
+        let route = self.routes.get_mut(&station)?;
+        let had_run = route.has_run_of(sender);
+        if let Some(arrival) = route.hear(arrival, terms, &mut self.judged) {
+            let offset = route.doubts(terms).find(|it| it.0 == sender).map(|it| it.2);
+            self.hear_rival(arrival);
+            return offset;
         }
+        if had_run {
+            self.rivals.retain_mut(|rival| rival.forget(station));
+        }
+        for arrival in &self.judged.kept[before..] {
+            if believed.stations.get(&station).is_none_or(|pace| pace.last.0 < arrival.frame.end()) {
+                believed.hear(arrival);
+            }
+        }
+        None
+    }
+
+    /// Measures a station's delay again, if a sender that is not the antenna has had a part in it.
+    pub fn disown(&mut self, station: Station, sender: SocketAddr) {
+        if let Some(route) = self.routes.get_mut(&station).filter(|it| it.sender() == Some(sender)) {
+            *route = Route::default();
+        }
+    }
+
+    fn hear_rival(&mut self, arrival: Arrival) {
+        let rate = self.rate;
         let index = self.rivals.iter().position(|rival| rival.admits(rate, &arrival)).unwrap_or_else(|| {
             if self.rivals.len() == MOST_RIVALS {
                 let strength =
@@ -214,16 +196,7 @@ impl Clock {
             self.rivals.len() - 1
         });
         let rival = &mut self.rivals[index];
-        rival.hear(rate, &arrival);
-        let behind =
-            self.believed.as_ref().map_or(0, |it| it.reading().saturating_sub(arrival.frame.position));
-        let ahead = self
-            .believed
-            .as_ref()
-            .map_or(0, |it| it.running(rate, arrival.at).saturating_sub(arrival.frame.position));
-        if behind > 0 && !has_stepped && !(self.is_one_of_many && ahead > rate.bytes(FAR_BACK)) {
-            return Verdict::Usable(arrival, skew);
-        }
+        rival.hear(&arrival);
         rival.waiting_bytes += arrival.frame.cost();
         rival.waiting.push_back(arrival);
         while self.rivals.iter().map(|rival| rival.waiting_bytes).sum::<u64>() > self.memory {
@@ -231,115 +204,95 @@ impl Clock {
                 self.rivals.iter_mut().max_by_key(|rival| rival.waiting_bytes).expect("there is one");
             fullest.waiting_bytes -= fullest.waiting.pop_front().map_or(0, |oldest| oldest.frame.cost());
         }
-        Verdict::Doubted
     }
 
-    /// Whether a station has gone back over its own frames, and stays behind. A slower route would have left a pause
-    /// instead, and late frames come among timely ones.
-    fn has_stepped_back(&self, arrival @ Arrival { frame, at, .. }: &Arrival) -> bool {
-        let heard_at = |timeline: &Timeline| Some(timeline.stations.get(&frame.station)?.last.1);
-        let Some((believed, left_at)) = self.believed.as_ref().and_then(|it| Some((it, heard_at(it)?)))
-        else {
-            return false;
-        };
-        let goes_on = |rival: &Timeline| {
-            heard_at(rival).is_some_and(|then| then > left_at && then + RECENT > *at)
-                && rival.admits(self.rate, arrival)
-        };
-        left_at + STEP_AFTER <= *at
-            && self.rivals.iter().any(goes_on)
-            && frame.end() + believed.spread < believed.stations[&frame.station].ceiling(self.rate, *at)
-    }
-
-    fn skew(&self, Arrival { frame, at, .. }: &Arrival) -> u64 {
+    /// How far off its station's usual delay a frame came, in bytes.
+    pub fn skew(&self, Arrival { frame, lead, .. }: &Arrival) -> u64 {
         let pace = self.believed.as_ref().and_then(|believed| believed.stations.get(&frame.station));
-        pace.map_or(0, |pace| pace.typical(self.rate, *at).abs_diff(frame.end()))
+        pace.map_or(0, |pace| pace.typical.abs_diff(*lead))
     }
 
-    /// Changes to a rival that has proved itself, and returns its frames. `reached` is where the journal ends, if
-    /// that is known, and `stations` is how many should be heard.
-    pub fn review(&mut self, moment: Moment, reached: Option<u64>, stations: usize) -> VecDeque<Arrival> {
-        self.reviewed = moment;
-        let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached, stations));
+    /// The lead of a frame that has the machine's date.
+    fn date(&self) -> i64 {
+        self.rate.signed(self.reviewed.date) - self.rate.signed(self.reviewed.now)
+    }
+
+    /// The leads with which both an antenna and the date can be right.
+    fn dated(&self) -> Range<i64> {
+        self.date() - self.rate.signed(SPREAD.max(self.lateness))..self.date() + self.rate.signed(SPREAD)
+    }
+
+    /// The lead of a frame with no delay: the median of the stations. The date decides between two middles.
+    fn time_of(&self, timeline: &Timeline) -> i64 {
+        let heard = timeline.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= timeline.heard_at);
+        let delay = |station| self.delay(station).map_or(0, |it| it.latest);
+        let mut all = Vec::from_iter(heard.map(|(&station, pace)| pace.quickest + delay(station)));
+        all.sort_unstable();
+        std::cmp::min_by_key(all[(all.len() - 1) / 2], all[all.len() / 2], |it| it.abs_diff(self.date()))
+    }
+
+    pub fn delay(&self, station: Station) -> Option<Delay> {
+        self.routes.get(&station)?.delay
+    }
+
+    fn terms_of(&self, timeline: &Timeline) -> Terms {
+        let (rate, time, dated) = (self.rate, self.time_of(timeline), self.dated());
+        let (lateness, near) = (rate.signed(self.lateness), rate.signed(self.lateness.min(SPREAD)));
+        // No route explains why one of two antennas that are far apart is ahead of a date which the other has.
+        let is_ahead = (dated.end..dated.end + lateness).contains(&time);
+        let quickest =
+            if dated.contains(&time) { (dated.end - time).clamp(near, lateness) } else { lateness };
+        Terms {
+            time,
+            first: time - if is_ahead { near } else { lateness }..=time + quickest,
+            measured_over: rate.bytes(RECENT),
+            jitter: rate.signed(JITTER),
+            reach: rate.bytes(self.lateness.max(FAR_BACK)),
+            patience: self.lateness + RECENT,
+            memory: self.memory / self.routes.len().max(1) as u64,
+        }
+    }
+
+    /// Changes to a rival that has proved itself, and returns whether there was one. `reached` is where the journal
+    /// ends, if that is known.
+    pub fn review(&mut self, moment: Moment, reached: Option<u64>) -> bool {
+        let since = std::mem::replace(&mut self.reviewed, moment).now;
+        let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
-        best.map(|index| self.believe(index)).unwrap_or_default()
+        best.into_iter().for_each(|index| self.believe(index));
+        self.terms = self.believed.as_ref().map(|it| self.terms_of(it));
+        if let Some(terms) = &self.terms {
+            self.routes.values_mut().for_each(|it| it.review(since, moment.now, terms, &mut self.judged));
+        }
+        best.is_some()
     }
 
     /// Changes from an antenna that is [astray](Clock::astray) to another that is not, since the date is known to be
-    /// right. Returns the former, and the frames of the latter.
-    pub fn side_with_date(
-        &mut self,
-        moment: Moment,
-        lateness: Duration,
-    ) -> Option<(Station, VecDeque<Arrival>)> {
-        let lone = self.astray(moment, lateness)?;
+    /// right. Returns the former.
+    pub fn side_with_date(&mut self) -> Option<Station> {
+        let lone = self.astray()?;
         let is_right = |(&station, pace): (&Station, &Pace)| {
-            station != lone && pace.last.1 + RECENT >= moment.now && self.fits_date(pace, moment, lateness)
+            station != lone && pace.last.1 + RECENT >= self.reviewed.now && self.fits_date(pace)
         };
-        let index = self.rivals.iter().position(|rival| rival.stations.iter().any(is_right))?;
-        Some((lone, self.believe(index)))
+        self.believe(self.rivals.iter().position(|rival| rival.stations.iter().any(is_right))?);
+        Some(lone)
     }
 
-    /// The antennas that are ahead of the believed time only since that comes by a slow route, within the `lateness`.
-    /// They are not ahead of the date, and have not leapt out of that time.
-    pub fn quicker(&self, Moment { now, date }: Moment, lateness: Duration) -> Vec<Quicker> {
-        let Some(believed) = self.believed.as_ref().filter(|_| !self.rivals.is_empty()) else {
-            return Vec::new();
-        };
-        let (rate, time) = (self.rate, believed.running(self.rate, now));
-        if time < rate.bytes(date.saturating_sub(lateness)) {
-            return Vec::new();
-        }
-        let proved =
-            self.rivals.iter().enumerate().filter(|(_, it)| it.proof() >= rate.bytes(PROOF_WITH_DATE));
-        let paces = proved.flat_map(|(index, it)| it.stations.iter().map(move |pace| (index, pace)));
-        let quicker = |(rival, (&station, pace)): (usize, (&Station, &Pace))| {
-            let own = pace.ceiling(rate, now);
-            let is_quicker = !believed.stations.contains_key(&station)
-                && pace.last.1 + RECENT >= now
-                && (time..=rate.bytes(date + LEEWAY)).contains(&own);
-            is_quicker.then(|| Quicker {
-                rival,
-                station,
-                is_dated: own + believed.spread / 2 >= rate.bytes(date),
-            })
-        };
-        paces.filter_map(quicker).collect()
-    }
-
-    /// Believes some of [those](Clock::quicker) along with the others, and returns their frames.
-    pub fn admit(&mut self, quicker: &[Quicker]) -> VecDeque<Arrival> {
-        let mut frames = VecDeque::new();
-        let Some(believed) = &mut self.believed else { return frames };
-        for index in BTreeSet::from_iter(quicker.iter().map(|it| it.rival)).into_iter().rev() {
-            let is_admitted = |station| quicker.iter().any(|it| (it.rival, it.station) == (index, station));
-            // The rest of it begins anew.
-            let rival = self.rivals.remove(index);
-            for (station, pace) in rival.stations.into_iter().filter(|it| is_admitted(it.0)) {
-                believed.heard_at = believed.heard_at.max(pace.last.1);
-                believed.stations.insert(station, pace);
-            }
-            frames.extend(rival.waiting.into_iter().filter(|it| is_admitted(it.frame.station)));
-        }
-        frames
-    }
-
-    fn believe(&mut self, rival: usize) -> VecDeque<Arrival> {
-        let mut timeline = self.rivals.remove(rival);
-        let frames = std::mem::take(&mut timeline.waiting);
+    /// Judges all frames that wait by a rival's time.
+    fn believe(&mut self, rival: usize) {
+        let mut frames =
+            Vec::from_iter(self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting)));
+        frames.sort_by_key(|it| it.at);
+        let mut timeline = std::mem::take(&mut self.rivals).swap_remove(rival);
+        timeline.stations.values_mut().for_each(|pace| pace.typical = pace.quickest);
+        self.routes.values_mut().for_each(|route| *route = Route::new(route.delay));
         self.first.get_or_insert(timeline.first.0);
+        self.terms = Some(self.terms_of(&timeline));
         self.believed = Some(Timeline { waiting_bytes: 0, ..timeline });
-        self.rivals.clear();
-        frames
+        frames.into_iter().for_each(|it| _ = self.hear(it));
     }
 
-    fn is_proved(
-        &self,
-        index: usize,
-        Moment { now, date }: Moment,
-        reached: Option<u64>,
-        stations: usize,
-    ) -> bool {
+    fn is_proved(&self, index: usize, Moment { now, date }: Moment, reached: Option<u64>) -> bool {
         let (rate, rival) = (self.rate, &self.rivals[index]);
         let has = |proof| rival.proof() >= rate.bytes(proof);
         let is_dated = |timeline: &Timeline| {
@@ -353,7 +306,11 @@ impl Clock {
             let jump = rival.running(rate, now).abs_diff(believed.running(rate, now));
             // Between two times that nothing confirms, the one that was kept for longer is the better guess.
             let outlasts = !is_dated(believed) && has(3 * LONGEST_PROOF) && rival.proof() > believed.proof();
-            return voices(rival) > voices(believed) && (rival.proof() >= jump || outlasts);
+            // One antenna alone cannot take the time further from a date that agreed with it.
+            let is_nearer =
+                self.time_of(believed).abs_diff(self.date()) < self.time_of(rival).abs_diff(self.date());
+            let of_date = usize::from(is_dated(believed) && is_nearer && !self.stands(rival.first.1));
+            return voices(rival) > voices(believed).max(of_date) && (rival.proof() >= jump || outlasts);
         }
         if reached.is_some_and(|reached| rival.reading() <= reached) {
             return false;
@@ -371,16 +328,20 @@ impl Clock {
             }
             None => {
                 let is_all_silent = self.rivals.iter().all(|rival| rival.heard_at + COAST_AFTER <= now);
-                has(PROOF_BY_MAJORITY) && 2 * rival.stations.len() > stations
+                has(PROOF_BY_MAJORITY) && 2 * rival.stations.len() > self.routes.len()
                     || has(PROOF_IF_ALONE) && is_all_silent
             }
         }
     }
 
-    /// Unknown until the antennas have been heard for a moment.
+    pub fn running(&self, now: Duration) -> Option<u64> {
+        Some(self.believed.as_ref()?.running(self.rate, now))
+    }
+
+    /// Unknown until the antennas have been heard for a moment. Frames that came after the last review may be unread.
     pub fn time(&self, now: Duration) -> Option<u64> {
-        let believed = self.believed.as_ref()?;
-        Some(believed.running(self.rate, now.saturating_sub(COAST_AFTER).min(believed.heard_at + COAST_FOR)))
+        let now = now.min(self.reviewed.now).saturating_sub(COAST_AFTER);
+        self.running(now.min(self.believed.as_ref()?.heard_at + COAST_FOR))
     }
 
     pub fn is_confirmed(&self, Moment { now, date }: Moment) -> bool {
@@ -391,18 +352,16 @@ impl Clock {
         })
     }
 
-    /// Whether an antenna and the date can both be right. Its quickest frames count, since the last may have been held up.
-    fn fits_date(&self, pace: &Pace, Moment { now, date }: Moment, lateness: Duration) -> bool {
-        let allowed =
-            self.rate.bytes(date.saturating_sub(SPREAD.max(lateness)))..self.rate.bytes(date + SPREAD);
-        allowed.contains(&pace.ceiling(self.rate, now))
+    /// Whether an antenna and the date can both be right. Its last frame may have been held up.
+    fn fits_date(&self, pace: &Pace) -> bool {
+        self.dated().start <= pace.quickest && pace.typical < self.dated().end
     }
 
     /// The antenna whose time alone is believed, if that does not fit the date.
-    pub fn astray(&self, moment: Moment, lateness: Duration) -> Option<Station> {
+    pub fn astray(&self) -> Option<Station> {
         let stations = &self.believed.as_ref()?.stations;
         let (&station, pace) = stations.first_key_value().filter(|_| stations.len() == 1)?;
-        (!self.fits_date(pace, moment, lateness)).then_some(station)
+        (!self.fits_date(pace)).then_some(station)
     }
 
     pub fn stands(&self, now: Duration) -> bool {
@@ -410,8 +369,12 @@ impl Clock {
     }
 
     pub fn doubted_since(&self, since: Duration) -> impl Iterator<Item = (Station, u64)> {
-        let paces = self.rivals.iter().flat_map(|rival| &rival.stations);
-        paces.filter(move |(_, pace)| pace.last.1 >= since).map(|(&station, pace)| (station, pace.last.0))
+        let rivals = self.rivals.iter().filter(|_| self.believed.is_none()).flat_map(|rival| &rival.stations);
+        let runs = self.terms.iter().flat_map(|terms| {
+            self.routes.iter().flat_map(move |(station, it)| it.doubts(terms).map(move |it| (station, it.1)))
+        });
+        let paces = rivals.chain(runs).filter(move |(_, pace)| pace.last.1 >= since);
+        paces.map(|(&station, pace)| (station, pace.last.0))
     }
 
     /// The earliest frame of the time that was first believed.

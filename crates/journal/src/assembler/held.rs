@@ -69,7 +69,11 @@ impl Held {
     }
 
     /// Keeps a frame, unless it is a repeat or another has a better claim to its time.
-    pub(super) fn hear(&mut self, Arrival { frame, sender, at }: Arrival, skew: u64) -> Result<(), Dropped> {
+    pub(super) fn hear(
+        &mut self,
+        Arrival { frame, sender, at, .. }: Arrival,
+        skew: u64,
+    ) -> Result<(), Dropped> {
         let (station, positions) = (frame.station, frame.position..frame.end());
         if let Some(kept) = self.senders.hear(sender, at) {
             return Err(Dropped::SecondSender { station, kept, dropped: sender });
@@ -115,13 +119,6 @@ impl Held {
             self.bytes -= self.frames.remove(&position).map_or(0, |old| old.cost());
         }
         if self.keep(positions.start, new) { outcome } else { Err(Dropped::Full(station)) }
-    }
-
-    /// Whether it still lacks these positions, and has later ones.
-    pub(super) fn has_hole(&self, positions: Range<u64>) -> bool {
-        positions.start >= self.closed()
-            && self.frames.range(positions.end..).next().is_some()
-            && self.overlapping(positions).next().is_none()
     }
 
     /// Keeps a frame that another listener heard, if it fills a hole.

@@ -3,26 +3,29 @@
 mod clock;
 mod held;
 mod pace;
+mod route;
 mod senders;
 mod sheets;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-use self::clock::{Clock, Verdict};
+use self::clock::Clock;
 pub use self::held::{Held, Run};
+use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
 use crate::Station;
 
 /// What holding a frame costs beyond its samples.
 const FRAME_OVERHEAD: u64 = 192;
-/// Packets are read up to 20 ms after they come.
+/// A frame that comes within this of when it is due has the right time.
 const JITTER: Duration = Duration::from_millis(30);
 
 /// An antenna's complex samples a second. A sample is two bytes.
@@ -35,6 +38,27 @@ impl Rate {
         let rate = u64::from(self.0);
         2 * (span.as_secs() * rate + u64::from(span.subsec_nanos()) * rate / 1_000_000_000)
     }
+
+    fn signed(self, span: Duration) -> i64 {
+        self.bytes(span) as i64
+    }
+}
+
+/// The operator's last word on a station's route.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statement {
+    /// Tells it from earlier ones.
+    pub id: u64,
+    /// How much later its packets come than other antennas'. Without one, that is measured.
+    pub delay: Option<Duration>,
+}
+
+/// What a listener has learnt of a station's route, for its next life.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Measurement {
+    statement: u64,
+    rate: u32,
+    delay: Delay,
 }
 
 /// A reading of both of a machine's clocks.
@@ -67,10 +91,13 @@ impl Frame {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Arrival {
     frame: Frame,
     sender: SocketAddr,
     at: Duration,
+    /// The frame's end less `at`, in bytes. It stays the same while the clock is right and the route steady.
+    lead: i64,
 }
 
 /// Why a frame is not used.
@@ -84,6 +111,12 @@ pub enum Dropped {
     #[error("the clock of station {0} has jumped, or is ahead of the others")]
     Mistimed(Station),
     #[error(
+        "station {station} comes {} ms {} than it is due, so its clock has stepped or its route has changed",
+        late_ms.abs(),
+        if *late_ms < 0 { "earlier" } else { "later" }
+    )]
+    Doubted { station: Station, late_ms: i64 },
+    #[error(
         "{kept} and {dropped} send different samples as station {station}, and only those of {kept} are kept"
     )]
     SecondSender { station: Station, kept: SocketAddr, dropped: SocketAddr },
@@ -94,9 +127,10 @@ pub enum Dropped {
 /// Several antennas' frames, and the time that they tell.
 pub struct Assembler {
     rate: Rate,
-    lateness: Duration,
     memory: u64,
     clock: Clock,
+    /// The id of the [`Statement`] that each route follows.
+    statements: BTreeMap<Station, u64>,
     streams: BTreeMap<Station, Held>,
     /// Frames before this position are of no interest.
     start: Option<u64>,
@@ -112,8 +146,9 @@ impl Assembler {
         lateness: Duration,
         memory: u64,
     ) -> Self {
-        let (clock, streams) = (Clock::new(rate, 0), BTreeMap::new());
-        let mut assembler = Self { rate, lateness, memory, clock, streams, start: None, makes_blocks: false };
+        let (clock, (streams, statements)) = (Clock::new(rate, lateness), Default::default());
+        let mut assembler =
+            Self { rate, memory, clock, statements, streams, start: None, makes_blocks: false };
         assembler.listen_to(stations);
         assembler
     }
@@ -127,7 +162,7 @@ impl Assembler {
 
     /// Changes what [`Assembler::new`] was given, and keeps every frame.
     pub fn set_lateness(&mut self, lateness: Duration, memory: u64) {
-        (self.lateness, self.memory) = (lateness, memory);
+        (self.clock.lateness, self.memory) = (lateness, memory);
         self.streams.values_mut().for_each(|held| held.capacity = held.capacity.max(memory));
     }
 
@@ -137,7 +172,27 @@ impl Assembler {
         let new = || Held::new(self.memory, jitter, self.makes_blocks.then(|| Sheets::new(self.rate)));
         let held = |station| (station, old.remove(&station).unwrap_or_else(new));
         self.streams = stations.into_iter().map(held).collect();
-        self.clock.memory = self.memory / 2 * self.streams.len() as u64;
+        self.statements.retain(|station, _| self.streams.contains_key(station));
+        self.clock.listen_to(self.streams.keys().copied(), self.memory / 2);
+    }
+
+    /// Judges a station afresh if the statement is new to it, by what was `measured` since that was made, if anything.
+    pub(crate) fn follow(
+        &mut self,
+        station: Station,
+        Statement { id, delay }: Statement,
+        measured: Option<Measurement>,
+    ) {
+        if self.statements.insert(station, id) != Some(id) {
+            let measured = measured.filter(|it| (it.statement, it.rate) == (id, self.rate.0));
+            let delay = measured.map(|it| it.delay).or(delay.map(|it| Delay::steady(self.rate.signed(it))));
+            self.clock.routes.insert(station, Route::new(delay));
+        }
+    }
+
+    pub(crate) fn measurement(&self, station: Station) -> Option<Measurement> {
+        let (statement, delay) = (*self.statements.get(&station)?, self.clock.delay(station)?);
+        Some(Measurement { statement, rate: self.rate.0, delay })
     }
 
     /// Says where the streams begin.
@@ -145,77 +200,91 @@ impl Assembler {
         self.start = Some(position);
     }
 
-    /// Takes a frame. The error may be about another frame, which this one has displaced.
+    /// Takes a frame that reached this machine at `now`. The error may be about another frame, which this one has displaced.
     pub fn hear(&mut self, frame: Frame, sender: SocketAddr, now: Duration) -> Result<(), Dropped> {
         let (station, end) = (frame.station, frame.end());
         let closed = self.streams.get(&station).ok_or(Dropped::Unknown(station))?.closed();
-        let is_set = self.first().is_some();
-        if !is_set && self.start >= Some(end) {
+        if self.first().is_none() && self.start >= Some(end) {
             return Ok(());
         }
-        let fills_hole = self.streams[&station].has_hole(frame.position..end);
-        let outcome = match self.clock.hear(Arrival { frame, sender, at: now }, fills_hole, self.lateness) {
-            Verdict::Usable(arrival, skew) => self.stream_mut(station).hear(arrival, skew),
-            Verdict::Doubted if is_set => Err(Dropped::Mistimed(station)),
-            Verdict::Doubted => Ok(()),
+        let arrival = Arrival { frame, sender, at: now, lead: end as i64 - self.rate.signed(now) };
+        if self.streams[&station].senders.winner_over(sender).is_some()
+            && let Some(kept) = self.stream_mut(station).senders.hear(sender, now)
+        {
+            self.clock.disown(station, sender);
+            return Err(Dropped::SecondSender { station, kept, dropped: sender });
+        }
+        let skew = self.clock.skew(&arrival);
+        let offset = self.clock.hear(arrival);
+        let outcome = match (self.keep(skew).pop(), offset) {
+            (Some(why @ Dropped::SecondSender { .. }), _) | (Some(why), None) => Err(why),
+            (_, Some(bytes)) => {
+                let late_ms = (bytes as f64 * 500.0 / f64::from(self.rate.0)).round() as i64;
+                return Err(Dropped::Doubted { station, late_ms });
+            }
+            (None, None) => Ok(()),
         };
         // Another listener may have journalled a frame that is in good time here.
         let is_late = end <= closed
             && closed < u64::MAX
-            && end <= self.overdue(now).unwrap_or(closed.saturating_sub(self.rate.bytes(self.lateness)));
+            && end
+                <= self.overdue(now).unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         if is_late { Err(Dropped::Late(station)) } else { outcome }
     }
 
-    /// Lets the clock weigh what it has heard. Call it every few hundredths of a second.
+    /// Lets the clock weigh what it has heard. Call it every few hundredths of a second, with a moment before which it
+    /// has been given every frame that came.
     pub fn tick(&mut self, moment: Moment) -> Vec<Dropped> {
         let reached = self.streams.values().filter_map(Held::journalled).min().or(self.start);
-        let believed = self.clock.review(moment, reached, self.streams.len());
-        let time = self.clock.time(moment.now).filter(|_| self.makes_blocks && !believed.is_empty());
+        let is_new = self.clock.review(moment, reached);
+        let time = self.clock.time(moment.now).filter(|_| self.makes_blocks && is_new);
         if time.zip(reached).is_some_and(|(time, reached)| time + self.rate.bytes(clock::FAR_BACK) < reached)
         {
             // The time that it had was wrong, and must not keep the right frames out.
             let stations = std::mem::take(&mut self.streams).into_keys();
             self.listen_to(stations);
         }
-        let mut dropped = self.keep(believed);
-        dropped.extend(self.admit_quicker(moment, false));
-        dropped
+        self.clock.judged.doubted.retain(|_| self.makes_blocks);
+        self.keep(0)
     }
 
-    /// Whether an antenna is doubted that would be right if the date were known to be.
-    pub(crate) fn has_quicker(&self, moment: Moment) -> bool {
-        !self.clock.quicker(moment, self.lateness).is_empty()
-    }
-
-    /// Believes the antennas that only have a quicker route than those which have set the time.
-    pub(crate) fn admit_quicker(&mut self, moment: Moment, is_date_right: bool) -> Vec<Dropped> {
-        let mut quicker = self.clock.quicker(moment, self.lateness);
-        quicker.retain(|it| it.is_dated || is_date_right);
-        let believed = self.clock.admit(&quicker);
-        self.keep(believed)
+    /// The frames that have been doubted for good since the last call, if they are near enough to the time to be right.
+    pub(crate) fn take_doubted(&mut self, now: Duration) -> Vec<Frame> {
+        let time = self.clock.running(now).unwrap_or(0);
+        let frames = self.clock.judged.doubted.drain(..).map(|it| it.frame);
+        let mut frames = Vec::from_iter(
+            frames.filter(|it| it.position.abs_diff(time) < 2 * self.rate.bytes(clock::FAR_BACK)),
+        );
+        frames.sort_by_key(|it| (it.station, it.position));
+        let runs = frames.chunk_by(|one, next| {
+            (one.station, one.end(), self.rate.block(one.position))
+                == (next.station, next.position, self.rate.block(next.position))
+        });
+        let join = |run: &[Frame]| Vec::from_iter(run.iter().map(|it| &it.samples[..])).concat().into();
+        runs.map(|run| Frame { samples: join(run), ..run[0] }).collect()
     }
 
     /// Takes the time from an antenna that agrees with the date, if another that does not has set it alone. Call it only
     /// while the date is known to be right.
-    pub(crate) fn side_with_date(&mut self, moment: Moment) -> Vec<Dropped> {
-        let Some((mistimed, believed)) = self.clock.side_with_date(moment, self.lateness) else {
+    pub(crate) fn side_with_date(&mut self) -> Vec<Dropped> {
+        let Some(mistimed) = self.clock.side_with_date() else {
             return Vec::new();
         };
         // Its frames must not be drafted by the right time.
         let stations = Vec::from_iter(self.stations());
         self.streams.remove(&mistimed);
         self.listen_to(stations);
-        self.keep(believed)
+        self.keep(0)
     }
 
-    fn keep(&mut self, believed: VecDeque<Arrival>) -> Vec<Dropped> {
-        let keep = |arrival: Arrival| self.streams.get_mut(&arrival.frame.station)?.hear(arrival, 0).err();
-        believed.into_iter().filter_map(keep).collect()
+    fn keep(&mut self, skew: u64) -> Vec<Dropped> {
+        let keep = |arrival: Arrival| self.streams.get_mut(&arrival.frame.station)?.hear(arrival, skew).err();
+        self.clock.judged.kept.drain(..).filter_map(keep).collect()
     }
 
     /// Frames below this position should have come by now. It is unknown until the antennas' time is.
     pub fn overdue(&self, now: Duration) -> Option<u64> {
-        Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
+        Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.clock.lateness)))
     }
 
     /// Whether two antennas agree on the time, or one and the machine's date.
@@ -224,8 +293,8 @@ impl Assembler {
     }
 
     /// The antenna that alone tells the time, if the machine's date disagrees.
-    pub(crate) fn astray(&self, moment: Moment) -> Option<Station> {
-        self.clock.astray(moment, self.lateness)
+    pub(crate) fn astray(&self) -> Option<Station> {
+        self.clock.astray()
     }
 
     /// Whether all have been silent for so long that the clock has stopped.

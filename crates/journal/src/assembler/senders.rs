@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 const FORGET_AFTER: Duration = Duration::from_secs(10);
-const MOST_SENDERS: usize = 8;
+pub const MOST_SENDERS: usize = 8;
 /// Senders that began closer together than this may have been heard in another order by another listener.
 const HEAD_START: Duration = Duration::from_secs(1);
 
@@ -47,7 +47,15 @@ impl Senders {
         }
         let sender = self.all.entry(address).or_insert(Sender { heard: now..now, beaten_by: None });
         sender.heard.end = now;
-        sender.beaten_by.map(|(winner, _)| winner).filter(|winner| self.all.contains_key(winner))
+        self.winner_over(address)
+    }
+
+    pub fn winner_over(&self, address: SocketAddr) -> Option<SocketAddr> {
+        self.all
+            .get(&address)?
+            .beaten_by
+            .map(|(winner, _)| winner)
+            .filter(|winner| self.all.contains_key(winner))
     }
 
     /// How it chose, while it keeps a rival out.

@@ -56,6 +56,7 @@ impl<W: World> Holder<W> {
             Request::Holdings { station, epoch, within } => {
                 Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
+            Request::Aside { station, within } => self.read_aside(station, within).await,
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Why { station, block } => {
                 let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {

@@ -19,12 +19,13 @@ const PATIENCE: Duration = Duration::from_millis(300);
 const LEEWAY: u64 = 2;
 /// So many of an antenna's last drafts are looked at, and none that is older than this many blocks.
 const LAST_DRAFTS: u64 = 4;
-const HOLDS_FOR: Duration = Duration::from_secs(10);
 
 impl<W: World> Holder<W> {
     /// Whether most antennas that it doesn't listen to agree with its date. That is asked only after [`Heard::Astray`](crate::Heard::Astray).
+    /// The answer holds until there is another, or the date is set.
     pub fn is_date_right(&self) -> bool {
-        self.lock().date_checked_at.is_some_and(|at| at.elapsed() < HOLDS_FOR)
+        let checked = self.lock().date_checked_at;
+        checked.is_some_and(|(at, date)| (date + blocks(at.elapsed())).abs_diff(self.world.date()) <= LEEWAY)
     }
 
     pub(super) async fn check_date(&self) {
@@ -48,7 +49,7 @@ impl<W: World> Holder<W> {
             let answers = join_all(others.iter().take(STATIONS_ASKED).map(ask)).await;
             let count = |answer| answers.iter().filter(|&&it| it == Some(answer)).count();
             match count(true).cmp(&count(false)) {
-                Ordering::Greater => self.lock().date_checked_at = Some(Instant::now()),
+                Ordering::Greater => self.lock().date_checked_at = Some((Instant::now(), self.world.date())),
                 _ if count(false) > 0 => self.lock().date_checked_at = None,
                 _ => {}
             }

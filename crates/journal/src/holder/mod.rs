@@ -1,6 +1,7 @@
 //! A machine's part in the journal.
 
 mod answers;
+mod aside;
 mod borrowing;
 mod change;
 mod dating;
@@ -33,7 +34,7 @@ use self::shelf::Shelf;
 #[cfg(test)]
 pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
-use crate::assembler::Rate;
+use crate::assembler::{Measurement, Rate, Statement};
 use crate::block::FAR;
 use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};
 
@@ -49,6 +50,8 @@ pub struct Plan {
     pub listeners: BTreeMap<Station, Vec<SocketAddr>>,
     /// The date at which a new map took each former listener from a station.
     pub dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
+    /// What the operator has said of routes' delays.
+    pub statements: BTreeMap<Station, Statement>,
     /// Every machine that may stand in for a holder.
     pub machines: Vec<SocketAddr>,
     /// What jobs keep.
@@ -70,7 +73,7 @@ struct State {
     /// When its listener last said [`Heard::Astray`].
     astray_at: Option<Instant>,
     /// When other machines' antennas last agreed with its date, unless they have disagreed since.
-    date_checked_at: Option<Instant>,
+    date_checked_at: Option<(Instant, Block)>,
 }
 
 impl State {
@@ -157,9 +160,12 @@ impl<W: World> Holder<W> {
         self.has_new_station.notify_one();
     }
 
-    /// Whose frames of each station its listener last kept, in this life or an earlier one.
-    pub fn senders(&self) -> BTreeMap<Station, SocketAddr> {
-        self.lock().shelves.iter().filter_map(|(&station, shelf)| Some((station, shelf.sender?.1))).collect()
+    /// Whose frames of a station its listener last kept, and with what delay, in this life or an earlier one.
+    pub(crate) fn route(&self, station: Station) -> (Option<SocketAddr>, Statement, Option<Measurement>) {
+        let state = self.lock();
+        let route = state.shelves.get(&station).and_then(|shelf| shelf.route);
+        let statement = state.plan.statements.get(&station).copied().unwrap_or_default();
+        (route.map(|it| it.1), statement, route.and_then(|it| it.2))
     }
 
     /// Takes what its listener has heard. It never blocks.
@@ -176,17 +182,20 @@ impl<W: World> Holder<W> {
             Heard::Over(over) => shelf.note_over(Some(over), date),
             Heard::Refused(block) => shelf.note_refused(block),
             Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
-            Heard::Sender(block, sender) => {
+            Heard::Route(block, sender, delay) => {
                 // It is noted again and again, since old entries are freed.
-                let is_noted =
-                    shelf.sender.is_some_and(|(at, noted)| noted == sender && at.abs_diff(block) < FAR);
+                let is_noted = shelf
+                    .route
+                    .is_some_and(|it| (it.1, it.2) == (sender, delay) && it.0.abs_diff(block) < FAR);
                 if !is_noted && state.space.has_room(self.world.capacity()) {
-                    state.shelf(station).sender = Some((block, sender));
-                    state
-                        .space
-                        .push(Label { station, block, entry: Entry::Sender(sender) }, Default::default());
+                    state.shelf(station).route = Some((block, sender, delay));
+                    state.space.push(
+                        Label { station, block, entry: Entry::Route(sender, delay) },
+                        Default::default(),
+                    );
                 }
             }
+            Heard::SetAside(frame) => self.set_aside(&mut state, frame),
             Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
             Heard::Astray => state.astray_at = Some(Instant::now()),
             Heard::NoTime => shelf.note_over(None, date),

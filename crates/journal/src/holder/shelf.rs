@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::WINDOW;
-use crate::assembler::Choice;
+use crate::assembler::{Choice, Measurement};
 use crate::block::{FAR, common};
 use crate::message::Origin;
 use crate::planted::{Bug, planted};
@@ -47,8 +47,12 @@ pub enum Entry {
     Version(Digest),
     /// An epoch chose the version with this checksum, or none, when it had released so far.
     Seal { epoch: u64, checksum: Option<u32>, released: Block },
-    /// The listener kept this sender's frames.
+    /// Earlier builds' [`Entry::Route`].
     Sender(SocketAddr),
+    /// The listener kept this sender's frames, which had this delay.
+    Route(SocketAddr, Option<Measurement>),
+    /// The entry's bytes are samples that the listener doubted, with the position that they claimed.
+    Aside { position: u64, checksum: u32 },
 }
 
 pub struct Version {
@@ -87,7 +91,9 @@ pub struct Shelf {
     /// See [`Origin::is_confirmed`].
     pub is_confirmed: bool,
     /// The last that was noted on the disk, and at which block.
-    pub sender: Option<(Block, SocketAddr)>,
+    pub route: Option<(Block, SocketAddr, Option<Measurement>)>,
+    /// Each [`Entry::Aside`] by its position, with its checksum.
+    pub aside: BTreeMap<u64, (u32, Place)>,
     /// How the listener last chose between two senders, and when.
     pub choice: Option<(Choice, Instant)>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
@@ -215,7 +221,9 @@ impl Shelf {
                     self.cached.pop_front();
                 }
             }
-            Entry::Sender(sender) => self.sender = Some((block, sender)),
+            Entry::Sender(sender) => self.route = Some((block, sender, None)),
+            Entry::Route(sender, delay) => self.route = Some((block, sender, delay)),
+            Entry::Aside { position, checksum } => _ = self.aside.insert(position, (checksum, place)),
             Entry::Seal { epoch, checksum, released } => {
                 self.note_release(epoch, released);
                 // A write that was torn may have left the record without its samples, and was never acknowledged.
@@ -240,6 +248,7 @@ impl Shelf {
         let is_in = |place: Place| place.segment == segment;
         self.versions.extract_if(..(newest + 1, 0), |_, version| version.place.is_some_and(is_in)).count();
         self.seals.extract_if(..(newest + 1, 0), |_, seal| seal.segment == segment).count();
+        self.aside.retain(|_, (_, place)| !is_in(*place));
     }
 
     pub fn in_memory(&self, key: (Block, u32)) -> Option<Bytes> {

@@ -148,7 +148,7 @@ impl State {
             let checksum = match &label.entry {
                 Entry::Version(digest) => Some(digest.checksum),
                 Entry::Seal { checksum, .. } => *checksum,
-                Entry::Sender(_) => None,
+                Entry::Sender(_) | Entry::Route(..) | Entry::Aside { .. } => None,
             };
             (label.station, label.block, checksum) == (station, block, Some(draft))
         };

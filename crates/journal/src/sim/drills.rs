@@ -117,6 +117,13 @@ impl Drill {
         backlog(&Node::apart(&self.sim), (address(machine), 0), &history, (0..Block::MAX, read)).await
     }
 
+    /// Checks that nothing was invented or has changed, and that the holders list just the gaps that were read.
+    async fn assert_flaws_are_listed_gaps(&self) {
+        self.job.check_gaps().unwrap();
+        self.job.replay().await.unwrap();
+        self.job.compare_listed_gaps().await.unwrap();
+    }
+
     /// Checks that these seconds were read whole, and can be read again.
     async fn assert_whole(&self, seconds: std::ops::Range<usize>) {
         self.job.catch_up().await.unwrap();
@@ -433,36 +440,35 @@ async fn holders_that_restart_still_wait_for_a_paused_listener_that_was_dropped(
     drill.assert_whole(0..62).await;
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "0..20")]
-async fn frames_of_a_listener_that_shows_no_life_are_kept() {
+async fn what_only_a_listener_that_shows_no_life_has_heard_is_a_listed_gap() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.cut(&[2], 20, false);
     drill.cut_from_the_log(2, 20);
     drill.at(20).await;
-    drill.assert_whole(0..20).await;
+    assert!(drill.job.lag() < Duration::from_secs(2) && drill.job.flaws(0, 5..18) > 0);
+    drill.at(30).await;
+    drill.assert_whole(22..30).await;
+    drill.assert_flaws_are_listed_gaps().await;
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last frames")]
-async fn the_block_that_is_being_heard_survives_all_listeners() {
+async fn the_block_that_is_being_heard_at_a_power_cut_is_a_listed_gap() {
     let drill = Drill::new(1, 3, &[0, 1, 2]);
     sleep_until(drill.dusk + milliseconds(5050)).await;
     drill.stop(&[0, 1, 2]);
     drill.at(8).await;
     drill.start(&[0, 1, 2]);
     drill.job.catch_up().await.unwrap();
-    assert_eq!(drill.job.flaws(0, 5..6), 47, "the last frames");
+    assert_eq!([0..5, 5..6].map(|seconds| drill.job.flaws(0, seconds)), [0, 50]);
+    drill.assert_flaws_are_listed_gaps().await;
 }
 
-/// A known issue: the old disk has all that the job's log knows to be released, but not all that was.
+/// The old disk has all that the job's log knows to be released, but not all that was.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "taken for good")]
-async fn an_old_disk_beside_two_new_ones_is_noticed() {
+async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
     let drill = Drill::new(1, 3, &[0, 1, 2]);
     let copy = async {
         drill.at(5).await;
@@ -472,9 +478,11 @@ async fn an_old_disk_beside_two_new_ones_is_noticed() {
     drill.stop(&[0, 1, 2]);
     drill.wipe(&[1, 2]);
     drill.sim.lock().machines[0].disk = old;
+    (0..3).for_each(|index| drill.sim.lock().note_lost_drafts(index, index as u64, true));
     drill.start(&[0, 1, 2]);
     drill.at(40).await;
-    assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 60, "it was taken for good");
+    assert_eq!([0..4, 5..15, 16..39].map(|seconds| drill.job.flaws(0, seconds)), [0, 500, 0]);
+    drill.assert_flaws_are_listed_gaps().await;
 }
 
 /// The only holder with an epoch's last blocks lists them, and comes back empty before they are copied.

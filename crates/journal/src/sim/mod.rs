@@ -80,13 +80,14 @@ async fn shine(sim: Sim, dusk: Instant) {
 
 fn draft(sim: &Sim, machine: usize, moment: Moment) {
     let mut news = Vec::new();
-    let Some(holder) = sim.lock().machines[machine].life.as_mut().map(|life| {
-        life.listener.is_date_right = life.holder.is_date_right();
-        life.listener.tick(moment, |station, heard| news.push((station, heard)));
-        life.holder.clone()
-    }) else {
+    let Some(holder) = sim.lock().machines[machine].life.as_ref().map(|life| life.holder.clone()) else {
         return;
     };
+    let is_date_right = holder.is_date_right();
+    if let Some(life) = &mut sim.lock().machines[machine].life {
+        life.listener.is_date_right = is_date_right;
+        life.listener.tick(moment, |station, heard| news.push((station, heard)));
+    }
     for (station, heard) in news {
         let mut draft = None;
         {
@@ -146,6 +147,7 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         machines,
         listeners,
         dropped,
+        statements: BTreeMap::new(),
         logs,
         cuts,
         straggling: 0.0,

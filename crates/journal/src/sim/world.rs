@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::drafts::{Decisions, Drafted};
 use super::{FIRST_BLOCK, RATE, STATIONS, milliseconds};
+use crate::assembler::Statement;
 use crate::block::blocks;
 use crate::holder::ENTRY_BYTES;
 use crate::message::Purpose;
@@ -95,6 +96,7 @@ pub struct State {
     pub machines: Vec<Machine>,
     pub listeners: BTreeMap<Station, Vec<usize>>,
     pub dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
+    pub statements: BTreeMap<Station, Statement>,
     pub logs: BTreeMap<Station, Vec<Epoch>>,
     /// Until when a pair cannot talk.
     pub cuts: BTreeMap<(usize, usize), Instant>,
@@ -190,6 +192,7 @@ impl State {
             rate: RATE,
             listeners,
             dropped: self.dropped.clone(),
+            statements: self.statements.clone(),
             machines: (0..self.machines.len()).map(address).collect(),
             kept: self
                 .claims
@@ -227,7 +230,7 @@ impl Sim {
         };
         drop(state);
         let holder = Arc::new(Holder::new(node, address(index), 1 << 24, plan, found));
-        listener.recall(&holder.senders());
+        listener.recall(&holder);
         let running = holder.clone();
         let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
         let machine = &mut self.lock().machines[index];

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -42,7 +43,7 @@ pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool)
     let partial = PartialFolder::create(directory)?;
     let extension = if as_vdif { "vdif" } else { "bin" };
     let paths = input.held.keys().map(|source| partial.new_file(&format!("{source}.{extension}")));
-    let paths = paths.collect::<Result<Vec<_>>>()?;
+    let mut paths = paths.collect::<Result<Vec<_>>>()?;
     if as_vdif {
         input.write_vdif(client, job, &paths).await?;
     } else {
@@ -51,11 +52,24 @@ pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool)
             input.read(source, |bytes| Ok(file.write_all(bytes)?)).await?;
         }
     }
+    let mut doubted = BTreeMap::new();
+    let write = |source: &str, offset: u64, bytes: &[u8]| {
+        let path = partial.new_file(&format!("{source}.doubted"))?;
+        File::options().create(true).truncate(false).write(true).open(&path)?.write_all_at(bytes, offset)?;
+        let (_, first) = doubted.entry(source.to_owned()).or_insert((path, offset));
+        *first = offset.min(*first);
+        Ok(())
+    };
+    input.journal.array().read_doubted(folder, write).await?;
+    paths.extend(doubted.values().map(|(path, _)| path.clone()));
     partial.finish_new(&paths)?;
     let line = |(source, held): (&String, &Range<u64>)| {
         format!("{source}: {} from byte {}", ByteSize(held.end - held.start), held.start)
     };
-    print(Vec::from_iter(input.held.iter().map(line)).join("\n"))
+    let doubts = doubted.iter().map(|(source, (_, first))| {
+        format!("{source}.doubted: samples whose time is in doubt, from byte {first}")
+    });
+    print(Vec::from_iter(input.held.iter().map(line).chain(doubts)).join("\n"))
 }
 
 impl Input<'_> {

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -41,9 +41,71 @@ fn json(scene: &Scene, words: &str) -> Value {
     serde_json::from_slice(&scene.expect(0, words).out).unwrap()
 }
 
+/// Prints a job's events if its test fails, since they alone tell the cause of a gap.
+struct Witness<'a>(&'a Scene, &'a str);
+
+impl Drop for Witness<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            _ = self.0.command(&format!("events {} --json", self.1)).status();
+        }
+    }
+}
+
+fn await_the_start(scene: &Scene) {
+    let start = eventually("the binding", || scene.status("observation")["antennas_start"].as_u64());
+    eventually("the start", || (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() > start).then_some(()));
+}
+
+/// Every antenna must have a gap.
+fn assert_right_but_for_the_logged_gaps(scene: &Scene) {
+    let mut network = json(scene, &format!("observe {SKY} --print --name same"));
+    for source in (0..6).map(|number| format!("antenna_{number}")) {
+        let lost = scene.status("observation")["live_sources"][&source]["gap_bytes"].as_u64().unwrap();
+        let gaps = eventually("the events", || {
+            let ranges =
+                |event: Value| serde_json::from_value(event["ranges"][&source].clone()).unwrap_or(vec![]);
+            let gaps: Vec<[u64; 2]> =
+                scene.events("observation", "gap").into_iter().flat_map(ranges).collect();
+            (gaps.iter().map(|[from, to]| to - from).sum::<u64>() >= lost.max(1)).then_some(gaps)
+        });
+        network["processes"][source]["gaps"] = json!(gaps);
+    }
+    fs::write(scene.path("same.json"), network.to_string()).unwrap();
+    scene.expect(0, "reference same.json right");
+    scene.assert_right("observation");
+}
+
+/// The senders are threads of `observe`, so they stand still with it while its workers go on.
+#[test]
+fn senders_that_stall_make_a_gap_only_beyond_the_lateness_and_its_events_outlast_the_rehearsal() {
+    for (stalls, has_gap) in [(&[50, 200, 900, 100][..], false), (&[9000], true)] {
+        let scene = crate::scene("");
+        let _witness = Witness(&scene, "observation");
+        let run = scene.start(&format!("observe {SKY} --live --workers 3 --threads 1"));
+        scene.await_saved("observation", "manifest", 0);
+        await_the_start(&scene);
+        for &stall in stalls {
+            for (sent, milliseconds) in [(Signal::STOP, stall), (Signal::CONT, 500)] {
+                signal(run.id(), sent);
+                std::thread::sleep(Duration::from_millis(milliseconds));
+            }
+        }
+        run.expect(0);
+        assert!(!scene.path("kahn-disks").exists());
+        if has_gap {
+            assert_right_but_for_the_logged_gaps(&scene);
+        } else {
+            scene.expect(0, &format!("observe {SKY} --reference right"));
+            scene.assert_right("observation");
+        }
+    }
+}
+
 #[test]
 fn a_live_night_saves_the_generators_bytes_through_a_killed_worker() {
     let scene = crate::scene("");
+    let _witnesses = ["observation", "again"].map(|job| Witness(&scene, job));
     scene.expect(0, &format!("observe {SKY} --reference right"));
     scene.expect(2, &format!("observe {SKY} --live --workers 2")).complains_of(&["at least 3"]);
     let run = scene.start(&format!("observe {SKY} --live --workers 4 --threads 1"));
@@ -73,26 +135,11 @@ fn a_sender_that_comes_late_gives_the_generators_bytes_with_the_reported_gaps() 
     scene.expect(2, &format!("observe {SKY} --live --submit")).complains_of(&["no map", "kahn map"]);
     scene.expect(0, "map --antennas 6 --senders 127.0.0.1 --sample-rate 500000 --lateness 2");
     scene.expect(0, &format!("observe {SKY} --live --submit"));
-    let start = scene.status("observation")["antennas_start"].as_u64().unwrap();
-    eventually("the start", || (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() > start).then_some(()));
+    await_the_start(&scene);
     scene.expect(0, &format!("observe {SKY} --live --send localhost"));
     scene.expect(0, "wait observation");
 
-    let mut network = json(&scene, &format!("observe {SKY} --print --name same"));
-    for source in (0..6).map(|number| format!("antenna_{number}")) {
-        let lost = scene.status("observation")["live_sources"][&source]["gap_bytes"].as_u64().unwrap();
-        let gaps = eventually("the events", || {
-            let ranges =
-                |event: Value| serde_json::from_value(event["ranges"][&source].clone()).unwrap_or(vec![]);
-            let gaps: Vec<[u64; 2]> =
-                scene.events("observation", "gap").into_iter().flat_map(ranges).collect();
-            (gaps.iter().map(|[from, to]| to - from).sum::<u64>() >= lost.max(1)).then_some(gaps)
-        });
-        network["processes"][source]["gaps"] = json!(gaps);
-    }
-    fs::write(scene.path("same.json"), network.to_string()).unwrap();
-    scene.expect(0, "reference same.json right");
-    scene.assert_right("observation");
+    assert_right_but_for_the_logged_gaps(&scene);
 }
 
 #[test]

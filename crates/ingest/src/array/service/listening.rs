@@ -167,7 +167,7 @@ impl Listening {
         };
         listener.assembler.set_lateness(map.lateness, memory);
         listener.listen_to(&stations, tell);
-        listener.recall(&self.holder.senders());
+        listener.recall(&self.holder);
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
@@ -176,7 +176,6 @@ impl Listening {
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
     fn drain(&mut self) -> Option<Duration> {
-        // Only what had come by this moment is surely read, however long the thread is held up meanwhile.
         let (news, moment, mut is_behind) = (&self.holder.world().news, moment(), false);
         let most = self.tuning.as_ref().map_or(u64::MAX, |it| Rate(it.map.sample_rate).bytes(MOST_UNDRAFTED));
         for socket in self.sockets.values_mut() {
@@ -185,9 +184,7 @@ impl Listening {
             }
             let mut taken = 0;
             loop {
-                let mut received = None;
-                let take = |packet: &[u8], sender| {
-                    let moment = *received.get_or_insert_with(self::moment);
+                let take = |packet: &[u8], sender, moment: Moment| {
                     self.heard_at = moment.now;
                     let Some(Err((station, why))) =
                         self.tuning.as_mut().map(|it| it.take(packet, sender, moment, &mut taken))
@@ -196,7 +193,12 @@ impl Listening {
                     };
                     let is_alarm = matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. }))
                         || why.is::<TooFast>();
-                    news.drop_packet(station, format!("dropped a packet from {sender}: {why:#}"), is_alarm);
+                    let advice = why.downcast_ref().and_then(advice).unwrap_or_default();
+                    news.drop_packet(
+                        station,
+                        format!("dropped a packet from {sender}: {why:#}{advice}"),
+                        is_alarm,
+                    );
                 };
                 let has_more = socket.receive(take).unwrap_or(false);
                 if !has_more || taken > most || self::moment().now > moment.now + LONGEST_DRAIN {
@@ -207,13 +209,14 @@ impl Listening {
         }
         IS_MISSING_FRAMES.store(self.missed_at.is_some_and(|at| moment.now < at + MISSING_FOR), Relaxed);
         let tuning = self.tuning.as_mut()?;
+        let moment = self.sockets.values().map(Socket::read_to).min_by_key(|it| it.now)?;
         let hear = |station, heard| {
             if matches!(&heard, Heard::Draft(_, content) if !content.digest.gaps.is_empty()) {
                 self.missed_at = Some(moment.now);
             }
             self.holder.hear(station, heard);
         };
-        (tuning.listener.is_behind, tuning.listener.is_date_right) = (is_behind, self.holder.is_date_right());
+        tuning.listener.is_date_right = self.holder.is_date_right();
         for why in tuning.listener.tick(moment, hear) {
             let station = if let Dropped::Mistimed(station) = why { Some(station) } else { None };
             news.drop_packet(station, format!("dropped a packet: {why}"), false);
@@ -227,6 +230,14 @@ impl Listening {
         }
         Some(if is_behind { Duration::ZERO } else { tuning.nap })
     }
+}
+
+fn advice(why: &Dropped) -> Option<String> {
+    let Dropped::Doubted { station, .. } = why else { return None };
+    Some(format!(
+        ". If its clock is right, `kahn map --remeasure {station}` accepts a delay within the map's lateness. \
+         `kahn export --input` gives the doubted samples"
+    ))
 }
 
 impl Tuning {

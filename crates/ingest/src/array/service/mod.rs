@@ -124,13 +124,15 @@ fn open(settings: &DiskSettings, cluster: &str) -> Result<(Disk, Vec<(kahn_journ
 /// Keeps the holder's plan and the listener's map up to date.
 async fn follow(array: Array, holder: Arc<Holder<Machine>>, maps: watch::Sender<Option<Arc<AntennaMap>>>) {
     let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
+    let mut statements = Default::default();
     loop {
         let (index, plan, map) = {
             let view = log.view();
             (view.index, view.state.plan(), view.state.map.clone())
         };
+        let is_restated = std::mem::replace(&mut statements, plan.statements.clone()) != plan.statements;
         holder.follow(plan);
-        maps.send_if_modified(|known| std::mem::replace(known, map.clone()) != map);
+        maps.send_if_modified(|known| std::mem::replace(known, map.clone()) != map || is_restated);
         while log.view().index == index {
             if let Err(error) = log.await_news(WATCH_FOR, POLL_EVERY).await {
                 complaints.make(format_args!("cannot read the map of antennas: {error:#}"));

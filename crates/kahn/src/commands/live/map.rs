@@ -14,6 +14,7 @@ use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
 use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
 use kahn_recordings::vdif::station_name;
 use kahn_runtime::{WorkerView, memory_for_antennas};
+use kahn_vdif::parse_station;
 use tokio::time::timeout;
 
 use super::{blame, parse_seconds};
@@ -56,11 +57,23 @@ pub struct Map {
     /// Print the map, but leave the cluster's as it is
     #[arg(long, requires = "what")]
     dry_run: bool,
+    /// Accept the delay with which these stations' packets come now, with commas between
+    #[arg(long, value_name = "STATIONS", value_delimiter = ',', value_parser = parse_station, conflicts_with = "what")]
+    remeasure: Vec<u16>,
+    /// State how much later a station's packets come than most antennas', such as 3=0.15,Ef=0 [default: it is measured]
+    #[arg(long, value_name = "STATION=S", value_delimiter = ',', value_parser = parse_delay, conflicts_with = "what")]
+    route_delay: Vec<(u16, Duration)>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
     #[command(flatten)]
     tuning: Tuning,
+}
+
+fn parse_delay(text: &str) -> Result<(u16, Duration)> {
+    let (station, delay) =
+        text.split_once('=').ok_or(anyhow!("give a station and its seconds, such as 3=0.15"))?;
+    Ok((parse_station(station.trim())?, parse_seconds(delay.trim())?))
 }
 
 impl Map {
@@ -81,6 +94,12 @@ impl Map {
                 .cloned()
                 .ok_or_else(|| anyhow!("the cluster has no map; give --array to make one"))?
         };
+        let stated = self.route_delay.iter().map(|&(station, delay)| (station, Some(delay)));
+        let delays = BTreeMap::from_iter(self.remeasure.iter().map(|&station| (station, None)).chain(stated));
+        if !delays.is_empty() {
+            journal.array().state_delays(&delays).await.map_err(blame)?;
+            note(format!("the listeners take the new delay of {}", counted(delays.len() as u64, "antenna")));
+        }
         if self.json { print_json(&map) } else { print(describe(&map)) }
     }
 

@@ -1,0 +1,277 @@
+//! Which of one station's frames have the right time.
+//!
+//! An arrival shows only the clock's error less the route's delay. But a clock that steps breaks the sequence of
+//! timestamps, and a route that changes does not. So frames are kept while they follow each other, and after a break
+//! only once they come when they are due.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::Arrival;
+use super::pace::Pace;
+use super::senders::MOST_SENDERS;
+
+/// Samples are noise, so this many bytes tell a repeat from another frame for the same time.
+const TELLING_BYTES: usize = 64;
+
+/// How far a station's frames are behind the antennas' time when they come, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    pub least: i64,
+    pub latest: i64,
+}
+
+impl Delay {
+    pub fn steady(bytes: i64) -> Self {
+        Self { least: bytes, latest: bytes }
+    }
+}
+
+/// What all routes are judged by. Numbers are bytes, or [leads](Arrival::lead).
+pub struct Terms {
+    /// The lead of a frame with no delay.
+    pub time: i64,
+    /// The leads at which a station may first be heard.
+    pub first: RangeInclusive<i64>,
+    /// A delay is measured over this many samples, since the first frames may have been held up.
+    pub measured_over: u64,
+    /// Delays differ by this much for no reason.
+    pub jitter: i64,
+    /// A frame that is further behind its station's last is neither late nor a repeat.
+    pub reach: u64,
+    /// How long a frame waits for its run to be kept.
+    pub patience: Duration,
+    /// What a station's waiting frames may cost.
+    pub memory: u64,
+}
+
+/// The frames that have been judged.
+#[derive(Default)]
+pub struct Judged {
+    pub kept: Vec<Arrival>,
+    pub doubted: Vec<Arrival>,
+}
+
+/// One sender's frames since a break.
+struct Run {
+    pace: Pace,
+    /// By position.
+    waiting: BTreeMap<u64, Arrival>,
+    cost: u64,
+    /// Whether it has gone back over frames that were kept.
+    has_stepped: bool,
+    /// Whether some of it has waited in vain.
+    has_lasted: bool,
+    /// Whether no later frame has been kept.
+    is_latest: bool,
+}
+
+impl Run {
+    fn new(arrival: &Arrival) -> Self {
+        let (pace, waiting) = (Pace::new(arrival), BTreeMap::new());
+        Self { pace, waiting, cost: 0, has_stepped: false, has_lasted: false, is_latest: true }
+    }
+
+    fn start(&self) -> u64 {
+        self.waiting.first_key_value().map_or(self.pace.last.0, |(&position, _)| position)
+    }
+
+    /// Whether delays and losses on the way explain it.
+    fn is_sound(&self) -> bool {
+        !self.has_stepped && !self.has_lasted
+    }
+
+    /// Whether it has the same samples for a frame's time, if it has any.
+    fn agrees_with(&self, Arrival { frame, .. }: &Arrival) -> Option<bool> {
+        Some(self.waiting.get(&frame.position)?.frame.samples == frame.samples)
+    }
+
+    fn is_ended_by(&self, arrival: &Arrival, terms: &Terms) -> bool {
+        let (end, at) = self.pace.last;
+        arrival.frame.position != end && at + terms.patience < arrival.at
+            || self.agrees_with(arrival) == Some(false)
+    }
+
+    fn add(&mut self, arrival: Arrival) {
+        self.pace.hear(&arrival);
+        (self.is_latest, self.cost) = (true, self.cost + arrival.frame.cost());
+        self.cost -= self.waiting.insert(arrival.frame.position, arrival).map_or(0, |it| it.frame.cost());
+    }
+
+    /// Doubts its first frames, for as long as they are too many or too old.
+    fn shed(&mut self, room: u64, since: Duration, judged: &mut Judged) {
+        while let Some(first) =
+            self.waiting.first_entry().filter(|it| self.cost > room || it.get().at < since)
+        {
+            (self.has_lasted, self.cost) = (true, self.cost - first.get().frame.cost());
+            judged.doubted.push(first.remove());
+        }
+    }
+
+    fn doubt(self, judged: &mut Judged) {
+        judged.doubted.extend(self.waiting.into_values());
+    }
+
+    /// The frames that a right one at this position vouches for. A break may be where a wrong clock was set right.
+    fn vouched_by(
+        mut self,
+        mut position: u64,
+        terms: &Terms,
+        judged: &mut Judged,
+    ) -> impl Iterator<Item = Arrival> + use<> {
+        for (&start, it) in self.waiting.range(..position).rev() {
+            if !self.is_sound() && it.frame.end() + (terms.jitter as u64) < position {
+                break;
+            }
+            position = start;
+        }
+        let vouched = self.waiting.split_off(&position);
+        self.doubt(judged);
+        vouched.into_values()
+    }
+}
+
+fn checksum(Arrival { frame, .. }: &Arrival) -> u32 {
+    crc32fast::hash(&frame.samples[..frame.samples.len().min(TELLING_BYTES)])
+}
+
+#[derive(Default)]
+pub struct Route {
+    /// Unknown until it is stated, recalled or measured.
+    pub delay: Option<Delay>,
+    /// How many more samples its measurement takes.
+    unmeasured: u64,
+    /// That of the frames that are kept, and who sent the last.
+    kept: Option<(Pace, SocketAddr)>,
+    /// Their positions and checksums, in order.
+    notes: VecDeque<(u64, u32)>,
+    runs: BTreeMap<SocketAddr, Run>,
+}
+
+impl Route {
+    pub fn new(delay: Option<Delay>) -> Self {
+        Self { delay, ..Self::default() }
+    }
+
+    pub fn sender(&self) -> Option<SocketAddr> {
+        self.kept.as_ref().map(|(_, sender)| *sender)
+    }
+
+    /// By how much a lead is later than any delay that the route has had, or earlier if that is negative.
+    /// It is 0 within the jitter.
+    fn offset(&self, lead: i64, terms: &Terms) -> i64 {
+        let (mut slowest, mut quickest) = match self.delay.filter(|_| self.unmeasured == 0) {
+            Some(Delay { least, latest }) => (terms.time - latest, terms.time - least),
+            None => terms.first.clone().into_inner(),
+        };
+        if let Some((pace, _)) = &self.kept {
+            (slowest, quickest) = (slowest.min(pace.latest), quickest.max(pace.quickest));
+        }
+        let offset = lead.clamp(slowest, quickest) - lead;
+        if offset.abs() <= terms.jitter { 0 } else { offset }
+    }
+
+    /// Gives the frame back too, if it has to wait.
+    pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) -> Option<Arrival> {
+        let (position, end) = (arrival.frame.position, self.kept.as_ref().map(|(pace, _)| pace.last.0));
+        let is_behind = Some(position) < end;
+        let note = is_behind.then(|| self.notes.binary_search_by_key(&position, |it| it.0).ok()).flatten();
+        if note.is_some_and(|at| self.notes[at].1 == checksum(&arrival)) {
+            judged.kept.push(arrival);
+            return None;
+        }
+        let mut run = self.runs.remove(&arrival.sender);
+        run.take_if(|it| it.is_ended_by(&arrival, terms)).into_iter().for_each(|it| it.doubt(judged));
+        let latest = run.as_ref().filter(|it| it.is_latest);
+        // One frame of a clock that is ahead may be held up by just as much.
+        let own = latest.filter(|it| position >= it.start());
+        let is_timely =
+            self.offset(own.map_or(arrival.lead, |it| it.pace.quickest.max(arrival.lead)), terms) == 0;
+        // A hole that is shorter than the jitter is no break.
+        let follows = end
+            .is_some_and(|end| position <= end + terms.jitter as u64 && end <= position + terms.reach)
+            && note.is_none()
+            && !latest.is_some_and(|it| it.has_stepped);
+        let is_early = run.as_ref().is_some_and(|it| self.offset(it.pace.quickest, terms) < 0);
+        // Its break has been filled by frames that it overtook. An early one must go on, or its clock was just set right.
+        let has_overtaken = run.as_ref().filter(|it| it.is_sound() && !is_behind).is_some_and(|it| {
+            Some(it.start()) == end && (!is_timely || it.pace.last.0 == position)
+                || follows && !is_early && it.start() == arrival.frame.end()
+        });
+        if is_timely || follows || has_overtaken {
+            let ended = run.take_if(|_| has_overtaken || is_timely && !is_behind && !is_early);
+            self.runs.extend(run.map(|it| (arrival.sender, it)));
+            let twins = self.runs.extract_if(.., |_, it| it.agrees_with(&arrival) == Some(true));
+            let runs = ended.into_iter().chain(twins.map(|(_, run)| run));
+            let mut earlier = Vec::from_iter(runs.flat_map(|it| it.vouched_by(position, terms, judged)));
+            let later = Vec::from_iter(earlier.extract_if(.., |it| it.frame.position > position));
+            earlier.into_iter().chain([arrival]).chain(later).for_each(|it| self.keep(it, terms, judged));
+            return None;
+        }
+        if note.is_some() && self.sender() != Some(arrival.sender) {
+            // Which of two senders is the antenna is not for their clocks to decide.
+            judged.kept.push(arrival.clone());
+        }
+        run.take_if(|it| is_early && position < it.start()).into_iter().for_each(|it| it.doubt(judged));
+        let mut run = run.unwrap_or_else(|| Run::new(&arrival));
+        run.has_stepped |= is_behind;
+        run.add(arrival.clone());
+        if self.runs.len() == MOST_SENDERS {
+            self.runs.pop_last().into_iter().for_each(|(_, it)| it.doubt(judged));
+        }
+        run.shed(
+            terms.memory.saturating_sub(self.runs.values().map(|it| it.cost).sum()),
+            Duration::ZERO,
+            judged,
+        );
+        self.runs.insert(arrival.sender, run);
+        Some(arrival)
+    }
+
+    fn keep(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
+        let (position, note) = (arrival.frame.position, (arrival.frame.position, checksum(&arrival)));
+        let unmeasured = self.delay.map_or(terms.measured_over, |_| self.unmeasured);
+        self.unmeasured = unmeasured.saturating_sub(arrival.frame.samples.len() as u64);
+        self.delay.get_or_insert(Delay::steady(terms.time - arrival.lead));
+        if self.notes.back().is_none_or(|last| last.0 < position) {
+            let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
+            pace.hear(&arrival);
+            *sender = arrival.sender;
+            self.runs.entry(arrival.sender).and_modify(|it| it.is_latest = false);
+            self.notes.push_back(note);
+            while self.notes.pop_front_if(|first| first.0 + terms.reach < position).is_some() {}
+        } else if let Err(at) = self.notes.binary_search_by_key(&position, |it| it.0) {
+            self.notes.insert(at, note);
+        }
+        judged.kept.push(arrival);
+    }
+
+    /// Follows a change of route, if it has been heard `since` then, and doubts the frames that have waited too long.
+    pub fn review(&mut self, since: Duration, now: Duration, terms: &Terms, judged: &mut Judged) {
+        if let (Some(delay), Some((pace, _))) = (&mut self.delay, &self.kept) {
+            let latest = terms.time - pace.quickest;
+            // The time is made of the delays, and would wander if they followed every tremor.
+            if pace.last.1 >= since && (latest - delay.latest).abs() > terms.jitter / 4 {
+                *delay = Delay { least: delay.least.min(latest), latest };
+            }
+        }
+        self.runs.values_mut().for_each(|it| it.shed(u64::MAX, now.saturating_sub(terms.patience), judged));
+        self.runs.retain(|_, it| it.is_latest || !it.waiting.is_empty());
+    }
+
+    pub fn has_run_of(&self, sender: SocketAddr) -> bool {
+        self.runs.contains_key(&sender)
+    }
+
+    /// The runs that no passing delay explains, each with its [offset](Route::offset).
+    pub fn doubts(&self, terms: &Terms) -> impl Iterator<Item = (SocketAddr, &Pace, i64)> {
+        self.runs.iter().filter_map(move |(&sender, run)| {
+            let offset = self.offset(run.pace.quickest, terms);
+            (offset < 0 || !run.is_sound()).then_some((sender, &run.pace, offset))
+        })
+    }
+}

@@ -1,0 +1,309 @@
+//! One antenna's clock and route, beside others that are right.
+
+use super::*;
+
+impl Night {
+    /// States the first antenna's delay, or has it measured again.
+    fn state(&mut self, id: u64, delay: Option<i64>) {
+        self.assembler.follow(0, Statement { id, delay: delay.map(span) }, None);
+    }
+}
+
+#[test]
+fn a_long_lateness_admits_a_slower_route_but_no_step_back() {
+    let mut night = Night::new(4, 0, true);
+    night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+    for now in 0..10 * SECOND {
+        night.send(0, if now < 300 { 0 } else { -SECOND }, 1);
+        if !(300..400).contains(&now) {
+            night.send(1, if now < 300 { 0 } else { -SECOND }, 1);
+        }
+        (2..4).for_each(|station| night.send(station, 0, 1));
+        night.step();
+    }
+    let (gaps, wrong) = night.flaws(0);
+    assert_eq!((gaps.first(), wrong, night.flaws(1).0), (Some(&300), vec![], vec![]));
+}
+
+#[test]
+fn a_clock_that_is_set_right_is_heard_again() {
+    for (stations, date_error, error) in
+        [(2, 0, -50), (4, 0, -80), (4, 99 * HOUR, -50), (4, 0, 50), (3, 99 * HOUR, 50)]
+    {
+        let mut night = Night::new(stations, date_error, true);
+        night.assembler.set_lateness(span(SECOND), 1 << 20);
+        night.state(1, Some(0));
+        night.run(30 * SECOND, |station, now| Some(if station == 0 && now < 1500 { error } else { 0 }));
+        night.assert_lacks(0, 0..1500);
+        night.assert_lacks(1, 0..0);
+    }
+}
+
+/// Each route delays by so many frames, and carries those that are sent within a range.
+fn send_by_routes(night: &mut Night, station: Station, routes: &[(i64, Range<i64>)]) {
+    let now = night.now;
+    for sent in routes.iter().filter(|(delay, sent)| sent.contains(&(now - delay))).map(|it| now - it.0) {
+        let (position, samples) = ((DUSK + sent) as u64 * FRAME, samples(sent, 1).to_vec().into());
+        _ = night.assembler.hear(Frame { station, position, samples }, ([10, 0, 0, 1], 1).into(), span(now));
+    }
+}
+
+#[test]
+fn a_change_of_route_within_the_lateness_costs_nothing() {
+    for (stations, others_delay, date_error) in
+        [(1, 0, 0), (2, 0, 0), (4, 0, 0), (4, 0, 99 * HOUR), (4, 50, 0)]
+    {
+        for routes in [
+            [(50, 0..2000), (0, 2000..9999)],
+            [(80, 0..2000), (0, 1500..9999)],
+            [(0, 0..2000), (50, 2000..9999)],
+            [(0, 0..2000), (50, 1500..9999)],
+        ] {
+            let mut night = Night::new(stations, date_error, true);
+            night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+            for _ in 0..30 * SECOND {
+                send_by_routes(&mut night, 0, &routes);
+                (1..stations).for_each(|it| send_by_routes(&mut night, it, &[(others_delay, 0..9999)]));
+                night.step();
+            }
+            assert_eq!(night.flaws(0), (vec![], vec![]), "{stations}, {others_delay}, {routes:?}");
+            assert!(night.journal[&0].len() as u64 >= 2900 * FRAME);
+        }
+    }
+}
+
+#[test]
+fn antennas_on_a_slow_route_do_not_shut_a_timely_one_out() {
+    for (stations, silence) in [(2, 400..500), (2, 0..400), (4, 400..500), (4, 0..400)] {
+        let mut night = Night::new(stations, 0, true);
+        night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+        for _ in 0..20 * SECOND {
+            send_by_routes(&mut night, 0, &[(0, 0..silence.start), (0, silence.end..9999)]);
+            (1..stations).for_each(|it| send_by_routes(&mut night, it, &[(120, 0..9999)]));
+            night.step();
+        }
+        night.assert_lacks(0, silence);
+        assert_eq!(night.flaws(1), (vec![], vec![]));
+        assert!(night.journal[&1].len() as u64 >= 1880 * FRAME);
+    }
+}
+
+#[test]
+fn a_wrong_clock_is_not_taken_for_a_quicker_route() {
+    // The date only happens to agree with the one that leaps.
+    for (delay, first_heard, date_error) in [(0, 500, 0), (120, 0, 0), (0, 0, SECOND)] {
+        let mut night = Night::new(3, date_error, true);
+        night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+        for now in 0..20 * SECOND {
+            if now >= first_heard + delay {
+                night.send(0, if now < 500 { 0 } else { SECOND } - delay, 1);
+            }
+            (1..3).for_each(|it| send_by_routes(&mut night, it, &[(delay, 0..9999)]));
+            night.step();
+        }
+        let gaps = night.flaws(0).0;
+        assert!((500..1500).all(|it| gaps.contains(&it)), "{delay}, {first_heard}, {date_error}");
+    }
+}
+
+/// One antenna's clock is off by so many frames for 4 s.
+fn assert_jump_is_a_gap(stations: Station, date_error: i64, error: i64) {
+    let (mut night, fault) = (Night::new(stations, date_error, true), 1500..1900);
+    let error_of = |station, now| Some(if station == 0 && fault.contains(&now) { error } else { 0 });
+    night.run(30 * SECOND, error_of);
+    let (gaps, wrong) = night.flaws(0);
+    assert!(wrong.is_empty(), "{stations}, {error}: {} frames are saved at a wrong time", wrong.len());
+    assert_eq!(gaps, Vec::from_iter(fault), "{stations}, {error}");
+    night.assert_lacks(1, 0..0);
+}
+
+#[test]
+fn a_jump_by_a_fraction_of_a_second_is_a_gap() {
+    for (stations, date_error) in [(2, 0), (4, 0), (4, 99 * HOUR)] {
+        for error in [-15, -50, -85, 30, 50, 85] {
+            assert_jump_is_a_gap(stations, date_error, error);
+        }
+    }
+}
+
+#[test]
+fn a_jump_forward_by_under_a_quarter_of_a_second_is_a_gap() {
+    assert_jump_is_a_gap(4, 0, 20);
+}
+
+#[test]
+fn a_jump_back_by_under_a_tenth_of_a_second_is_a_gap() {
+    assert_jump_is_a_gap(4, 0, -5);
+}
+
+#[test]
+fn a_clock_that_is_set_right_on_a_slow_route_is_heard_again() {
+    // One that was never heard right needs its delay stated.
+    for (fault, stated) in [(500..1500, None), (0..1500, Some(15))] {
+        let mut night = Night::new(4, 0, true);
+        night.state(1, stated);
+        night.run(30 * SECOND, |station, now| {
+            Some(if station == 0 { 20 * i64::from(fault.contains(&now)) - 15 } else { 0 })
+        });
+        let (gaps, _) = night.flaws(0);
+        assert!(gaps.iter().all(|&it| it < 1485), "{fault:?}: {:?}", gaps.last());
+        assert!(night.journal[&0].len() as u64 >= 2980 * FRAME);
+    }
+}
+
+#[test]
+fn a_step_back_beyond_the_lateness_is_never_believed() {
+    let mut night = Night::new(4, 0, true);
+    night.run(40 * SECOND, |station, now| {
+        Some(if station == 0 && (500..3500).contains(&now) { -50 } else { 0 })
+    });
+    night.assert_lacks(0, 500..3500);
+}
+
+/// Four antennas, of which the first has a route with this delay, and a clock with this error at each frame.
+fn night_with_route(delay: i64, is_stated: bool, error: impl Fn(i64) -> i64) -> Night {
+    let mut night = Night::new(4, 0, true);
+    night.state(1, is_stated.then_some(delay));
+    for now in 0..40 * SECOND {
+        if let sent @ 0.. = now - delay {
+            let (position, samples) = ((DUSK + sent + error(sent)) as u64 * FRAME, samples(sent, 1).to_vec());
+            let frame = Frame { station: 0, position, samples: samples.into() };
+            _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now));
+        }
+        (1..4).for_each(|station| night.send(station, 0, 1));
+        night.step();
+    }
+    night
+}
+
+/// The nights come in pairs that give the same timestamps at the same moments.
+#[test]
+fn a_stated_delay_tells_a_wrong_clock_from_one_that_is_set_right() {
+    for (delay, before, after) in [(0, 0, -15), (15, 15, 0), (28, 0, 28), (0, -28, 0)] {
+        let (gaps, wrong) =
+            night_with_route(delay, true, |sent| if sent < 1500 { before } else { after }).flaws(0);
+        assert_eq!(wrong, [], "{delay}, {before}, {after}");
+        assert!(gaps.iter().all(|&it| (it < 1500) == (after == 0)), "{delay}, {before}, {after}");
+    }
+}
+
+#[test]
+fn a_step_back_within_the_lateness_is_never_believed() {
+    let night = night_with_route(0, false, |sent| if sent < 1500 { 0 } else { -15 });
+    assert!(night.flaws(0).1.is_empty(), "saved at a wrong time");
+}
+
+#[test]
+fn a_jump_by_just_the_routes_delay_is_never_believed() {
+    let night = night_with_route(28, false, |sent| if sent < 1500 { 0 } else { 28 });
+    assert!(night.flaws(0).1.is_empty(), "saved at a wrong time");
+}
+
+#[test]
+fn a_clock_that_is_set_back_on_a_slow_route_loses_nothing() {
+    let night = night_with_route(15, true, |sent| if sent < 1485 { 15 } else { 0 });
+    assert!(night.flaws(0).0.iter().all(|&it| it < 1485), "right frames are lost");
+}
+
+#[test]
+fn a_clock_that_was_wrong_when_it_was_measured_is_doubted_until_it_is_measured_again() {
+    for (stations, date_error, error) in [(2, 0, -50), (4, 0, -80), (4, 0, 50), (2, 99 * HOUR, 50)] {
+        let mut night = Night::new(stations, date_error, true);
+        night.assembler.set_lateness(span(SECOND), 1 << 20);
+        night.run(20 * SECOND, |station, now| Some(if station == 0 && now < 1500 { error } else { 0 }));
+        let Some(Dropped::Doubted { station: 0, late_ms }) = night.dropped.last() else { panic!("{error}") };
+        assert_eq!(*late_ms, 10 * error);
+        night.state(1, None);
+        night.run(10 * SECOND, |_, _| Some(0));
+        let (gaps, wrong) = night.flaws(0);
+        assert!(
+            gaps.contains(&1700) && gaps.iter().chain(&wrong).all(|&it| it < 2000),
+            "{stations}, {error}"
+        );
+        assert_eq!(night.journal[&0].len() as u64, night.now as u64 * FRAME);
+    }
+}
+
+#[test]
+fn a_lone_antenna_that_steps_away_from_the_date_is_a_gap() {
+    for error in [-20, -5, 5, 20] {
+        let mut night = Night::new(1, 0, true);
+        night.run(30 * SECOND, |_, now| Some(if (500..2500).contains(&now) { error } else { 0 }));
+        night.assert_lacks(0, 500..2500);
+    }
+}
+
+/// Two senders of three antennas each. They stall for up to 0.8 s, and catch up within the lateness.
+#[test]
+fn senders_that_stall_and_restart_lose_only_what_never_came() {
+    for seed in 0..60 {
+        let (mut night, mut random) = (Night::new(6, 0, true), fastrand::Rng::with_seed(seed));
+        night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+        let (mut arrivals, chance) = (BTreeMap::<i64, Vec<_>>::new(), [0.0, 0.03, 0.2][seed as usize % 3]);
+        for stations in [0..3, 3..6] {
+            let (mut half_frames, off_from) = (0, random.i64(500..2000));
+            for sent in (0..3500).filter(|it| !(off_from..off_from + 400).contains(it)) {
+                let stall = if sent % 200 == off_from % 200 { random.i64(0..80) } else { 0 };
+                half_frames = (half_frames + 1).max(2 * (sent + stall));
+                for station in stations.clone() {
+                    let [is_lost, is_overtaken, is_repeated] = [(); 3].map(|()| random.f64() < chance);
+                    for (delay, comes) in [(0, !is_overtaken), (5, is_overtaken || is_repeated)] {
+                        let frame = (comes && !is_lost).then_some((station, sent));
+                        arrivals.entry(half_frames / 2 + delay).or_default().extend(frame);
+                    }
+                }
+            }
+        }
+        for now in 0..3500 {
+            for &(station, sent) in arrivals.get(&now).into_iter().flatten() {
+                send_by_routes(&mut night, station, &[(now - sent, sent..sent + 1)]);
+            }
+            night.step();
+        }
+        let came = std::collections::BTreeSet::from_iter(arrivals.into_values().flatten());
+        for station in 0..6 {
+            let (mut gaps, wrong) = night.flaws(station);
+            gaps.retain(|&it| came.contains(&(station, it)));
+            assert_eq!((gaps, wrong), (vec![], vec![]), "seed {seed}, station {station}");
+            assert!(night.journal[&station].len() as u64 > 3100 * FRAME);
+        }
+    }
+}
+
+#[test]
+fn a_step_is_a_gap_though_packets_are_lost_and_overtaken() {
+    for (seed, error) in (0..60).zip([-100, -20, -5, 5, 20, 100].into_iter().cycle()) {
+        let (mut night, mut random) = (Night::new(4, 0, true), fastrand::Rng::with_seed(seed));
+        let mut on_the_way = BTreeMap::<i64, Vec<_>>::new();
+        for now in 0..2000 {
+            let position = (DUSK + now + if (500..1500).contains(&now) { error } else { 0 }) as u64 * FRAME;
+            let frame = Frame { station: 0, position, samples: samples(now, 1).to_vec().into() };
+            // A frame that is lost or held up just at the step can hide it.
+            let [is_lost, is_overtaken] =
+                [(); 2].map(|()| random.u8(..10) == 0 && (520..1450).contains(&now));
+            on_the_way
+                .entry(now + 5 * i64::from(is_overtaken))
+                .or_default()
+                .extend((!is_lost).then_some(frame));
+            for frame in on_the_way.remove(&now).unwrap_or_default() {
+                _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now));
+            }
+            (1..4).for_each(|station| night.send(station, 0, 1));
+            night.step();
+        }
+        night.assert_lacks(0, 500..1500);
+    }
+}
+
+#[test]
+fn a_first_frame_that_was_held_up_does_not_set_the_delay() {
+    for first in [10, 500] {
+        let mut night = Night::new(3, 0, true);
+        for _ in 0..1000 {
+            send_by_routes(&mut night, 0, &[(8, first - 9..first - 8), (0, first..9999)]);
+            (1..3).for_each(|station| night.send(station, 0, 1));
+            night.step();
+        }
+        assert_eq!(night.flaws(0).0.last(), Some(&(first - 1)));
+    }
+}

@@ -1,0 +1,44 @@
+# Telling a wrong clock from a slow route
+
+## The problem
+
+An arrival shows only a clock's error less its route's delay. d23b0ef guessed which had changed, with four rules (`has_caught_up`, `has_slipped`,
+`has_stepped_back`, `quicker`). Five expected failures showed the price: steps of under 0.25 s forward or 0.1 s back were saved at a wrong time, and so was
+any step back within the lateness, after 10 s.
+
+## The rule
+
+A step breaks the sequence of timestamps, and a change of route does not. Consecutive frames are kept. After a break, a run is kept once its quickest frame
+comes within 30 ms of a delay that the station has had. The delay is measured at first hearing, or stated. It is in `assembler/route.rs`.
+
+## Options
+
+| option | result |
+| --- | --- |
+| the delay must be stated, and is 0 otherwise | a trial by another model: four Rust tests and three scripts with unstated slow routes became gaps |
+| always accept a delay of 0 as well (argued) | a slow clock that is set right comes back by itself, but a jump by the route's delay is saved at a wrong time. A gap that can be exported is the lesser harm |
+| judge by any one frame of the run (argued) | a clock 50 ms ahead is believed at the first packet that is held up by 50 ms |
+| accept only the present delay (argued) | a sender that has lagged for some seconds and then restarts is early for good. So the whole range that the route has had counts |
+| record delays in the cluster's log (argued) | listeners have different routes and neighbours, and 3,600 first measurements would be as many appends. Each disk has its own; an empty one is outvoted |
+| **measured, on the listener's disk** | chosen. The five expected failures pass, one of them with its delay stated |
+
+## What went wrong
+
+- **Strictly consecutive was too strict.** With stalls of up to 1 s and 20% loss, seed 5 of `senders_that_stall_and_restart_lose_only_what_never_came` lost heard frames, as happens if
+  a packet is lost just at a stall and the sender stays behind for seconds. A hole of under 30 ms is now no break. Seed 68 still lost frames:
+  stalls came at random, and could follow each other for longer than the lateness. After a break that is true doubt, since the frames fall due before any comes on time.
+  The test now has one stall every 2 s, one of them at each restart.
+- **One frame is no measurement.** `killing_each_capture_in_turn_leaves_no_gap` failed once. Reading showed a way: the first frame that a restarted capture hears is a late repeat, and all
+  after it are early for good. The delay is now the quickest of half a second.
+- **The checksum notes could not go.** A second, slower path that takes over gives the same timestamps at the same moments as a step back. Only the samples differ.
+  Every kept frame now has a note of its first 64 bytes, where one in 10 ms had a whole checksum.
+- **Kernel times need the tick to follow them.** With a backlog in the socket, the clock would coast past frames that are unread. So the listener is ticked with the
+  moment to which the socket has been read. That replaced `is_behind`.
+- **An entry of its own for the delay** cost 64 bytes every 10 s, and the delay now shares the sender's. Those few bytes were enough to fail three checks of full disks: seeds 13 and 233
+  were still reading their backlog when their time ran out, and the drill of disks that are too small had 24 whole seconds of 600. So those checks depend on the moment at which a disk fills.
+- `HOLDS_FOR` could not simply be dropped, or a date that is set later would make gaps. A check now holds until the date moves against the monotonic clock.
+
+## What still looks alike
+
+A clock that is wrong at first hearing, within the lateness; a step that a change of delay hides at the same moment; and an antenna that returns from a silence a little behind,
+and is set right within the lateness and 0.5 s, which is also how a stall with lost packets looks.
