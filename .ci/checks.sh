@@ -9,12 +9,12 @@ mkdir -p "$logs"
 PATH=$PWD/.venv/bin:$PATH
 
 # check NAME COMMAND...
-# Names each failed test at once, and prints the whole output when the command ends, so checks may run side by side.
+# Shows each failed test at once, and prints the whole output when the command ends, so checks may run side by side.
 check() {
     local name=$1 log=$logs/$1.log outcome=passed from=$SECONDS TIMEFORMAT='%0U %0S' user system
     shift
     echo "== $from s: $name: $*"
-    { time "$@" 2>&1 | tee "$log" | sed --unbuffered --quiet "/FAILED/s/^/== $name: /p"; } 2>"$log.cpu" || outcome=FAILED
+    { time "$@" 2>&1 | tee "$log" | sed --unbuffered --quiet "/FAILED\|^    | /s/^/== $name: /p"; } 2>"$log.cpu" || outcome=FAILED
     read -r user system < <(tail -n 1 "$log.cpu")
     {
         flock 9
@@ -68,6 +68,7 @@ lint() {
     check clippy-plain cargo clippy --quiet --target-dir "$target/clippy" --package kahn --no-default-features -- -D warnings
 }
 
+# rust_tests NAME ARGUMENTS...
 rust_tests() {
-    check rust cargo test --workspace --no-fail-fast --config "target.'cfg(unix)'.runner = ['$PWD/.ci/timed']"
+    check "$1" cargo test --workspace --no-fail-fast --config "target.'cfg(unix)'.runner = ['$PWD/.ci/timed']" "${@:2}"
 }

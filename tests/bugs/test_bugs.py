@@ -23,8 +23,20 @@ RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-CORES_EACH, CORES_EACH_TIMED = 0.34, 8
+# Most scripts use half of this. Those in science/ compute all the time.
+CORES_EACH, CORES_EACH_IN_SCIENCE, CORES_EACH_TIMED = 0.3, 2, 8
 LONGEST_SECONDS = 1000
+# Copied once, since pytest changes `os.environ` while other threads start scripts.
+ENVIRONMENT = {
+    "OLD": str(RELEASE / "target/quick/kahn"),
+    "OLD_PYTHON": str(RELEASE / "python/src"),
+    **os.environ,
+    "KAHN_BUILDS": str(BUILDS),
+    "CARGO_NET_OFFLINE": "true",
+    "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
+    "KAHN_SOURCE": str(ROOT),
+    "PATH": f"{os.environ['PATH']}:{SERVICES}/programs/bin",
+}
 
 
 def listed(file):
@@ -33,28 +45,16 @@ def listed(file):
 
 
 SCRIPTS = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("[a-z]*/[a-z]*.py"))
-OPEN, LONG, TIMED = map(listed, ["open.txt", "long.txt", "timed.txt"])
+OPEN, TIMED = listed("open.txt"), listed("timed.txt")
+COSTS = {name: (int(seconds), int(cpu)) for name, seconds, cpu in map(str.split, listed("costs.txt"))}
 
 
 def run(name):
     with tempfile.TemporaryDirectory(prefix="bug", ignore_cleanup_errors=True) as folder:
         # Some scripts act as another user.
         os.chmod(folder, 0o1777)
-        earlier = {"OLD": str(RELEASE / "target/quick/kahn"), "OLD_PYTHON": str(RELEASE / "python/src")}
-        environment = (
-            earlier
-            | os.environ
-            | {
-                "KAHN_BUILDS": str(BUILDS),
-                "CARGO_NET_OFFLINE": "true",
-                "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
-                "KAHN_SOURCE": str(ROOT),
-                "PATH": f"{os.environ['PATH']}:{SERVICES}/programs/bin",
-                "TMPDIR": folder,
-            }
-        )
         line = [*ISOLATE, *START, sys.executable, f"{name}.py"]
-        return measure(line, HERE, environment, LONGEST_SECONDS)
+        return measure(line, HERE, ENVIRONMENT | {"TMPDIR": folder}, LONGEST_SECONDS)
 
 
 def needs_missing_history(name):
@@ -63,9 +63,13 @@ def needs_missing_history(name):
 
 
 def planned(name):
-    cores = CORES_EACH_TIMED if name in TIMED else CORES_EACH
-    plan = Plan(partial(run, name), cores, LONGEST_SECONDS * (name in LONG), is_apart=name in TIMED)
-    return pytest.param(name, marks=pytest.mark.program(plan=plan))
+    seconds, cpu = COSTS.get(name, (1, 0))
+    is_science = name.startswith("science/")
+    least = CORES_EACH_TIMED if name in TIMED else CORES_EACH_IN_SCIENCE if is_science else CORES_EACH
+    plan = Plan(partial(run, name), max(least, 2 * cpu / seconds), seconds, is_apart=name in TIMED)
+    # Each kind has its own place in the schedule of .ci/run.
+    kind = "apart" if name in TIMED else "computes" if is_science else "lasts" if seconds > 600 else "waits"
+    return pytest.param(name, marks=[pytest.mark.program(plan=plan), getattr(pytest.mark, kind)])
 
 
 @pytest.mark.parametrize("name", [planned(name) for name in SCRIPTS])

@@ -17,6 +17,10 @@ from historian.trials import TRIALS
 
 HERE = Path(__file__).parent
 SERVICES = Path(os.environ.get("KAHN_SERVICES_DIR", HERE / "../../target/services"))
+ENVIRONMENT = {
+    "KAHN": os.environ.get("KAHN", HERE / "../../target/release/kahn"),
+    "PATH": f"{os.environ['PATH']}:{SERVICES.resolve()}/programs/bin",
+}
 RUNS = {
     "directory": "--seed 1 --python --faults kill_all kill_leader pause halves one_way one_pair flap",
     "etcd_and_s3": "--seed 2 --python --minio 1 --faults kill_all isolate_leader kill_etcd kill_store cut_store",
@@ -36,40 +40,45 @@ NEED_LOOP_DEVICES = {
 }
 # These keep the machine or its disk busy. The others mostly wait for the clock, so a few of them run at once.
 ALONE = {"four_minio_on_disks", "wide_deadlocks_end_in_time", "wide_job_survives_faults"}
-CORES_EACH = 2
+CORES_EACH = 1.5
+# The others take about a minute.
+SECONDS = {"released_samples_survive_random_faults": 180, "damage_is_never_data": 160}
 
 
 def check(name):
     """Runs check.py, and keeps its record if it fails."""
-    probe = subprocess.run([*ISOLATE, "true"], check=False, capture_output=True, text=True)
+    probe = subprocess.run([*ISOLATE, "true"], env=ENVIRONMENT, check=False, capture_output=True, text=True)
     if probe.returncode:
         pytest.skip(f"namespaces can't be made here: {probe.stderr}")
     if name in NEED_LOOP_DEVICES:
-        probe = subprocess.run(["losetup", "--find"], check=False, capture_output=True, text=True)
+        probe = subprocess.run(
+            ["losetup", "--find"], env=ENVIRONMENT, check=False, capture_output=True, text=True
+        )
         if probe.returncode:
             pytest.skip(f"power cuts need a loop device: {probe.stderr}")
-    environment = {
-        "KAHN": os.environ.get("KAHN", HERE / "../../target/release/kahn"),
-        "PATH": f"{os.environ['PATH']}:{SERVICES.resolve()}/programs/bin",
-    }
     folder = tempfile.mkdtemp(prefix=f"history-{name}-")
     words = ["trial", folder, name]
     if name in RUNS:
         words = ["local", folder, *RUNS[name].split(), "--seconds", "40", "--rate", "200", "--workers", "4"]
     line = [sys.executable, HERE / "check.py", *words]
-    outcome = measure(line, Path.cwd(), environment, 300)
+    outcome = measure(line, Path.cwd(), ENVIRONMENT, 300)
     if outcome.returncode == 0:
         shutil.rmtree(folder, ignore_errors=True)
     return outcome
 
 
 def planned(name):
-    plan = Plan(partial(check, name), math.inf if name in ALONE else CORES_EACH, is_apart=name in ALONE)
+    plan = Plan(
+        partial(check, name),
+        math.inf if name in ALONE else CORES_EACH,
+        SECONDS.get(name, 60),
+        is_apart=name in ALONE,
+    )
     return pytest.param(name, marks=pytest.mark.program(plan=plan))
 
 
 @pytest.mark.parametrize("name", [planned(name) for name in [*RUNS, *TRIALS]])
 def test_promises_hold(name, outcome):
     assert outcome.returncode == 0, (
-        f"see the verdicts, and the record in {tempfile.gettempdir()}/history-{name}-*"
+        f"see the verdicts, and the record in {tempfile.gettempdir()}/history-{name}-*, which .ci/run keeps with its logs"
     )

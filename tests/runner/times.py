@@ -1,4 +1,5 @@
-"""A pytest plugin. With `--times`, it prints each test's outcome, seconds and CPU-seconds when the test ends.
+"""A pytest plugin. With `--times`, it prints each test's outcome, seconds and CPU-seconds when the test ends,
+and the last lines of one that fails.
 
 The CPU time is that of pytest and of every process that was waited for. A test may set the property `cost` itself.
 """
@@ -10,6 +11,7 @@ from collections.abc import Generator
 
 import pytest
 
+LAST_LINES = 12
 STARTED = pytest.StashKey[tuple[float, float]]()
 
 
@@ -60,4 +62,8 @@ class Printer:
         assert isinstance(cost, list)
         writer = self.config.get_terminal_writer()
         writer.line(f"{outcome:7} {cost[0]:6.1f} s {cost[1]:6.1f} cpu  {report.nodeid}")
+        if worst.failed:
+            errors = [line for line in worst.longreprtext.splitlines() if line.startswith("E ")]
+            for line in worst.capstdout.splitlines()[-LAST_LINES:] + errors[:LAST_LINES]:
+                writer.line(f"    | {line[:300]}")
         writer.flush()

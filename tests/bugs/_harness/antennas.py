@@ -1,6 +1,8 @@
 """Antennas whose every frame can be verified."""
 
+import contextlib
 import hashlib
+import os
 import socket
 import struct
 import threading
@@ -27,6 +29,12 @@ def packet(station, frame):
     return struct.pack("<4I16x", *words) + samples(station, frame).translate(OFFSET_BINARY)
 
 
+def keep_time():
+    """Lets this thread run ahead of all ordinary ones, as if it had a machine of its own. That takes root."""
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
+
+
 class Antennas(threading.Thread):
     """Sends in real time. `routes` maps a station to its ports, and may be changed meanwhile."""
 
@@ -39,6 +47,7 @@ class Antennas(threading.Thread):
         self.start()
 
     def run(self):
+        keep_time()
         with socket.socket(type=socket.SOCK_DGRAM) as out:
             frame = int(time.time() * FPS)
             while self.on:

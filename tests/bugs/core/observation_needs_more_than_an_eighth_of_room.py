@@ -1,5 +1,6 @@
 """An observation is run with room, and then with a `--memory` an eighth above the resident size that it reached.
-Right: both finish (M3). The peak with room varies, so the cap is set from the least of three runs."""
+Right: both finish (M3). The peak with room varies, so the cap is set from the least of three runs.
+What a run needs varies too, so three runs must keep to the cap."""
 
 import os
 import subprocess
@@ -22,9 +23,10 @@ with ThreadPoolExecutor() as pool:
     codes, peaks = zip(*pool.map(run, ["6GiB"] * 3))
 assert not any(codes), f"the control failed: {codes}"
 cap = min(peaks) * 9 // 8
-code, held = run(f"{cap}MiB")
+with ThreadPoolExecutor() as pool:
+    codes, held = zip(*pool.map(run, [f"{cap}MiB"] * 3))
 print(
-    "WRONG:" if code else "RIGHT:",
-    f"peaks of {peaks} MiB with room; under a cap of {cap} it exits {code}, having held {held}",
+    "WRONG:" if any(codes) else "RIGHT:",
+    f"peaks of {peaks} MiB with room; under a cap of {cap} they exit {codes}, having held {held}",
 )
-sys.exit(1 if code else 0)
+sys.exit(any(codes))

@@ -4,7 +4,7 @@ import socket
 import threading
 import time
 
-from _leads_live import FPS, packet, until
+from _leads_live import FPS, keep_time, packet, until
 
 HEADER = 32
 
@@ -19,6 +19,7 @@ class MistimedAntennas(threading.Thread):
         self.start()
 
     def run(self):
+        keep_time()
         with socket.socket(type=socket.SOCK_DGRAM) as out:
             frame = int(time.time() * FPS)
             while self.on:

@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _clocks import HEADER
-from _leads_live import FPS, Cluster, comes_true, packet, spans, until
+from _leads_live import FPS, Cluster, comes_true, keep_time, packet, spans, until
 
 
 class ScheduledAntennas(threading.Thread):
@@ -23,6 +23,7 @@ class ScheduledAntennas(threading.Thread):
         self.start()
 
     def run(self):
+        keep_time()
         queue, order, now = [], itertools.count(), lambda: time.time() - self.date_ahead
         with socket.socket(type=socket.SOCK_DGRAM) as out:
             frame = int(now() * FPS)

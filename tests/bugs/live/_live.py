@@ -16,7 +16,19 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1]))
-from _harness.antennas import FPS, FRAME, OFFSET_BINARY, RATE, SECOND, ZEROS, Antennas, packet, samples, spans
+from _harness.antennas import (
+    FPS,
+    FRAME,
+    OFFSET_BINARY,
+    RATE,
+    SECOND,
+    ZEROS,
+    Antennas,
+    keep_time,
+    packet,
+    samples,
+    spans,
+)
 from _harness.etcd import Etcd
 from _harness.ports import free_port
 from _harness.processes import end
@@ -61,7 +73,7 @@ class Cluster(Site):
     def __exit__(self, *_):
         for sender in self.senders:
             sender.stop()
-        end(*self.workers.values(), *self.others)
+        self.children += {*self.workers.values(), *self.others} - set(self.children)
         super().__exit__()
 
     def spawn(self, line, name, **more):

@@ -79,8 +79,8 @@ def trial(site, old, can_free, store, etcd):
 
 
 with Site() as site:
-    etcd, _, wrong = Etcd(site).start(), Minio(site).start(), []
     first = build(site, "first", (SOURCE / "examples/smooth/src/main.rs").read_text(), "82c55b8")
+    etcd, _, wrong = Etcd(site).start(), Minio(site).start(), []
     for name, old, can_free in ("first", first, False), ("second", os.environ["OLD"], True):
         for store, log in (f"{name}-plain", None), (f"{name}-shared", etcd), (f"s3://kahn/{name}", etcd):
             wrong += trial(site, old, can_free, store, log)
