@@ -1,0 +1,30 @@
+# CI runs groups side by side, with temporary files in memory
+
+**Problem.** CI took 45 to 50 minutes and failed three times in five. Its phases ran in turn, the runner kept two cores for each of 623 scripts, and thread pools inside fixtures hid every script's time.
+
+**Measured** at 406b7375, cold, on 32 cores that other builds and tests kept full (load 90 to 830). So the CPU times mean more than the wall times.
+
+| work | core-minutes |
+| --- | --- |
+| builds: tests, release, the scripts' own with two old releases | 74, 44, 26 |
+| `tests/install`; lints | 16; 10 |
+| the bugs' scripts | about 105, in 28,000 s: 0.2 of a core each |
+| Rust tests (the simulator is 11) | 27 |
+| science, Python, history, browser | 12, 10, 13, 3 |
+
+That is some 340, or 11 minutes of 32 cores. What bounds the run is a chain: the release build, ten minutes of scripts, and five of tests that need the machine.
+
+**Tried.**
+
+- *Cores alone* (406b7375): 45 scripts at once, on the machine's disk. The guess that cores were the limit was wrong. The disk took 7,000 writes a second, 330 threads waited for it, and some task was stalled on I/O 60 to 84% of the time. History checks passed their limits (4.06 s against 4; 16.2 against 15).
+- *An ext4 on a loop device in memory*, for the remaining scripts: the stalls fell to 3 to 9%, and it held 5 GB at most. Chosen, one for each group. Syncs are quicker there, so races that need a slow disk show less by chance; the tests that slow a disk or cut its power make their own. A small machine still uses its disk.
+- *A plain tmpfs* was not run: kahn warns of it, and trusts no file's stamp on it.
+- *One weight for all scripts* (406b7375). The sample of 0.17 cores hid a tail: those in `science/` compute throughout, and one script takes 320 CPU-seconds. Those in `science/` now run on other cores, and `costs.txt` gives the busiest twice what they use. No script needs a line there.
+- *Tests at the lowest priority.* `tests/science` did 6 tests in 7 minutes on the full machine. Only builds, lints and `tests/install` stay there.
+- *Paced senders at the usual priority* were up to 0.98 s late, and three scripts lost their controls. Their threads are now real-time ones, and the three passed, though under less load.
+- *xdist for the scripts* was not run: it knows no weights, and deals tests to a worker ahead of time. *nextest* was not either: the Rust tests share a port counter and computed nights within a process.
+- *Lower optimisation for the tests' build* saves about 35 core-minutes. It is not on the chain, and the tests that keep time would run slower code, so the profile is unchanged.
+
+**A flake of the runner's own.** Threads copied `os.environ` while pytest set and deleted `PYTEST_CURRENT_TEST`: one `KeyError` in 620 starts. It is copied once now.
+
+**A strict `open.txt`** needs scripts that always show their bug. `core/observation_needs_more_than_an_eighth_of_room` said `RIGHT` by chance, and now asks three runs to keep to the cap.
