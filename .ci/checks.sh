@@ -21,8 +21,14 @@ check() {
         printf '\n== %d s: %s: %s\n' "$SECONDS" "$name" "$outcome"
         cat "$log"
         printf '%s %-14s %5d to %5d s %6d cpu  %s\n' "$outcome" "$name" "$from" "$SECONDS" $((user + system)) \
-            "$(tail -n 1 "$log" | cut -c -100)" >&9
+            "$(last_words "$log")" >&9
     } 9>>"$logs/summary"
+}
+
+# The last line of a log, or the sums of Cargo's results.
+last_words() {
+    awk '/^test result:/ { passed += $4; failed += $6 } { last = substr($0, 1, 100) }
+        END { print passed + failed ? passed " passed, " failed " failed" : last }' "$1"
 }
 
 has_passed() {
