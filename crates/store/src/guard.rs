@@ -46,6 +46,7 @@ pub struct Guard {
     has_marked: tokio::sync::Mutex<bool>,
     /// When the last look for puts began, and what it found. It is held while one lasts.
     last_look: tokio::sync::Mutex<(Instant, Result<()>)>,
+    has_look_failed: AtomicBool,
 }
 
 impl Guard {
@@ -61,6 +62,7 @@ impl Guard {
             is_marking,
             has_marked,
             last_look: (Instant::now(), Ok(())).into(),
+            has_look_failed: false.into(),
         })
     }
 
@@ -77,10 +79,13 @@ impl Guard {
         self.may_write()
     }
 
-    /// Objects that were last seen to be older get nothing.
+    /// Objects that were last seen to be older get nothing. Nor is a put made in vain while looks fail.
     pub async fn may_put(&self) -> Result<()> {
         self.may_write()?;
-        if self.marks.as_ref().is_some_and(Marks::were_older) { self.confirm().await } else { Ok(()) }
+        if self.marks.as_ref().is_some_and(Marks::were_older) {
+            self.confirm().await?;
+        }
+        if self.has_look_failed.load(SeqCst) { self.vouch().await } else { Ok(()) }
     }
 
     pub async fn may_delete(&self) -> Result<()> {
@@ -97,6 +102,7 @@ impl Guard {
         if last.0 <= asked_at {
             *last =
                 (Instant::now(), if marks.is_newest_there().await { Ok(()) } else { self.confirm().await });
+            self.has_look_failed.store(last.1.is_err(), SeqCst);
         }
         last.1.clone()
     }

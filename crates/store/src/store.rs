@@ -94,11 +94,7 @@ impl Store {
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
         self.0.guard.may_put().await?;
         let name = self.0.objects.put_unique(name, chunks, read_back).await?;
-        let Err(error) = self.confirm_put(&name).await else { return Ok(name) };
-        // Nobody else knows its name.
-        let objects = self.0.objects.clone();
-        tokio::spawn(async move { objects.delete(&name).await });
-        Err(error)
+        self.confirm_put(&name).await.map(|()| name)
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.

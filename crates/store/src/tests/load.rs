@@ -10,7 +10,8 @@ use super::Fixture;
 use super::identity::append;
 use super::relay::Behaviour;
 use crate::etcd::Operation;
-use crate::{Tail, turn};
+use crate::marks::MEMORY;
+use crate::{ReadBack, Tail, turn};
 
 const MOMENT: Duration = Duration::from_millis(100);
 
@@ -48,6 +49,20 @@ async fn a_watch_leaves_a_silent_member_though_other_calls_succeed() {
         assert_eq!(log.wait(index, 100 * MOMENT).await.unwrap().records, [index.to_string()]);
         relay.set(Behaviour::Pass);
     }
+}
+
+#[tokio::test]
+async fn puts_fail_while_etcd_is_away_and_are_not_sent_again_and_again() {
+    let Some(fixture) = Fixture::s3_and_etcd().await else { return };
+    let put = || fixture.store.put_unique("jobs/x/1", vec!["out".into()], ReadBack::Later);
+    fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::HangUp));
+    tokio::time::sleep(MEMORY).await;
+    for _ in 0..3 {
+        assert!(put().await.unwrap_err().is_transient());
+    }
+    assert_eq!(fixture.store.list("jobs/x").await.unwrap().len(), 1);
+    fixture.etcd_relays.iter().for_each(|relay| relay.set(Behaviour::Pass));
+    put().await.unwrap();
 }
 
 #[tokio::test]
