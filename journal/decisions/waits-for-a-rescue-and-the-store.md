@@ -10,6 +10,9 @@
 | Go on while anything fires | An endless pipeline beside it would keep it going for ever, and a restore shows no firings |
 | Go on until what is left to replay has not fallen for 60 s. Stop after 5 s only if it lacks workers, or a sink is stalled and a process stands at its failing firing | **Chosen.** The others were rejected on paper |
 
+**Wrong guess.** That a stuck replay always stalls a sink. A `write_file` that is itself the failing process reports no stall, and its job failed only after 63 s. So a stopped process that has something left to replay
+now counts too: `clients/failing_sink_keeps_its_job_paused`.
+
 A mend's own stand keeps its 60 s, since that bounds how long a night stands still.
 
 ## Checkpoints that the store denies

@@ -226,8 +226,8 @@ pub enum SettingAnswer {
     Replaying {
         /// How much is left, in no particular unit.
         left: u64,
-        /// One of its processes is kept from a firing that fails or hangs.
-        is_at_doom: bool,
+        /// The most that is left to a process which is kept from a firing that fails or hangs, if any is.
+        left_at_doom: Option<u64>,
     },
     /// To the hold of this round.
     Held(u64, Held),

@@ -34,14 +34,6 @@ impl Pausing {
     pub fn fires_singly(&self, index: ProcessIndex) -> bool {
         self.doomed.contains_key(&index)
     }
-
-    pub fn has_stopped_any(&self) -> bool {
-        self.doomed.values().any(|doom| *doom == STOPPED)
-    }
-
-    pub fn has_stopped(&self, index: ProcessIndex) -> bool {
-        self.doomed.get(&index) == Some(&STOPPED)
-    }
 }
 
 /// The tokens that a process has read, or written if it has no inputs.
@@ -59,6 +51,10 @@ impl Shard {
         self.surrender_permits();
         changed.iter().filter_map(|&id| self.processes.find(id)).for_each(|index| self.older.forget(index));
         self.with_snapshots(Home::Durable, Snapshots::wait_for_nothing);
+    }
+
+    pub(crate) fn is_stopped(&self, index: ProcessIndex) -> bool {
+        self.pausing.as_ref().is_some_and(|pausing| pausing.doomed.get(&index) == Some(&STOPPED))
     }
 
     pub(crate) fn doom(&mut self, id: ProcessId, doom: Doom) {

@@ -21,7 +21,12 @@ impl Shard {
                 let left = self.processes.indexes().map(|index| self.left_to_replay(index));
                 SettingAnswer::Replaying {
                     left: left.fold(0, u64::saturating_add),
-                    is_at_doom: self.pausing.as_ref().is_some_and(|pausing| pausing.has_stopped_any()),
+                    left_at_doom: self
+                        .processes
+                        .indexes()
+                        .filter(|&index| self.is_stopped(index))
+                        .map(|index| self.left_to_replay(index))
+                        .max(),
                 }
             }
             // An audit only repeats, and must get as far as the last run.
@@ -68,7 +73,7 @@ impl Shard {
     pub(crate) fn left_to_replay(&self, index: ProcessIndex) -> u64 {
         let process = &self.processes[index];
         // Its permit may cover the firing that it is kept from.
-        let is_stopped = self.pausing.as_ref().is_some_and(|pausing| pausing.has_stopped(index));
+        let is_stopped = self.is_stopped(index);
         let permitted = process.outputs().filter(|&queue| self.channels.needs_permits(queue) && !is_stopped);
         permitted
             .flat_map(|queue| {

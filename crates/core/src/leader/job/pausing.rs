@@ -139,7 +139,7 @@ impl Job {
         // A rescue goes on for as long as it gets anywhere. Unless much depends on it, it waits for no workers and no stall.
         let gained_at = self.placed().map_or(0, |run| run.settings.gained_at);
         let is_stuck = self.placed().map_or(self.is_held(), |run| {
-            run.frozen_after.is_none() && run.settings.is_at_doom && scope.job.stall.is_some()
+            run.frozen_after.is_none() && run.settings.is_replay_doomed(scope.job)
         });
         let patience = if is_stuck && !is_awaited { STALL } else { LONGEST_PAUSE };
         let is_over = |rescue: &mut Rescue| {

@@ -32,8 +32,8 @@ pub(super) struct Settings {
     /// The least that each shard has had left to replay, and when that last fell.
     left: BTreeMap<Slot, u64>,
     pub gained_at: Time,
-    /// The replay may need a firing that a rescue prevents.
-    pub is_at_doom: bool,
+    /// By shard, as it last answered.
+    left_at_doom: BTreeMap<Slot, Option<u64>>,
     ask_at: Time,
 }
 
@@ -137,6 +137,11 @@ impl Settings {
         is_replayed
     }
 
+    /// Whether the replay needs a firing that a rescue prevents: for that process's own part, or likely for a stalled sink's.
+    pub fn is_replay_doomed(&self, job: &Job) -> bool {
+        self.left_at_doom.values().flatten().any(|&left| left > 0 || job.stall.is_some())
+    }
+
     pub fn take_answer(
         &mut self,
         scope: &mut Scope,
@@ -146,8 +151,8 @@ impl Settings {
     ) {
         let holding = &mut self.holding;
         match answer {
-            SettingAnswer::Replaying { left, is_at_doom } => {
-                self.is_at_doom |= is_at_doom;
+            SettingAnswer::Replaying { left, left_at_doom } => {
+                self.left_at_doom.insert(slot, left_at_doom);
                 if self.left.get(&slot).is_none_or(|&least| left < least) {
                     self.left.insert(slot, left);
                     self.gained_at = scope.io.now;
