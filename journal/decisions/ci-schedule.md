@@ -28,3 +28,5 @@ That is some 340, or 11 minutes of 32 cores. What bounds the run is a chain: the
 **A flake of the runner's own.** Threads copied `os.environ` while pytest set and deleted `PYTEST_CURRENT_TEST`: one `KeyError` in 620 starts. It is copied once now.
 
 **A strict `open.txt`** needs scripts that always show their bug. `core/observation_needs_more_than_an_eighth_of_room` said `RIGHT` by chance, and now asks three runs to keep to the cap.
+
+**Two failures that looked like kahn's.** A paused etcd, and workers paused for ten minutes, were found dead. Once the harness showed exit codes, the workers' was SIGHUP. The run was in the background of a shell that then exited, and a stopped `sleep` dies in the same way. Keep the starting shell alive.
