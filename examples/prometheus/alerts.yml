@@ -52,6 +52,18 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "The workers' disks have room for {{ $value }} s of input" }
 
+      - alert: KahnOutputLate
+        expr: kahn_job_behind_seconds > 30
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.kahn_job }} saves its output {{ $value }} s late" }
+
+      - alert: KahnDataWithoutWeight
+        expr: kahn_job_weight_ratio < 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Only {{ $value | humanizePercentage }} of {{ $labels.kahn_job }}'s data has weight" }
+
       - alert: KahnSourcesLate
         expr: kahn_stage_lag_seconds > 30
         for: 1m

@@ -14,6 +14,25 @@ tests:
             exp_annotations: { summary: "night has stopped: deadlocked" }
       - { alertname: KahnJobStopped, eval_time: 130m }
 
+  - name: late output and data without weight are reported once they have lasted
+    interval: 1m
+    input_series:
+      - { series: 'kahn_job_behind_seconds{kahn_job="night"}', values: 2x4 50x10 }
+      - { series: 'kahn_job_weight_ratio{kahn_job="night"}', values: 0.95x4 0.6x10 }
+    alert_rule_test:
+      - { alertname: KahnOutputLate, eval_time: 5m }
+      - { alertname: KahnDataWithoutWeight, eval_time: 9m }
+      - alertname: KahnOutputLate
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { severity: warning, kahn_job: night }
+            exp_annotations: { summary: "night saves its output 50 s late" }
+      - alertname: KahnDataWithoutWeight
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: { severity: warning, kahn_job: night }
+            exp_annotations: { summary: "Only 60% of night's data has weight" }
+
   - name: only a running job is expected to save, and only a fed one can fall behind
     interval: 15s
     input_series:

@@ -50,7 +50,7 @@ def test_long_names_are_searched_and_a_new_job_does_not_move_the_focus(scene, pa
 def open_observation(scene, page):
     assert scene.run("observe", "--antennas=9", "--seconds=4", "--workers=2", "--threads=2").returncode == 0
     page.goto(scene.watch())
-    expect(page.locator("figure")).to_have_count(6)
+    expect(page.locator("figure")).to_have_count(7)
 
 
 def test_tab_goes_through_the_whole_page(scene, page):
@@ -84,6 +84,27 @@ def test_a_phone_can_read_it(scene, page, open_job):
     assert page.evaluate("() => document.documentElement.scrollWidth") <= 390
 
 
+def test_a_phone_starts_at_the_antennas_and_a_tap_names_one(scene, page):
+    page.set_viewport_size({"width": 390, "height": 800})
+    open_observation(scene, page)
+    box = page.locator(".stage", has=page.get_by_text("antenna_*", exact=True)).bounding_box()
+    assert 0 < box["x"] < 390 - box["width"]
+    page.locator('figure[aria-label="Gaps"] circle[data-name="antenna 4"]').click()
+    expect(page.locator('figure[aria-label="Gaps"] .tapped')).to_have_text("antenna 4: 0 %")
+
+
+def test_enter_moves_to_a_panel_and_escape_comes_back(scene, page):
+    open_deadlock(scene, page)
+    for control, panel in [(".stage", "#stage"), ("#episodes li", "#waits")]:
+        page.locator(control).first.press("Enter")
+        expect(page.locator(panel)).to_be_focused()
+        page.keyboard.press("Tab")
+        expect(page.locator(f"{panel}-close")).to_be_focused()
+        page.keyboard.press("Escape")
+        expect(page.locator(panel)).to_be_hidden()
+        expect(page.locator(control).first).to_be_focused()
+
+
 def test_yesterdays_job_has_dates_and_a_time_zone(scene, page):
     page.clock.set_fixed_time(time.time() + 2 * 86400)
     open_deadlock(scene, page)
@@ -98,7 +119,10 @@ def test_a_drain_is_a_move_and_no_recovery(scene, page):
     expect(page.locator("#state")).to_have_text("running")
     expect(page.locator("#worker-table tr")).to_have_count(3)
     follower = page.locator("#worker-table td:first-child").filter(has_not_text="leads").inner_text()
-    assert scene.run("drain", follower).returncode == 0
+    drain = scene.start("drain", follower)
+    while drain.poll() is None:
+        assert "verdict  stopped" not in scene.run("status", "night").stdout
+    assert drain.returncode == 0
     expect(page.locator("#episodes .move").first).to_be_visible()
 
 
@@ -152,6 +176,7 @@ def test_run_shows_its_last_state_before_its_server_ends(scene, page):
     expect(page.locator("#state")).to_have_text("running")
     scene.run("stop", "part")
     assert run.wait() == 3
+    assert "to see it again: kahn watch --store" in run.log.read_text()
     expect(page.locator("#alerts")).to_contain_text("The server has ended")
     expect(page.locator("#state")).to_have_text("deadlocked")
     expect(page).to_have_title("stopped · part · kahn")

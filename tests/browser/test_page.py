@@ -39,7 +39,7 @@ def test_an_observation_and_its_recovery(scene, page):
     expect(stage(page, "antenna_*")).to_contain_text("×4")
     expect(stage(page, "antenna_*")).to_contain_text(SOME_RATE)
     expect(tile(page, "Input")).to_contain_text("2.5 MS/s at 408 MHz, upper sideband")
-    expect(tile(page, "Source lag")).to_contain_text("behind the clock")
+    expect(tile(page, "Lag")).to_contain_text("from sample to saved")
     expect(page.locator("#worker-map i")).to_have_count(3)
     expect(page.locator("#worker-table tr").last).to_contain_text(re.compile(r"MiB\d+ MiB\d+%"))
     boxes = [frame.bounding_box() for frame in page.locator(".stage .frame").all()]
@@ -155,7 +155,7 @@ def test_live_input_shows_its_lag(scene, page):
     page.goto(scene.watch())
     expect(page.locator("#alerts")).to_contain_text("no worker is up")
     expect(tile(page, "Disk left")).to_contain_text("no antennas")
-    expect(tile(page, "Source lag")).to_contain_text(re.compile(r"\d s.* MiB unread"))
+    expect(tile(page, "Lag")).to_contain_text(re.compile(r"\d s.* MiB unread"))
     scene.worker()
     expect(tile(page, "Saved").locator("strong")).to_contain_text("MiB")
 

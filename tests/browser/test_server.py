@@ -127,6 +127,7 @@ def test_prometheus_finds_every_metric_that_the_alerts_use(scene):
     used = set(re.findall(r"kahn_\w+", (scene.directory / "alerts.yml").read_text())) - {
         "kahn_job",
         "kahn_disk_left_seconds",
+        "kahn_job_weight_ratio",
     }
     scene.eventually(lambda: all(query(name) for name in used))
     assert len(query("kahn_worker_resident_bytes")) == 2

@@ -130,3 +130,32 @@ def test_holders_that_are_down_are_blamed_and_not_their_antenna(scene, page):
     expect(page.locator("#verdict")).to_have_text("healthy")
     workers[-1].kill()
     expect_verdict(scene, page, "observation", "stalled", "released no input, with 1 of its holders down")
+
+
+def test_a_source_that_trickles_is_not_called_quiet(scene, page):
+    scene.submit("live", {"dish": {"kind": "live", "size": 4096}} | SINK, [("dish", "out")])
+    feeder = scene.start("feed", "live", "dish", stdin=subprocess.PIPE)
+    producer = "head -c 4096 /dev/zero; while echo event; do sleep 0.5; done"
+    scene.children.append(subprocess.Popen(["sh", "-c", producer], stdout=feeder.stdin))
+    scene.worker()
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "live", "stalled", r"`dish` has only \d+ of the 4096 bytes")
+    assert "quiet" not in scene.run("status", "live").stdout
+
+
+def test_a_station_whose_listeners_are_all_down_is_named(scene, page):
+    addresses = [f"127.0.0.1:{scene.free_port()}" for _ in range(6)]
+    workers = {
+        address: scene.worker(f"--listen={address}", f"--disk=disk{number}", "--disk-size=200MiB")
+        for number, address in enumerate(addresses)
+    }
+    scene.eventually(lambda: all(address in scene.run("workers").stdout for address in addresses))
+    scene.eventually(lambda: scene.run("map", "--antennas=2", "--senders=127.0.0.1").returncode == 0)
+    heard, lost = re.findall(r"\S+,\S+,\S+", scene.run("map").stdout)
+    scene.start("antenna-sim", f"--to={heard}", "--stations=0", "--seconds=60")
+    page.goto(scene.watch())
+    for address in lost.split(","):
+        workers[address].kill()
+    expect(page.locator("#alerts")).to_contain_text(
+        "no listener is left for station 1, whose input is being lost"
+    )

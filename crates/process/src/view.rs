@@ -24,6 +24,38 @@ pub trait View: Send + Sync {
     fn alarms(&self, _saved: &mut dyn Saved) -> Result<Vec<String>> {
         Ok(vec![])
     }
+
+    /// How much of the latest data has weight, if any should by now.
+    fn weight(&self, _saved: &mut dyn Saved) -> Result<Option<Weight>> {
+        Ok(None)
+    }
+
+    /// How a sink grows, if that is evenly from the first sample on. The job's lag is then read from such sinks' lengths.
+    fn step(&self, _sink: &str) -> Option<Step> {
+        None
+    }
+}
+
+/// How much of a job's latest data can be used.
+#[derive(Clone, Debug, Serialize)]
+pub struct Weight {
+    /// From 0 to 1.
+    pub share: f64,
+    /// The inputs whose own share is under [`Weight::LEAST`], such as `antenna 3`.
+    pub without: Vec<String>,
+}
+
+impl Weight {
+    /// A job with a smaller share has `bad data`.
+    pub const LEAST: f64 = 0.5;
+}
+
+/// A sink gets so many bytes at a time, for so many seconds of signal.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the type describes its fields")]
+pub struct Step {
+    pub bytes: u64,
+    pub seconds: f64,
 }
 
 /// A job's saved output. What was last read of a sink is kept, so reading its end again fetches only what is new.
@@ -41,6 +73,11 @@ pub trait Saved {
 
     /// Some of those bytes, at most [`MOST_READ_BYTES`].
     fn read(&mut self, sink: &str, bytes: Range<u64>) -> Result<&[u8]>;
+
+    /// Fetches a range of each of these sinks, all at once, so that reading them waits for the store no more.
+    fn read_ahead(&mut self, _reads: &[(&str, Range<u64>)]) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// The most that a view can read at once.

@@ -1,11 +1,16 @@
 //! The counters that a shard reports once a second, summed by stage.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use kahn_network::ProcessId;
 use serde::{Deserialize, Serialize};
 
-use crate::time::Time;
+use crate::time::{SECOND, Time};
+
+/// Rates and trends cover this long. It is longer than the observation's integration, so that its correlators never
+/// seem idle.
+pub const TREND_SPAN: Time = 14 * SECOND;
 
 /// A stage's index in [`Stages::readable`](kahn_network::Stages::readable).
 pub type StageId = u32;
@@ -36,8 +41,25 @@ pub struct Usage {
     pub spill_seconds_left: Option<u64>,
     /// Why a backlog has long kept the job from taking a checkpoint. The leader adds this.
     pub no_checkpoint: Option<String>,
-    /// For each live source that still reads, the offset in its stream at which its next token ends.
-    pub next_ends: BTreeMap<ProcessId, u64>,
+    /// For each live source that still reads, the offsets of its next token in its stream.
+    pub next_tokens: BTreeMap<ProcessId, Range<u64>>,
+    /// For each sink, the length of the output that it has handed over. The leader takes these out.
+    pub written: BTreeMap<ProcessId, u64>,
+    /// How saving keeps up. The leader adds this.
+    pub saving: Option<Box<Saving>>,
+}
+
+/// How a run's output gets into the store.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saving {
+    /// How long the oldest output that is not saved has waited.
+    pub wait: Time,
+    /// How long ago the earlier reading was taken: [`TREND_SPAN`], unless the run or its leader is younger.
+    pub span: Time,
+    /// The wait then.
+    pub earlier_wait: Time,
+    /// What each sink had saved then, by its number.
+    pub earlier_saved: BTreeMap<ProcessId, u64>,
 }
 
 /// Counters for the processes of one kind.
@@ -110,7 +132,8 @@ impl Usage {
         self.token_bytes += other.token_bytes;
         self.slack_bytes += other.slack_bytes;
         self.spilled_bytes += other.spilled_bytes;
-        self.next_ends.extend(&other.next_ends);
+        self.next_tokens.extend(other.next_tokens.clone());
+        self.written.extend(&other.written);
         self.spill_seconds_left = self.spill_seconds_left.into_iter().chain(other.spill_seconds_left).min();
     }
 

@@ -76,11 +76,14 @@ fn count_queues(processes: &Processes, channels: &Channels, usage: &mut Usage) -
                 let part = queue.weight() as f32 / queue.written_weight().max(1) as f32;
                 queues.longest_backlog = queues.longest_backlog.max(part.min(1.0));
             }
+        } else if let Some(sink) = end.sink() {
+            usage.written.insert(processes[end.owner()].id, sink.written.bytes);
         } else if matches!(end.far, Far::Journal(_)) {
             let source = &processes[end.owner()];
             let position = source.ports.source_position(channels.queues());
             if !matches!(source.wait, Wait::Over(_)) {
-                usage.next_ends.insert(source.id, position.saturating_add(1).saturating_mul(token_bytes));
+                let start = position.saturating_mul(token_bytes);
+                usage.next_tokens.insert(source.id, start..start.saturating_add(token_bytes));
             }
             *stage.fed_bytes.get_or_insert(0) += position * token_bytes;
         }

@@ -11,7 +11,25 @@ const SCALE = [
   [253, 231, 37],
 ];
 
+let shown = null;
+// The point that was last tapped, which every map that has it then names.
+let tapped = null;
+
+// A finger is wider than a point, so the nearest is taken, and a red one before any other under the finger.
+export function namePoint({ target, clientX, clientY }) {
+  const distance = (dot) => {
+    const { x, y, width } = dot.getBoundingClientRect();
+    return Math.hypot(x + width / 2 - clientX, y + width / 2 - clientY) - (dot.matches(".bad") ? width / 2 : 0);
+  };
+  const dots = [...(target.closest("svg")?.querySelectorAll("circle") ?? [])];
+  if (!dots.length) return;
+  const distances = dots.map(distance);
+  tapped = dots[distances.indexOf(Math.min(...distances))].dataset.name;
+  showFigures(shown);
+}
+
 export function showFigures(sight) {
+  shown = sight;
   byId("science").hidden = !sight;
   if (!sight) return;
   const { figures, choices, troubles } = sight;
@@ -42,7 +60,13 @@ const figure = (drawn) =>
   );
 
 const CHARTS = {
-  map: (drawn) => [dots(drawn), ends("scale", drawn.value)],
+  map: (drawn) => [
+    dots(drawn),
+    ends("scale", drawn.value),
+    drawn.points
+      .filter(({ name }) => name === tapped)
+      .map((point) => html("b", { class: "tapped" }, described(point, drawn.value))),
+  ],
   curve: (drawn) => [plot(line(drawn), drawn.value), ends("", drawn.x)],
   image: ({ x, y, columns }) => [
     plot(html("canvas", { width: columns.length || 1, height: columns[0]?.length || 1 }), y),
@@ -52,6 +76,7 @@ const CHARTS = {
 };
 
 const label = (value, { unit }) => `${Number(value.toFixed(2))} ${unit}`;
+const described = ({ name, value }, axis) => (value == null ? name : `${name}: ${label(value, axis)}`);
 const part = (value, { from, to }) => Math.min(Math.max((value - from) / (to - from) || 0, 0), 1);
 
 const ends = (sort, axis) =>
@@ -80,12 +105,14 @@ function dots({ value: axis, points }) {
       "circle",
       {
         class: is_bad ? "bad" : null,
+        "data-name": name,
+        "aria-current": name === tapped,
         cx: scale * (x - (left + right) / 2),
         cy: scale * ((bottom + top) / 2 - y),
         r: is_bad ? Math.max(r, 2.5) : r,
         fill: value == null ? "transparent" : `rgb(${colour(value, axis)})`,
       },
-      tip(value == null ? name : `${name}: ${label(value, axis)}`),
+      tip(described({ name, value }, axis)),
     );
   const badLast = points.toSorted((one, other) => one.is_bad - other.is_bad);
   return svg("svg", { class: "plot", viewBox: "-50 -50 100 100" }, badLast.map(dot));

@@ -1,6 +1,6 @@
 // The pipeline, with a box for each stage and a line for all the channels between two stages.
 
-import { show, svg, tip } from "./dom.js";
+import { byId, show, svg, tip } from "./dom.js";
 import { bytes, clipped, counted, duration, number, percent, rate, sum } from "./format.js";
 import { BOX, layOut } from "./layout.js";
 
@@ -10,7 +10,8 @@ let laidOut = {};
 
 export function showGraph(job, { selected, waits, onSelect }) {
   const shape = JSON.stringify([job.stages.length, job.links.map(({ from, to }) => [from, to])]);
-  if (laidOut.shape !== shape) laidOut = { shape, ...layOut(job.stages.length, job.links) };
+  const isNew = laidOut.shape !== shape;
+  if (isNew) laidOut = { shape, ...layOut(job.stages.length, job.links) };
   const { width, height, stages, links } = laidOut;
   const marked = new Set(Object.values(waits?.stages ?? {}));
   const fastest = Math.max(1, ...job.links.map((link) => link.rate ?? 0));
@@ -32,6 +33,16 @@ export function showGraph(job, { selected, waits, onSelect }) {
       backlogs(job.links).map((link) => backlogLabel(link, links[job.links.indexOf(link)])),
     ),
   );
+  if (isNew) scrollToSource(job.stages);
+}
+
+// A pipeline that is wider than the screen opens at its largest stage of sources.
+function scrollToSource(stages) {
+  const sizes = stages.map((stage) => (stage.is_source ? stage.processes : 0));
+  const graph = byId("graph");
+  const source = graph.querySelectorAll(".stage")[sizes.indexOf(Math.max(...sizes))];
+  const middle = ({ left, right }) => (left + right) / 2;
+  graph.scrollLeft += middle(source.getBoundingClientRect()) - middle(graph.getBoundingClientRect());
 }
 
 export const fill = ({ usage }) =>

@@ -72,6 +72,11 @@ function rowsOf(order, edges) {
       if (top === stage && bottom !== stage) rows[bottom] = Math.max(rows[bottom], rows[stage] + 1);
     }
   }
+  // A stage that feeds no other goes further down, rather than widen the picture.
+  const isOverfull = (row) => rows.filter((other) => other === row).length * (BOX.width + GAP) > USUAL_WIDTH;
+  for (const stage of order.filter((stage) => edges.every(([top]) => top !== stage))) {
+    while (isOverfull(rows[stage])) rows[stage]++;
+  }
   return rows;
 }
 

@@ -2,7 +2,7 @@
 
 import { NeedsToken, Refused, ask, hasToken, keepToken } from "./api.js";
 import { byId, html, show } from "./dom.js";
-import { showFigures } from "./figures.js";
+import { namePoint, showFigures } from "./figures.js";
 import { clock, counted, duration, moment, sum, words } from "./format.js";
 import { showGraph } from "./graph.js";
 import { showJobs } from "./jobs.js";
@@ -33,6 +33,9 @@ let openedAt = null;
 let firstJob = null;
 // What is open on the page: a `stage`, and the `waits` of an `episode` or of a process.
 let chosen = {};
+// By panel, the control that opened it, which gets the focus back.
+const openers = {};
+const CLOSED = { waits: { episode: null, waits: null }, stage: { stage: null } };
 
 const wantedJob = () => new URLSearchParams(location.search).get("job") ?? firstJob;
 
@@ -138,7 +141,7 @@ function draw() {
   byId("pipeline").hidden = byId("events").hidden = !job;
   if (!job) return;
   showGraph(job, { selected: chosen.stage, waits: chosen.waits, onSelect: openStage });
-  showTimeline(job, cluster.time, { selected: chosen.episode, onSelect: openEpisode });
+  showTimeline(job, cluster.time, { selected: chosen.episode, onSelect: enterEpisode });
 }
 
 function showHeader(cluster, job) {
@@ -172,7 +175,29 @@ function openJob(job) {
 function openStage(stage) {
   byId("process").value = view.job.stages[stage].example;
   choose({ stage });
-  byId("stage").scrollIntoView({ block: "nearest" });
+  enter("stage");
+}
+
+function enter(panel) {
+  openers[panel] = document.activeElement;
+  byId(panel).focus({ preventScroll: true });
+  byId(panel).scrollIntoView({ block: "nearest" });
+}
+
+function close(panel) {
+  choose(CLOSED[panel]);
+  openers[panel]?.focus();
+  delete openers[panel];
+}
+
+// The list of jobs first, then the panel that has the focus, and then any.
+function closeNearest() {
+  if (byId("jobs").open) {
+    byId("jobs").open = false;
+    return byId("job-name").focus();
+  }
+  const open = Object.keys(CLOSED).filter((panel) => !byId(panel).hidden);
+  if (open.length) close(open.find((panel) => byId(panel).contains(document.activeElement)) ?? open[0]);
 }
 
 async function openWaits(episode, request) {
@@ -183,6 +208,11 @@ async function openWaits(episode, request) {
 async function openEpisode({ id }) {
   await openWaits(id, ask("episode", { job: view.job.name, id }).then(ofEvent));
   byId("waits").scrollIntoView({ block: "nearest" });
+}
+
+async function enterEpisode(episode) {
+  await openEpisode(episode);
+  enter("waits");
 }
 
 // A cycle that has stopped the job, or a part of it, is shown unasked, once, and for as long as it holds.
@@ -216,7 +246,11 @@ onSubmit("why", () => {
 byId("job-search").oninput = draw;
 byId("measure").onchange = draw;
 byId("choice").onchange = pollFigures;
-byId("stage-close").onclick = () => choose({ stage: null });
-byId("waits-close").onclick = () => choose({ episode: null, waits: null });
+byId("stage-close").onclick = () => close("stage");
+byId("waits-close").onclick = () => close("waits");
+byId("figures").onclick = namePoint;
+document.onkeydown = ({ key }) => {
+  if (key === "Escape") closeNearest();
+};
 window.onpopstate = poll;
 poll();

@@ -5,6 +5,7 @@ import { bytes, counted, duration, percent, rate, sum } from "./format.js";
 import { granted } from "./workers.js";
 
 const SHORTEST_TREND_SECONDS = 10;
+const MOST_NAMED = 3;
 
 export function showTiles(cluster, job) {
   const trend = job?.trend ?? [];
@@ -26,7 +27,8 @@ export function showTiles(cluster, job) {
         `from ${counted(sum(sources.map((stage) => stage.processes)), "source")}${band(job.band)}`,
       spark: spark(trend, "source_rate"),
     }),
-    tile("Source lag", { ...lag(job, isRunning), spark: spark(trend, "lag_seconds", 1) }),
+    tile("Lag", { ...lag(job, isRunning), spark: spark(trend, "behind_seconds", 1) }),
+    job?.weight && tile("Has weight", weight(job.weight)),
     tile("Disk left", disk(cluster.disks)),
     tile("Queued", {
       value: bytes(queues.length ? sum(queues.map((usage) => usage.queued_bytes)) : null),
@@ -61,19 +63,23 @@ const slack = (slackBytes) => (slackBytes ? `, ${bytes(slackBytes)} of it slack`
 const levelOf = (isBad, isWorrying) => (isBad ? "bad" : isWorrying ? "warning" : null);
 
 function lag(job, isRunning) {
-  const { lag_seconds, unread_seconds, unread_bytes } = job ?? {};
-  const known = [lag_seconds, unread_seconds].filter((seconds) => seconds != null);
-  const seconds = known.length ? Math.max(...known) : null;
-  const level = levelOf(seconds > 60, seconds > 10);
-  if (unread_bytes == null) {
-    return {
-      value: duration(seconds),
-      level,
-      note: seconds != null ? "behind the clock" : isRunning ? "no paced source" : "",
-    };
+  const { behind_seconds: seconds, unread_bytes } = job ?? {};
+  if (seconds != null) {
+    const unread = unread_bytes == null ? "" : `; ${bytes(unread_bytes)} unread`;
+    const level = levelOf(seconds > 60, seconds > 10);
+    return { value: duration(seconds), level, note: `from sample to saved${unread}` };
   }
-  if (seconds == null) return { value: bytes(unread_bytes), note: "of live input unread" };
-  return { value: duration(seconds), level, note: `${bytes(unread_bytes)} unread` };
+  if (unread_bytes != null) return { value: bytes(unread_bytes), note: "of live input unread" };
+  return { value: "–", note: isRunning ? "no paced source" : "" };
+}
+
+function weight({ share, without }) {
+  const more = without.length > MOST_NAMED ? ` and ${without.length - MOST_NAMED} more` : "";
+  return {
+    value: `${(100 * share).toFixed(1)}%`,
+    note: without.length ? `without: ${without.slice(0, MOST_NAMED).join(", ")}${more}` : "of the latest data",
+    level: levelOf(share < 0.5, without.length > 0),
+  };
 }
 
 function disk(disks) {

@@ -149,6 +149,9 @@ impl Episode {
         // Each recovery names its own workers.
         let likeness = if matches!(sort, Sort::Recovery | Sort::Move | Sort::Change | Sort::Mend) {
             id.to_string()
+        } else if sort == Sort::Failure {
+            // Workers differ only in their numbers.
+            subject.clone()
         } else {
             stage_of(&subject)
         };
@@ -206,6 +209,17 @@ mod tests {
         history.add(&stall(101.0, 0, "process `solver_3` has not returned for 5.0 s"));
         history.add(&stall(200.0, 0, "the source `antenna_0` has been quiet for 5.0 s"));
         assert_eq!(Vec::from_iter(history.episodes.iter().map(|episode| episode.count)), [1200, 1, 1]);
+    }
+
+    #[test]
+    fn each_worker_that_dies_is_named() {
+        let mut history = History::default();
+        for worker in [1, 2, 2] {
+            let kind =
+                EventKind::Failure { cause: format!("worker 10.0.0.{worker}:7400 died"), fatal: false };
+            history.add(&Event { time: 0.0, kind });
+        }
+        assert_eq!(Vec::from_iter(history.episodes.iter().map(|episode| episode.count)), [1, 2]);
     }
 
     #[test]

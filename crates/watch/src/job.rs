@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_client::{Client, Cursor, Status};
-use kahn_ingest::Progress;
+use kahn_ingest::{DiskStatus, Progress};
 use kahn_process::Registry;
+use kahn_process::view::Weight;
 use kahn_protocol::ledger::{Event, Job, JobState, RunId};
 use kahn_protocol::usage::{QueueUsage, StageId, StageUsage, Usage};
 use serde::{Serialize, Serializer};
@@ -20,7 +21,7 @@ use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
 use crate::workers::Worker;
-use crate::{Alarms, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
+use crate::{Alarms, Behind, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -40,8 +41,9 @@ pub struct JobView {
     band: Option<serde_json::Value>,
     #[serde(flatten)]
     pub lag: Lag,
-    /// How long the unread bytes took to arrive, at the present rate.
-    unread_seconds: Option<f64>,
+    /// The time from a sample to its saved output.
+    pub behind_seconds: Option<f64>,
+    pub weight: Option<Weight>,
     /// The sums over its live sources.
     pub fed: Option<Progress>,
     pub losses: Vec<Loss>,
@@ -93,7 +95,7 @@ pub struct LinkView {
 struct Moment {
     time: f64,
     source_rate: Option<f64>,
-    lag_seconds: Option<f64>,
+    behind_seconds: Option<f64>,
     queued_bytes: u64,
 }
 
@@ -122,7 +124,8 @@ pub struct Reading<'a> {
     pub usage: Option<&'a Usage>,
     /// Set if it has live sources, and their journal could be read.
     pub journal: Option<BTreeMap<String, Progress>>,
-    pub holders_down: usize,
+    pub disks: Option<&'a DiskStatus>,
+    pub log_time: f64,
     pub input_start: Option<f64>,
     pub log_trouble: Option<String>,
     pub views: Option<(Arc<Views>, Arc<Job>)>,
@@ -179,7 +182,8 @@ impl JobWatch {
             status,
             usage,
             journal,
-            holders_down,
+            disks,
+            log_time,
             input_start,
             log_trouble,
             views,
@@ -211,7 +215,10 @@ impl JobWatch {
         let alarms = self.views.as_ref().map_or(Some(Alarms::default()), |views| views.known_alarms());
         let now = Sample {
             alarms,
-            holders_down,
+            holders_down: disks.map_or(0, |disks| disks.down),
+            disk_seconds_left: disks.and_then(|disks| disks.seconds_left),
+            log_time,
+            timetable: self.views.as_deref().map(Views::timetable),
             input_start,
             log_trouble,
             ..Sample::new(time, job, usage.cloned(), journal)
@@ -219,10 +226,12 @@ impl JobWatch {
         .with_workers(status.name, workers.clone());
         self.samples.push(time, now.clone());
         let (earlier, lag) = (self.samples.earlier().or(self.before_pause.as_ref()), now.lag);
-        let journal_rate = |bytes| now.rate_since(earlier?, bytes);
-        let intake = journal_rate(|source| source.durable).filter(|&rate| rate > 0.0);
-        let received = journal_rate(|source| source.durable.saturating_sub(source.gap_bytes));
+        let received =
+            earlier.and_then(|earlier| now.rate_since(earlier, |it| it.durable.saturating_sub(it.gap_bytes)));
         let is_running = usage.is_some();
+        let trend = earlier.map(|earlier| Trend { earlier, outline: &self.outline });
+        let behind_seconds =
+            Behind::of(job, &now, trend).filter(|_| !job.state.has_stopped()).map(|it| it.seconds);
         // A job's last counters are up to a second old, which misleads unless it had come to a stand.
         let shown = usage.or(job.usage.as_ref().filter(|_| job.state == JobState::OutOfMemory));
         let (mut stages, links) = (self.stages(shown, &saved, is_running), self.links(shown));
@@ -236,7 +245,7 @@ impl JobWatch {
             self.trend.push_back(Moment {
                 time,
                 source_rate: others.map(|view| view.rate).chain(fed.map(|_| received)).sum(),
-                lag_seconds: lag.lag_seconds,
+                behind_seconds,
                 queued_bytes: links.iter().filter_map(|link| Some(link.usage?.queued_bytes)).sum(),
             });
         }
@@ -244,19 +253,15 @@ impl JobWatch {
         JobView {
             name: status.name.into(),
             state: status.state,
-            verdict: Verdict::of(
-                job,
-                &status,
-                &now,
-                earlier.map(|earlier| Trend { earlier, outline: &self.outline }),
-            ),
+            verdict: Verdict::of(job, &status, &now, trend),
             cause: status.cause.map(String::from),
             origin: job.origin,
             stopped_at: job.stopped_at,
             workers: job.workers.len(),
             unfit_workers: unfit_workers(workers, status.name),
             lag,
-            unread_seconds: lag.unread_bytes.zip(intake).map(|(bytes, rate)| bytes as f64 / rate),
+            behind_seconds,
+            weight: now.weight().filter(|_| !job.state.has_stopped()).cloned(),
             fed,
             losses: Loss::all(&now, earlier),
             slack_bytes: usage.map(|usage| usage.slack_bytes),

@@ -1,4 +1,4 @@
-//! How many seconds a job is behind its clock or its live input.
+//! How many seconds a job's saved output is behind its clock or its live input.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,8 +7,8 @@ use kahn_protocol::usage::{StageId, Usage};
 use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::DfsPostOrder;
 
-use crate::Sample;
 use crate::lag::checkpointed;
+use crate::{Sample, Trend};
 
 /// A job that is no further behind than this keeps up.
 pub const BEHIND_SECONDS: f64 = 10.0;
@@ -16,6 +16,49 @@ pub const BEHIND_SECONDS: f64 = 10.0;
 const UNREAD_SHARE: u64 = 50;
 /// So is one with only this much unread, which counters that are a second old may show of any slow feed.
 const FEW_BYTES: u64 = 64 << 10;
+
+/// The time from a sample to its saved output.
+#[derive(Clone, Copy)]
+pub struct Behind {
+    /// How long that now is.
+    pub seconds: f64,
+    /// How much it falls in a second, if that is known.
+    pub gain: Option<f64>,
+}
+
+impl Behind {
+    /// `None` if neither a clock nor live input drives the job, or nothing tells how far it has come.
+    pub fn of(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Self> {
+        Self::measured(job, now).or_else(|| Self::reckoned(job, now, trend))
+    }
+
+    /// From the lengths of the sinks, which leave out no wait on the way.
+    pub(crate) fn measured(job: &Job, now: &Sample) -> Option<Self> {
+        let timetable = now.timetable.as_ref().filter(|_| now.log_trouble.is_none())?;
+        let saved = |sink| Some(job.sinks[&sink].position.bytes);
+        let seconds = timetable.behind(job, now.input_start, now.log_time, saved)?;
+        let gain = now.saving().filter(|saving| saving.span > 0).and_then(|saving| {
+            let (span, saved) = (saving.span as f64 / 1e9, |sink| saving.earlier_saved.get(&sink).copied());
+            Some((timetable.behind(job, now.input_start, now.log_time - span, saved)? - seconds) / span)
+        });
+        Some(Self { seconds, gain })
+    }
+
+    /// The sum of the waits at the sources, in the queues and for the store.
+    fn reckoned(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Self> {
+        let earlier = trend.map(|trend| trend.earlier);
+        let is_paced = now.usage.is_some() && (job.is_paced || now.lag.lag_seconds.is_some());
+        // Before its job starts, only two readings tell a feed's rate.
+        (is_paced || now.journal.is_some() && (job.origin.is_some() || earlier.is_some())).then_some(())?;
+        let lateness = Lateness::of(job, now, earlier.unwrap_or(&Sample::default()));
+        let unwritten = lateness.total(now);
+        let by_store =
+            now.saving().map_or(0.0, |it| (it.earlier_wait as f64 - it.wait as f64) / it.span.max(1) as f64);
+        let earlier = earlier.filter(|earlier| earlier.usage.is_some());
+        let gain = earlier.map(|it| (lateness.total(it) - unwritten) / (now.time - it.time) + by_store);
+        Some(Self { seconds: unwritten + now.store_wait(), gain })
+    }
+}
 
 /// The rates that turn a job's waiting bytes into seconds. Two samples are compared at the same ones.
 pub struct Lateness<'a> {
@@ -128,7 +171,7 @@ fn unread(job: &Job, sample: &Sample) -> impl Iterator<Item = u64> {
     let offsets = checkpointed(job);
     job.submission.live_sources.iter().map(move |(id, name)| {
         let read = match sample.usage.as_ref().filter(|usage| usage.shards > 0) {
-            Some(usage) => usage.next_ends.get(id).copied().unwrap_or(u64::MAX),
+            Some(usage) => usage.next_tokens.get(id).map_or(u64::MAX, |token| token.end),
             None => offsets.get(id).copied().unwrap_or(0),
         };
         durable(sample, name).saturating_sub(read)

@@ -11,8 +11,9 @@ const OUTLYING: f64 = 1.5;
 /// With this many processes ready for each thread, threads are short whatever else their time goes on.
 const CROWDED: u64 = 4;
 
-/// Names a stage, a machine, the workers' threads, the store or a link, from two readings of a run's counters.
+/// Names a stage, a machine, the workers' threads, the store, the journal or a link, from two readings of a run's counters.
 pub fn limit(outline: &Outline, earlier: &Sample, now: &Sample) -> Option<String> {
+    let holders_down = now.holders_down;
     let (machine, earlier, now) =
         (busiest_machine(earlier, now), earlier.usage.as_ref()?, now.usage.as_ref()?);
     // A mend may have come between the readings.
@@ -61,6 +62,9 @@ pub fn limit(outline: &Outline, earlier: &Sample, now: &Sample) -> Option<String
         "the store".into()
     } else if is_crowded(earlier) && is_crowded(now) {
         threads
+    } else if holders_down > 0 {
+        // Queues fill wherever the sources that still have input wait for those that have none.
+        format!("the journal, with {holders_down} of its holders down")
     } else if let Some((_, from, to)) = jam {
         format!("the link from `{}` to `{}`, whose queues are full", stage(from).name, stage(to).name)
     } else {

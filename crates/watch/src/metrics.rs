@@ -1,5 +1,5 @@
 //! Prometheus metrics. There are series for stages and for workers, but none for a stage on a worker,
-//! nor for a process unless it is a live source with gaps.
+//! nor for a process unless it is a live source with gaps, or an input without weight.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -143,6 +143,21 @@ impl Metrics {
             series!(self, [(JOB, &*job.name), ("source", &loss.source)], {
                 "kahn_source_gap_bytes_total", "The gaps of a live source that has any": loss.gap_bytes;
             });
+        }
+        if let Some(seconds) = job.behind_seconds {
+            series!(self, [(JOB, &*job.name)], {
+                "kahn_job_behind_seconds", "The time from a sample to its saved output": seconds;
+            });
+        }
+        if let Some(weight) = &job.weight {
+            series!(self, [(JOB, &*job.name)], {
+                "kahn_job_weight_ratio", "The share of its latest data that has weight": weight.share;
+            });
+            for input in &weight.without {
+                series!(self, [(JOB, &*job.name), ("input", input)], {
+                    "kahn_input_without_weight", "1 for an input most of whose latest data has none": 1;
+                });
+            }
         }
         job.stages.iter().for_each(|stage| self.add_stage(job, stage));
         job.links.iter().for_each(|link| self.add_link(job, link));

@@ -46,6 +46,9 @@ pub struct Cluster {
     pub disk_trouble: Option<String>,
     #[serde(skip)]
     pub leader: Option<Contact>,
+    /// When the log was read. Machines that are silent make `time` later.
+    #[serde(skip)]
+    log_time: f64,
     #[serde(skip)]
     usage: BTreeMap<String, Usage>,
 }
@@ -137,6 +140,8 @@ impl Observer {
     async fn look(&mut self, deadline: Deadline) -> Cluster {
         let store_trouble =
             deadline.promptly(self.client.refresh()).await.err().map(|error| format!("{error:#}"));
+        let unix_time = || SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let log_time = unix_time();
         if let Some(trouble) = &store_trouble {
             self.client.note_log_trouble(format!("the log could not be read: {trouble}"));
         }
@@ -163,7 +168,8 @@ impl Observer {
         let recency = |job: &JobSummary| job.stopped_at.unwrap_or(f64::INFINITY);
         jobs.sort_by(|left, right| recency(right).total_cmp(&recency(left)));
         Cluster {
-            time: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            time: unix_time(),
+            log_time,
             store_trouble,
             leader_trouble,
             jobs,
@@ -198,7 +204,7 @@ impl Observer {
             false => deadline.promptly(live).await.ok().unzip(),
         };
         let input_start = binding.flatten().map(|binding| binding.start as f64);
-        let holders_down = input_start.and(self.cluster.disks.as_ref()).map_or(0, |disks| disks.down);
+        let disks = input_start.and(self.cluster.disks.as_ref());
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
         let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
@@ -212,7 +218,8 @@ impl Observer {
             status,
             usage,
             journal,
-            holders_down,
+            disks,
+            log_time: self.cluster.log_time,
             input_start,
             log_trouble: self.cluster.store_trouble.clone(),
             views,

@@ -1,7 +1,8 @@
-//! Machines that are of no use to a job, in the words that the page and `kahn status` share.
+//! Machines and inputs that are of no use to a job, in the words that the page and `kahn status` share.
 
 use anyhow::{Context, Result};
 use kahn_ingest::{DiskStatus, Journal};
+use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
 
 const MOST_NAMED: usize = 10;
@@ -10,12 +11,16 @@ const MOST_NAMED: usize = 10;
 pub async fn disk_trouble(journal: &Journal, disks: Option<&DiskStatus>) -> Result<Option<String>> {
     let Some(disks) = disks.filter(|disks| disks.down > 0) else { return Ok(None) };
     let array = journal.array();
-    let machines = array.map().await?.context("there is no map")?.machines();
+    let map = array.map().await?.context("there is no map")?;
+    let machines = map.machines();
     let up = array.ask_holders(machines.iter().copied(), 0..0).await;
     let down = machines.iter().filter(|machine| !up.contains_key(machine)).map(ToString::to_string);
-    let input = match disks.seconds_left {
-        Some(_) => "the others still take input",
-        None => "no input is taken",
+    let unheard =
+        map.routes.iter().filter(|(_, route)| !route.listeners.iter().any(|it| up.contains_key(it)));
+    let input = match (disks.seconds_left, listed(unheard.map(|(station, _)| format!("station {station}")))) {
+        (None, _) => "no input is taken".into(),
+        (Some(_), Some(unheard)) => format!("no listener is left for {unheard}, whose input is being lost"),
+        (Some(_), None) => "the others still take input".into(),
     };
     Ok(listed(down).map(|down| format!("these holders of the journal don't answer: {down}; {input}")))
 }
@@ -26,6 +31,12 @@ pub fn unfit_workers<'a>(workers: impl IntoIterator<Item = &'a WorkerView>, job:
         workers.into_iter().filter_map(|worker| Some((worker.address.clone(), worker.cannot_run.get(job)?)));
     let (addresses, reasons): (Vec<_>, Vec<_>) = unfit.unzip();
     Some(format!("{} cannot run it: {}", listed(addresses.into_iter())?, reasons[0]))
+}
+
+/// Gives the share of the data that has weight, and names the inputs without it.
+pub fn describe_weight(weight: &Weight) -> String {
+    let without = listed(weight.without.iter().cloned()).map(|names| format!(" (without: {names})"));
+    format!("{:.1}% of the latest data has weight{}", 100.0 * weight.share, without.unwrap_or_default())
 }
 
 fn listed(mut names: impl Iterator<Item = String>) -> Option<String> {

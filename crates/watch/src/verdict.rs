@@ -2,18 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use kahn_client::Status;
 use kahn_ingest::Progress;
+use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
 use kahn_protocol::ledger::{Job, JobState};
-use kahn_protocol::usage::Usage;
+use kahn_protocol::limits::STALL;
+use kahn_protocol::usage::{Saving, Usage};
 use serde::Serialize;
 
 use crate::episodes::without_counts;
 use crate::lateness::{BEHIND_SECONDS, Lateness};
 use crate::limit::limit;
-use crate::{Alarms, Lag, Loss, Outline};
+use crate::{Alarms, Behind, Lag, Loss, Outline, Timetable, describe_weight};
 
 const MOST_NAMED: usize = 3;
 
@@ -21,19 +24,19 @@ const MOST_NAMED: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Health {
-    /// It has yet to start, or to get its first input.
+    /// It has yet to start, to start again on other workers, or to get its first input.
     Waiting,
     /// It runs, all has been checked, and all is well.
     Healthy,
     /// It runs, and nothing is known to be wrong, but not all could be checked.
     Unchecked,
-    /// It keeps up, but one of its views raises an alarm.
+    /// It keeps up, but one of its views raises an alarm, or finds that most of its data has no weight.
     BadData,
     /// It is behind, and gaining.
     CatchingUp,
     /// It is behind, and not gaining.
     FallingBehind,
-    /// Its live sources are getting gaps.
+    /// Its live sources are getting gaps, or the disks for them are all but full.
     LosingInput,
     /// It runs, but some of it doesn't move.
     Stalled,
@@ -91,6 +94,12 @@ pub struct Sample {
     pub input_start: Option<f64>,
     /// How many holders of the journal don't answer, if its sources read from holders.
     pub holders_down: usize,
+    /// How long the fullest of their disks would last.
+    pub disk_seconds_left: Option<u64>,
+    /// When its views expect its output.
+    pub timetable: Option<Arc<Timetable>>,
+    /// When its record was read, in Unix seconds.
+    pub log_time: f64,
 }
 
 /// What tells which way a job is going.
@@ -135,8 +144,37 @@ impl Sample {
     }
 
     fn may_be_late(&self, job: &Job) -> bool {
+        if let Some(behind) = Behind::measured(job, self) {
+            return behind.seconds > BEHIND_SECONDS;
+        }
         let lateness = Lateness::of(job, self, self);
-        lateness.total(self) > BEHIND_SECONDS || lateness.needs_rate(self)
+        lateness.total(self) + self.store_wait() > BEHIND_SECONDS || lateness.needs_rate(self)
+    }
+
+    pub(crate) fn saving(&self) -> Option<&Saving> {
+        self.usage.as_ref()?.saving.as_deref()
+    }
+
+    /// For how many seconds its oldest unsaved output has waited.
+    pub(crate) fn store_wait(&self) -> f64 {
+        self.saving().map_or(0.0, |saving| saving.wait as f64 / 1e9)
+    }
+
+    /// How much of its latest data has weight, if a view says.
+    pub fn weight(&self) -> Option<&Weight> {
+        self.alarms.as_ref()?.weight.as_ref()
+    }
+
+    /// The true cause of a stall at a feed that has sent part of a token. Workers see only whole ones, and call it quiet.
+    pub fn trickle(&self, job: &Job, cause: &str) -> Option<String> {
+        let (source, _) = cause.split_once("the source `")?.1.split_once("` has been quiet")?;
+        let (id, _) = job.submission.live_sources.iter().find(|(_, name)| name == source)?;
+        let token = self.usage.as_ref().filter(|_| self.input_start.is_none())?.next_tokens.get(id)?;
+        let sent = self.journal.as_ref()?.get(source)?.durable.checked_sub(token.start)?;
+        let size = token.end - token.start;
+        (1..size).contains(&sent).then(|| {
+            format!("the source `{source}` has only {sent} of the {size} bytes that its `size` makes a token")
+        })
     }
 
     pub(crate) fn sources(&self) -> impl Iterator<Item = &Progress> {
@@ -163,8 +201,14 @@ impl Verdict {
                 (Health::Waiting, vec!["no input has come yet".into()])
             }
             Health::Healthy => {
-                let findings =
-                    [deadlock(status), stall(job, status, now), loss(now, trend), lateness(job, now, trend)];
+                let findings = [
+                    deadlock(status),
+                    stall(job, status, now),
+                    loss(now, trend),
+                    full_disk(now),
+                    lateness(job, now, trend),
+                    weightlessness(now),
+                ];
                 let raised = now.alarms.iter().flat_map(|alarms| &alarms.raised);
                 let alarms = raised.map(|alarm| (Health::BadData, alarm.clone()));
                 let doubts = doubts(job, now, trend).into_iter().map(|doubt| (Health::Unchecked, doubt));
@@ -172,6 +216,10 @@ impl Verdict {
                     findings.into_iter().flatten().chain(alarms).chain(doubts).unzip();
                 (healths.first().copied().unwrap_or(Health::Healthy), reasons)
             }
+            Health::Stopped if is_restarting(job, status) => match lateness(job, now, None) {
+                Some((health, late)) => (health, [vec![late], cause()].concat()),
+                None => (Health::Waiting, cause()),
+            },
             health => (health, cause()),
         };
         Self { health, reasons }
@@ -237,6 +285,13 @@ fn awaits_input(job: &Job, status: &Status, now: &Sample) -> bool {
     is_empty && job.journal_trouble.is_none() && deadlock(status).is_none()
 }
 
+/// A move or a recovery pauses a job too, but has not stopped it unless that lasts as long as a stall.
+pub fn is_restarting(job: &Job, status: &Status) -> bool {
+    job.state == JobState::Paused
+        && job.pause.is_none()
+        && status.stall.is_some_and(|pause| pause.seconds < STALL as f64 / 1e9)
+}
+
 fn deadlock(status: &Status) -> Option<Finding> {
     let stuck = status.sinks.values().filter(|sink| sink.stuck).count();
     let sinks = status.sinks.len();
@@ -254,7 +309,7 @@ fn stall(job: &Job, status: &Status, now: &Sample) -> Option<Finding> {
                     "for {seconds:.0} s, the journal has released no input, with {down} of its holders down"
                 )
             }
-            _ => format!("for {seconds:.0} s, {cause}"),
+            _ => format!("for {seconds:.0} s, {}", now.trickle(job, cause).as_deref().unwrap_or(cause)),
         }
     });
     Some((Health::Stalled, of_journal.or(of_sink)?))
@@ -285,16 +340,26 @@ fn loss(now: &Sample, trend: Option<Trend>) -> Option<Finding> {
     Some((Health::LosingInput, reason))
 }
 
+/// A disk that would not last through a lag which still counts as keeping up.
+fn full_disk(now: &Sample) -> Option<Finding> {
+    let seconds = now.disk_seconds_left.filter(|&seconds| seconds as f64 <= BEHIND_SECONDS)?;
+    let reason = format!("the fullest disk has room for {seconds} s of input, and what doesn't fit is lost");
+    now.sources().any(|source| !source.ended).then_some((Health::LosingInput, reason))
+}
+
+fn weightlessness(now: &Sample) -> Option<Finding> {
+    let weight = now.weight().filter(|weight| weight.share < Weight::LEAST)?;
+    Some((Health::BadData, describe_weight(weight)))
+}
+
 fn lateness(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Finding> {
-    let trend = trend.filter(|trend| trend.earlier.usage.is_some());
-    let lateness = Lateness::of(job, now, trend.map_or(&Sample::default(), |trend| trend.earlier));
-    let behind = Some(lateness.total(now)).filter(|&seconds| seconds > BEHIND_SECONDS)?;
-    let late = format!("{behind:.0} s behind");
-    let Some(Trend { earlier, outline }) = trend else { return Some((Health::FallingBehind, late)) };
-    let gain = (lateness.total(earlier) - behind) / (now.time - earlier.time);
-    if gain > 0.0 {
-        return Some((Health::CatchingUp, format!("{late}, and level in about {:.0} s", behind / gain)));
+    let Behind { seconds, gain } = Behind::of(job, now, trend).filter(|it| it.seconds > BEHIND_SECONDS)?;
+    let late = format!("{seconds:.0} s behind");
+    if let Some(gain) = gain.filter(|&gain| gain > 0.0) {
+        return Some((Health::CatchingUp, format!("{late}, and level in about {:.0} s", seconds / gain)));
     }
-    let limit = limit(outline, earlier, now);
+    // The store is to blame for half of the lag, or for enough by itself.
+    let store = (now.store_wait() > BEHIND_SECONDS.min(seconds / 2.0)).then(|| "the store".into());
+    let limit = store.or_else(|| limit(trend?.outline, trend?.earlier, now));
     Some((Health::FallingBehind, limit.map_or(late.clone(), |limit| format!("{late}, limited by {limit}"))))
 }

@@ -2,8 +2,7 @@
 
 use std::collections::VecDeque;
 
-/// Longer than the observation's integration, so that its correlators never seem idle.
-const SPAN_SECONDS: f64 = 14.0;
+use kahn_protocol::usage::TREND_SPAN;
 
 /// Recent readings of some counters, each with the time on their own clock.
 #[derive(Default)]
@@ -21,7 +20,7 @@ impl<T: Default> Window<T> {
     pub fn push(&mut self, seconds: f64, counters: T) {
         self.0.retain(|(earlier, _)| *earlier < seconds);
         self.0.push_back((seconds, counters));
-        while self.0.len() > 2 && self.0[0].0 < seconds - SPAN_SECONDS {
+        while self.0.len() > 2 && self.0[0].0 < seconds - TREND_SPAN as f64 / 1e9 {
             self.0.pop_front();
         }
     }

@@ -1,8 +1,11 @@
 //! Answering clients, from what the workers have already reported.
 
 use kahn_protocol::control::{Answer, Control, Overview, Question, WorkerView};
+use kahn_protocol::time::Time;
+use kahn_protocol::usage::Usage;
 
 use super::Leader;
+use super::job::Job;
 use super::leaving::Departure;
 use super::members::Member;
 use crate::io::{Io, Link};
@@ -10,7 +13,7 @@ use crate::io::{Io, Link};
 impl Leader {
     pub(super) fn answer(&mut self, io: &mut Io, link: Link, question: Question) {
         let answer = match question {
-            Question::Overview => Ok(Answer::Overview(self.overview())),
+            Question::Overview => Ok(Answer::Overview(self.overview(io.now))),
             Question::MayLeave(address) => {
                 return self.departures.push(Departure { client: link, address, asked_at: io.now });
             }
@@ -28,10 +31,16 @@ impl Leader {
         io.send(link, Control::Answer(answer));
     }
 
-    fn overview(&self) -> Overview {
+    fn overview(&self, now: Time) -> Overview {
+        let usage = |job: &Job| {
+            Some(Usage {
+                saving: self.unsaved.get(&job.run()).and_then(|it| it.saving(now)).map(Box::new),
+                ..job.usage()?
+            })
+        };
         Overview {
             workers: self.members.iter().map(|(link, member)| self.view(link, member)).collect(),
-            jobs: self.jobs.iter().filter_map(|(name, job)| Some((name.clone(), job.usage()?))).collect(),
+            jobs: self.jobs.iter().filter_map(|(name, job)| Some((name.clone(), usage(job)?))).collect(),
         }
     }
 

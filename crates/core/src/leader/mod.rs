@@ -14,6 +14,7 @@ mod log;
 mod members;
 mod output_gap;
 mod scope;
+mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use self::log::Log;
 use self::members::Members;
 use self::output_gap::OutputGap;
 use self::scope::{OwnWorker, Scope};
+use self::unsaved::Unsaved;
 use crate::election::{Loss, Victory};
 use crate::io::{Action, Closing, Io, Link, Reply, Ticket};
 
@@ -53,6 +55,7 @@ pub(crate) struct Leader {
     jobs: BTreeMap<String, Job>,
     departures: Vec<Departure>,
     late_puts: LatePuts,
+    unsaved: BTreeMap<RunId, Unsaved>,
 }
 
 impl Leader {
@@ -73,6 +76,7 @@ impl Leader {
             jobs: BTreeMap::new(),
             departures: vec![],
             late_puts: LatePuts::default(),
+            unsaved: BTreeMap::new(),
         };
         let silence = predecessor.heard_at.map(|heard_at| io.now.saturating_sub(heard_at));
         leader.take_up_jobs(io, silence);
@@ -144,9 +148,16 @@ impl Leader {
             Control::Status(mut status) if is_member => {
                 let usages = std::mem::take(&mut status.usages);
                 self.members.note_status(io.now, link, status, &usages);
-                for (run, usage) in usages {
-                    self.with_run(io, run, |job, _| job.note_usage(link, usage));
+                let mut unsaved = std::mem::take(&mut self.unsaved);
+                for (run, mut usage) in usages {
+                    self.with_run(io, run, |job, scope| {
+                        let written = std::mem::take(&mut usage.written);
+                        unsaved.entry(run).or_default().note(scope.io.now, written, scope.job);
+                        job.note_usage(link, usage);
+                    });
                 }
+                self.unsaved =
+                    self.jobs.values().filter_map(|job| unsaved.remove_entry(&job.run())).collect();
             }
             Control::News(run, number, news) if is_member => {
                 if matches!(news, News::Output(Some(_), _)) {

@@ -7,10 +7,14 @@ use anyhow::Result;
 use clap::Args;
 use kahn_client::ledger::{Event, JobState};
 use kahn_client::{Client, Cursor};
-use kahn_network::{ByteSize, Network};
+use kahn_network::ByteSize;
 use kahn_process::Registry;
+use kahn_process::view::Weight;
 use kahn_runtime::Overview;
-use kahn_watch::{Alarms, Health, Lag, Loss, Outline, Sample, Trend, Verdict, Views, unfit_workers};
+use kahn_watch::{
+    Alarms, Behind, Health, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_weight,
+    is_restarting, unfit_workers,
+};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -41,6 +45,8 @@ struct FullStatus<'a> {
     journal: JournalStatus,
     #[serde(flatten)]
     lag: Lag,
+    behind_seconds: Option<f64>,
+    weight: Option<&'a Weight>,
     verdict: Verdict,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     data_unchecked: bool,
@@ -72,14 +78,18 @@ impl Status {
     pub async fn run(self, registry: &Registry) -> Result<()> {
         let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
         let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
-        let (is_running, needs_trend) =
-            (client.status(name)?.state == JobState::Running, now.needs_trend(client.job(name)?));
+        let is_running = client.status(name)?.state == JobState::Running;
         let mut before = None;
         let later = tokio::time::sleep(TREND_SPAN);
-        // A network that cannot be read costs only the trend and the alarms.
-        if is_running && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await {
-            let alarms = alarms(&client, name, &network, registry).await?;
-            if needs_trend {
+        // A network that cannot be read costs only the trend and the views.
+        if (is_running || is_restarting(client.job(name)?, &client.status(name)?))
+            && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await
+        {
+            let views = Views::of(&network, registry);
+            let alarms = alarms(&client, name, views.as_ref().filter(|_| is_running)).await?;
+            let timetable = views.as_deref().map(Views::timetable);
+            now.timetable = timetable.clone();
+            if is_running && now.needs_trend(client.job(name)?) {
                 later.await;
                 let object = client.job(name)?.submission.network.object.clone();
                 before = Some((now, Outline::of(&network)?));
@@ -89,13 +99,19 @@ impl Status {
                 let is_same = client.job(name)?.submission.network.object == object;
                 before = before.filter(|_| is_same);
             }
-            now.alarms = alarms;
+            (now.alarms, now.timetable) = (alarms, timetable);
         }
         let confirmed = client.store().mark_sight().await;
         let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
-        let (status, lag) = (client.status(name)?, now.lag);
-        let verdict = Verdict::of(client.job(name)?, &status, &now, trend);
+        let (job, mut status, lag) = (client.job(name)?, client.status(name)?, now.lag);
+        let verdict = Verdict::of(job, &status, &now, trend);
+        let behind_seconds =
+            Behind::of(job, &now, trend).filter(|_| status.state == JobState::Running).map(|it| it.seconds);
+        let trickle = status.stall.and_then(|stall| now.trickle(job, stall.cause));
+        if let Some((stall, cause)) = status.stall.as_mut().zip(trickle.as_deref()) {
+            stall.cause = cause;
+        }
         let slack_bytes = now.usage.as_ref().map(|usage| usage.slack_bytes);
         let spilling = now.usage.as_ref().filter(|usage| usage.spilled_bytes > 0);
         let spill = spilling
@@ -106,6 +122,8 @@ impl Status {
                 status,
                 journal,
                 lag,
+                behind_seconds,
+                weight: now.weight(),
                 verdict,
                 data_unchecked,
                 slack_bytes,
@@ -133,6 +151,11 @@ impl Status {
             ("started", status.origin.map(local_time)),
             ("stopping", status.stop.map(|stop| local_time(stop.asked_at))),
             ("stopped", status.stopped_at.map(local_time)),
+            ("weight", now.weight().map(describe_weight)),
+            (
+                "behind",
+                behind_seconds.map(|seconds| format!("{seconds:.1} s from a sample to its saved output")),
+            ),
             ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
             ("spill", spill.map(|spill| spill.to_string())),
@@ -153,24 +176,24 @@ impl Status {
 /// Also names the workers that cannot run the job.
 async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, Option<String>)> {
     let (job, status) = (client.job(name)?, client.status(name)?);
+    let log_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     let (journal, overview) = tokio::join!(JournalStatus::of(client, job), overview_now(client, &status));
     let Overview { workers, mut jobs } = overview.unwrap_or(Overview { workers: vec![], jobs: [].into() });
     let usage = jobs.remove(name).filter(|_| status.state == JobState::Running);
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
     let sample = Sample::new(time, job, usage, journal.sources().cloned()).with_workers(name, &workers);
-    let sample =
-        Sample { holders_down: journal.holders_down(), input_start: journal.input_start(), ..sample };
+    let sample = Sample {
+        holders_down: journal.holders_down(),
+        log_time,
+        input_start: journal.input_start(),
+        ..sample
+    };
     Ok((journal, sample, unfit_workers(&workers, name)))
 }
 
 /// `None` if they could not be read in time.
-async fn alarms(
-    client: &Client,
-    name: &str,
-    network: &Network,
-    registry: &Registry,
-) -> Result<Option<Alarms>> {
-    let Some(views) = Views::of(network, registry) else { return Ok(Some(Alarms::default())) };
+async fn alarms(client: &Client, name: &str, views: Option<&Arc<Views>>) -> Result<Option<Alarms>> {
+    let Some(views) = views else { return Ok(Some(Alarms::default())) };
     let (reader, job) = (Arc::new(client.clone()), Arc::new(client.job(name)?.clone()));
     _ = timeout(ALARM_PATIENCE, views.read_alarms(&reader, &job)).await;
     Ok(views.known_alarms())

@@ -12,7 +12,7 @@ use kahn_process::Registry;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::StoreArgument;
-use super::http::{Http, Server};
+use super::http::Http;
 #[cfg(feature = "radio")]
 use super::live::{Rehearsal, Sources};
 use super::run::Switches;
@@ -187,7 +187,13 @@ impl LocalCluster {
         }
         let exit = exit::of_job(&client, name, &seen.reports).await?;
         confirm(summary(&client, name, &effort)?);
-        server.into_iter().for_each(Server::close);
+        if let Some(server) = server {
+            note(format!(
+                "the page ends with the job; to see it again: kahn watch --store {}",
+                client.store()
+            ));
+            server.close();
+        }
         Ok(Outcome { exit, client, was_resumed })
     }
 }

@@ -33,7 +33,8 @@ impl Instrument {
         saved.iter().map(needed).collect()
     }
 
-    fn integration_bytes(&self, sink: &str) -> Option<u64> {
+    /// What a sink that counts in time saves for each integration.
+    pub(crate) fn integration_bytes(&self, sink: &str) -> Option<u64> {
         let (inputs, channels) = (self.layout.antennas() * self.band.polarisations, self.band.channels);
         let numbered = sink.rsplit_once('_').and_then(|(stage, number)| Some((stage, number.parse().ok()?)));
         let ((stage, number), blocks) = (numbered.unwrap_or((sink, 0_usize)), self.integration as usize);

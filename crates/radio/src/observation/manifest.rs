@@ -97,6 +97,12 @@ impl Manifest {
         name + if self.polarisations == 1 { "" } else { [" X", " Y"][input % 2] }
     }
 
+    /// The channels that can have weight.
+    pub(crate) fn wanted_channels(&self) -> Vec<usize> {
+        let is_wanted = |&c: &usize| c != ALIASED_CHANNEL && !self.flagging.masked.contains(&(c as u16));
+        (0..self.channels).filter(is_wanted).collect()
+    }
+
     /// Says for people how much of the last integration's `gain_quality` is unsolved, and how much `had_weight` in any of
     /// its blocks. That is empty if no gain was applied yet.
     pub fn describe_gains(&self, table: &[Quality], had_weight: &[bool]) -> String {
@@ -104,9 +110,7 @@ impl Manifest {
         if self.catalogue.sources.is_empty() {
             return "gains: none are solved, as the sky model has no source".into();
         }
-        let wanted: Vec<_> = (0..self.channels)
-            .filter(|&c| c != ALIASED_CHANNEL && !self.flagging.masked.contains(&(c as u16)))
-            .collect();
+        let wanted = self.wanted_channels();
         let unsolved = |row: &[Quality]| wanted.iter().filter(|&&c| !row[c].is_solved()).count();
         let counts: Vec<_> = table.chunks(self.channels).map(unsolved).collect();
         let (total, all) = (counts.iter().sum::<usize>(), counts.len() * wanted.len());

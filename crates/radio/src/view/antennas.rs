@@ -65,13 +65,16 @@ impl<'a> Antennas<'a> {
         };
         let dead = self.dead().map(|dead| format!("; dead: {dead}")).unwrap_or_default();
         let each = || self.tallies.chunks(1);
+        // Antennas' reports cover unlike lengths of time, so each counts by its own share.
+        let all_gaps = each().filter_map(gaps).reduce(|sum, one| sum + one);
+        let all_gaps = all_gaps.map(|sum| sum / self.tallies.len() as f32);
         let gap_values = each().map(|one| (gaps(one), one[0].is_dead));
         let flags = each().map(|one| self.flagged(one));
         let flag_values = flags.map(|flagged| (flagged, flagged.is_some_and(|percent| percent > 50.0)));
         [
             Figure {
                 title: "Gaps".into(),
-                note: note(gaps(&self.tallies), "of blocks") + &dead,
+                note: note(all_gaps, "of blocks") + &dead,
                 chart: map(self.manifest, Axis::new(0.0..100.0, "%"), gap_values),
             },
             Figure {
@@ -146,7 +149,7 @@ pub fn gain_map(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Figure> {
 }
 
 /// Takes each antenna's value, and whether that is bad.
-fn map(manifest: &Manifest, value: Axis, values: impl Iterator<Item = (Option<f32>, bool)>) -> Chart {
+pub fn map(manifest: &Manifest, value: Axis, values: impl Iterator<Item = (Option<f32>, bool)>) -> Chart {
     // An antenna's two polarisations stand side by side.
     let apart = 0.01 * crate::sky::array_radius(&manifest.positions);
     let beside = |&[x, y, z]: &[f64; 3]| {
@@ -164,7 +167,7 @@ fn map(manifest: &Manifest, value: Axis, values: impl Iterator<Item = (Option<f3
     Chart::Map { value, points: points.collect() }
 }
 
-fn named(manifest: &Manifest, antennas: impl Iterator<Item = usize>) -> Option<String> {
+pub fn named(manifest: &Manifest, antennas: impl Iterator<Item = usize>) -> Option<String> {
     let names = Vec::from_iter(antennas.map(|input| manifest.input_name(input)));
     Some(match names.len() {
         0 => return None,

@@ -2,11 +2,13 @@
 
 mod antennas;
 mod beam;
+mod weights;
 
 use kahn_process::prelude::*;
-use kahn_process::view::{Chart, Figure, Saved, View};
+use kahn_process::view::{Chart, Figure, Saved, Step, View, Weight};
 
 use self::antennas::Antennas;
+use self::weights::Weights;
 use crate::Instrument;
 use crate::elements::Candidate;
 
@@ -16,7 +18,8 @@ const PULSES_LISTED: usize = 50;
 impl View for Instrument {
     fn figures(&self, saved: &mut dyn Saved, beam: usize) -> Result<Vec<Figure>> {
         let manifest = self.manifest()?;
-        let mut figures = Vec::from(Antennas::read(&manifest, self.band, saved)?.maps());
+        let mut figures = vec![Weights::read(&manifest, saved)?.figure(&manifest)];
+        figures.extend(Antennas::read(&manifest, self.band, saved)?.maps());
         figures.push(antennas::gain_map(&manifest, saved)?);
         figures.extend(beam::figures(&manifest, self.band, beam, saved)?);
         figures.push(pulses(saved)?);
@@ -29,6 +32,18 @@ impl View for Instrument {
 
     fn alarms(&self, saved: &mut dyn Saved) -> Result<Vec<String>> {
         Antennas::read(&self.manifest()?, self.band, saved)?.alarms()
+    }
+
+    fn weight(&self, saved: &mut dyn Saved) -> Result<Option<Weight>> {
+        let manifest = self.manifest()?;
+        Weights::read(&manifest, saved)?.summary(&manifest)
+    }
+
+    fn step(&self, sink: &str) -> Option<Step> {
+        let is_beam = sink.starts_with("beam_") || sink.starts_with("stokes_");
+        let steps = if is_beam { self.integration } else { 1 };
+        let seconds = (self.integration / steps) as f64 * self.band.block_seconds();
+        Some(Step { bytes: self.integration_bytes(sink)? / steps, seconds })
     }
 }
 

@@ -13,13 +13,14 @@ use kahn_client::Client;
 use kahn_network::{Network, stage_of};
 use kahn_process::Registry;
 use kahn_process::engine::guarded;
-use kahn_process::view::{Figure, Saved, View};
+use kahn_process::view::{Figure, Saved, View, Weight};
 use kahn_protocol::ledger::Job;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use self::tails::Tails;
+use crate::Timetable;
 
 /// Each look costs the store a few calls, and a sink's end moves on little in this time.
 const FRESH_FOR: Duration = Duration::from_secs(4);
@@ -33,6 +34,7 @@ pub struct Views {
     views: Vec<(String, Box<dyn View>)>,
     /// How many more the network has.
     left_out: usize,
+    timetable: Arc<Timetable>,
     /// Views take turns, so a slow one never has more than one thread.
     memory: Arc<tokio::sync::Mutex<Memory>>,
     /// With when they were looked for.
@@ -46,6 +48,8 @@ pub struct Alarms {
     pub raised: Vec<String>,
     /// Why some views could not tell.
     pub errors: Vec<String>,
+    /// How much of it has weight, by the first view that says.
+    pub weight: Option<Weight>,
 }
 
 #[derive(Default)]
@@ -75,7 +79,14 @@ impl Views {
             Some((process.name.clone(), view))
         });
         let (views, (memory, alarms)) = (Vec::from_iter(all.by_ref().take(MOST_VIEWS)), Default::default());
-        (!views.is_empty()).then(|| Arc::new(Self { views, left_out: all.count(), memory, alarms }))
+        let timetable = Arc::new(Timetable::of(network, &views));
+        (!views.is_empty())
+            .then(|| Arc::new(Self { views, left_out: all.count(), timetable, memory, alarms }))
+    }
+
+    /// When they expect the job's output.
+    pub fn timetable(&self) -> Arc<Timetable> {
+        self.timetable.clone()
     }
 
     /// The alarms as [`Views::read_alarms`] last found them, if that was lately.
@@ -94,12 +105,15 @@ impl Views {
         self.in_turn(move |memory| {
             if views.alarms_within(FRESH_FOR).is_none() {
                 let mut alarms = Alarms::default();
-                for found in views.each(&mut memory.tails, &client, &job, |view, saved| view.alarms(saved)) {
-                    match found {
-                        Ok(raised) => alarms.raised.extend(raised),
-                        Err(error) => alarms.errors.push(format!("{error:#}")),
-                    }
-                }
+                // What one of the two finds stands, though the other fails.
+                let ask = |view: &dyn View, saved: &mut dyn Saved| {
+                    let raised = view.alarms(saved).map(|raised| alarms.raised.extend(raised));
+                    let weight = view.weight(saved).map(|it| alarms.weight = alarms.weight.take().or(it));
+                    raised.and(weight)
+                };
+                let errors =
+                    views.each(&mut memory.tails, &client, &job, ask).into_iter().filter_map(Result::err);
+                alarms.errors.extend(errors.map(|error| format!("{error:#}")));
                 *views.alarms.lock().expect("nothing panics with it") = Some((Instant::now(), alarms));
             }
         })
@@ -145,7 +159,7 @@ impl Views {
         tails: &mut Tails,
         client: &Arc<Client>,
         job: &Arc<Job>,
-        ask: impl Fn(&dyn View, &mut dyn Saved) -> Result<T>,
+        mut ask: impl FnMut(&dyn View, &mut dyn Saved) -> Result<T>,
     ) -> Vec<Result<T>> {
         let ask = |(process, view): &(String, Box<dyn View>)| {
             guarded(|| ask(&**view, &mut tails.reader(client, job, process)))

@@ -1,12 +1,13 @@
 //! Reading the ends of sinks, and each byte only once.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kahn_client::{Client, Cursor, Selection};
+use kahn_network::ProcessId;
 use kahn_process::view::{MOST_READ_BYTES, Saved};
 use kahn_protocol::ledger::Job;
 use tokio::runtime::Handle;
@@ -15,7 +16,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 /// What was last read of each sink.
 #[derive(Default)]
-pub struct Tails(HashMap<String, Tail>);
+pub struct Tails(HashMap<ProcessId, Tail>);
 
 struct Tail {
     start: u64,
@@ -23,6 +24,12 @@ struct Tail {
     /// As much is kept as was ever asked for at once.
     longest_read: usize,
     read_at: Instant,
+}
+
+impl Tail {
+    fn end(&self) -> u64 {
+        self.start + self.bytes.len() as u64
+    }
 }
 
 impl Tails {
@@ -46,19 +53,27 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn select(&self, sink: &str) -> Result<Selection> {
-        let selection = Selection::named(self.job, &[sink])?;
-        ensure!(selection.sinks.len() == 1, "`{sink}` is several sinks");
-        Ok(selection)
+    fn number(&self, sink: &str) -> Result<ProcessId> {
+        match self.job.sinks.iter().find(|(_, it)| it.name == sink) {
+            Some((&number, _)) => Ok(number),
+            None => match Vec::from_iter(Selection::named(self.job, &[sink])?.sinks)[..] {
+                [number] => Ok(number),
+                _ => bail!("`{sink}` is several sinks"),
+            },
+        }
     }
 
     /// As a task, which the runtime drops if it ends first. A timer that was polled on this thread would panic then.
-    fn fetch(&self, selection: Selection) -> Result<Vec<u8>> {
-        let (client, job) = (self.client.clone(), self.job.clone());
+    fn fetch(&self, missing: BTreeMap<ProcessId, Range<u64>>) -> Result<BTreeMap<ProcessId, Vec<u8>>> {
+        let (client, job, mut fetched) = (self.client.clone(), self.job.clone(), BTreeMap::new());
+        let Some(end) = missing.values().map(|bytes| bytes.end).max() else { return Ok(fetched) };
+        let starts = missing.iter().map(|(&sink, bytes)| (sink, bytes.start)).collect();
+        let selection = Selection { sinks: missing.keys().copied().collect(), bytes: 0..end, starts };
         Handle::current().block_on(tokio::spawn(async move {
-            let mut fetched = vec![];
-            let collect = |_, bytes: &[u8]| {
-                fetched.extend_from_slice(bytes);
+            let collect = |sink, bytes: &[u8]| {
+                let (own, wanted): (&mut Vec<u8>, _) = (fetched.entry(sink).or_default(), &missing[&sink]);
+                let room = (wanted.end - wanted.start) as usize - own.len();
+                own.extend_from_slice(&bytes[..room.min(bytes.len())]);
                 Ok(())
             };
             client.read_output(&job, &selection, &mut Cursor::default(), collect).await?;
@@ -73,30 +88,43 @@ impl Saved for Reader<'_> {
     }
 
     fn length(&self, sink: &str) -> Result<u64> {
-        Ok(self.select(sink)?.sinks.iter().map(|id| self.job.sinks[id].position.bytes).sum())
+        Ok(self.job.sinks[&self.number(sink)?].position.bytes)
     }
 
     fn freed(&self, sink: &str) -> Result<u64> {
-        Ok(self.select(sink)?.sinks.iter().map(|&id| self.job.first_kept(id)).sum())
+        Ok(self.job.first_kept(self.number(sink)?))
     }
 
-    fn read(&mut self, sink: &str, Range { start, end }: Range<u64>) -> Result<&[u8]> {
-        let (selection, length) = (self.select(sink)?, self.length(sink)?);
-        ensure!(start <= end && end <= length, "`{sink}` has saved {length} bytes, not {start} to {end}");
-        ensure!(end - start <= MOST_READ_BYTES, "a view reads at most {MOST_READ_BYTES} bytes at once");
-        let wanted = (end - start) as usize;
-        let fresh = Tail { start, bytes: vec![], longest_read: 0, read_at: Instant::now() };
-        let known = self.tails.0.remove(sink);
-        let is_of_use = |tail: &Tail| (tail.start..=tail.start + tail.bytes.len() as u64).contains(&start);
-        let mut tail = known.filter(is_of_use).unwrap_or(fresh);
-        let missing = tail.start + tail.bytes.len() as u64..end;
-        if !missing.is_empty() {
-            tail.bytes.append(&mut self.fetch(Selection { bytes: missing, ..selection })?);
+    fn read(&mut self, sink: &str, bytes: Range<u64>) -> Result<&[u8]> {
+        self.read_ahead(&[(sink, bytes.clone())])?;
+        let tail = &self.tails.0[&self.number(sink)?];
+        Ok(&tail.bytes[(bytes.start - tail.start) as usize..(bytes.end - tail.start) as usize])
+    }
+
+    fn read_ahead(&mut self, reads: &[(&str, Range<u64>)]) -> Result<()> {
+        let (mut starts, mut missing, mut total) = (BTreeMap::new(), BTreeMap::new(), 0);
+        for &(sink, Range { start, end }) in reads {
+            let (number, length) = (self.number(sink)?, self.length(sink)?);
+            ensure!(start <= end && end <= length, "`{sink}` has saved {length} bytes, not {start} to {end}");
+            ensure!(starts.insert(number, start).is_none(), "`{sink}` is asked for twice");
+            total += end - start;
+            ensure!(total <= MOST_READ_BYTES, "a view reads at most {MOST_READ_BYTES} bytes at once");
+            let fresh = || Tail { start, bytes: vec![], longest_read: 0, read_at: Instant::now() };
+            let tail = self.tails.0.entry(number).or_insert_with(fresh);
+            if !(tail.start..=tail.end()).contains(&start) {
+                *tail = fresh();
+            }
+            (tail.longest_read, tail.read_at) =
+                (tail.longest_read.max((end - start) as usize), Instant::now());
+            missing.extend((tail.end() < end).then_some((number, tail.end()..end)));
         }
-        (tail.longest_read, tail.read_at) = (tail.longest_read.max(wanted), Instant::now());
-        let spare = tail.bytes.len().saturating_sub(tail.longest_read).min((start - tail.start) as usize);
-        tail.start += tail.bytes.drain(..spare).len() as u64;
-        let tail = self.tails.0.entry(sink.into()).or_insert(tail);
-        Ok(&tail.bytes[(start - tail.start) as usize..][..wanted])
+        for (number, mut bytes) in self.fetch(missing)? {
+            let tail = self.tails.0.get_mut(&number).expect("it was just added");
+            tail.bytes.append(&mut bytes);
+            let passed = (starts[&number] - tail.start) as usize;
+            let spare = tail.bytes.len().saturating_sub(tail.longest_read).min(passed);
+            tail.start += tail.bytes.drain(..spare).len() as u64;
+        }
+        Ok(())
     }
 }
