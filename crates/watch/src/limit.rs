@@ -97,7 +97,7 @@ mod tests {
     use super::*;
 
     /// The limit of the chain `a`, `b`, `c`, `d` on an idle thread, if its stages are like this in both readings.
-    fn limit_of(stages: [StageUsage; 4]) -> String {
+    fn limit_of(stages: [StageUsage; 4], holders_down: usize) -> String {
         let kind = json!({"kind": "add"});
         let processes = json!({"a": kind, "b": kind, "c": kind, "d": kind});
         let channels = [("a", "b"), ("b", "c"), ("c", "d")].map(|(from, to)| json!({"from": from, "to": to}));
@@ -106,7 +106,7 @@ mod tests {
         let [earlier, now] = [SECOND, 2 * SECOND].map(|shard_nanoseconds| {
             let stages = (0..).zip(stages.clone()).collect();
             let usage = Usage { stages, shards: 1, shard_nanoseconds, ..Usage::default() };
-            Sample { usage: Some(usage), ..Sample::default() }
+            Sample { usage: Some(usage), holders_down, ..Sample::default() }
         });
         limit(&outline, &earlier, &now).unwrap()
     }
@@ -119,15 +119,14 @@ mod tests {
     #[test]
     fn a_sink_that_waits_to_save_blames_the_store_and_not_the_full_queues_before_it() {
         let saving = StageUsage { saving: 1, ..StageUsage::default() };
-        assert_eq!(limit_of([writing_to(1), writing_to(2), writing_to(3), saving]), "the store");
+        assert_eq!(limit_of([writing_to(1), writing_to(2), writing_to(3), saving], 0), "the store");
     }
 
     #[test]
-    fn the_link_to_blame_is_the_one_whose_readers_starve() {
+    fn the_link_to_blame_is_the_one_whose_readers_starve_unless_holders_are_down() {
         let reading = StageUsage { reading: 1, ..StageUsage::default() };
-        assert_eq!(
-            limit_of([writing_to(1), writing_to(2), reading.clone(), reading]),
-            "the link from `b` to `c`, whose queues are full"
-        );
+        let stages = [writing_to(1), writing_to(2), reading.clone(), reading];
+        assert_eq!(limit_of(stages.clone(), 0), "the link from `b` to `c`, whose queues are full");
+        assert_eq!(limit_of(stages, 2), "the journal, with 2 of its holders down");
     }
 }
