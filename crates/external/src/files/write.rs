@@ -168,8 +168,9 @@ impl WriteFile {
                 "this job writes it from another copy of the store, which was at {other}; if that is no longer used, delete {}",
                 label.path().display()
             );
-            // `init --take-over` may yet come.
-            let waits = self.run.is_inherited && !self.run.is_restored;
+            // `init --take-over` may yet come. It gives a file that was begun only to a store at the original's location.
+            let may_get_it = progress.written == 0 || self.run.store.first() == Some(other);
+            let waits = self.run.is_inherited && !self.run.is_restored && may_get_it;
             return Err(if waits { error.context(Temporary) } else { error });
         }
         if let Some(later) = earlier.as_ref().filter(|label| label.run.number > self.run.number) {
