@@ -39,7 +39,7 @@ pub use holder::{Holder, Label, Plan};
 pub use kept::{Claim, Kept};
 pub use listener::{Heard, LINGER, Listener};
 pub use message::{Drops, Gaps, HolderStatus, Reply, Request, StationStatus};
-pub use reader::Reader;
+pub use reader::{NoCopy, Reader};
 pub use world::{Cluster, Notice, Place, World};
 
 /// An antenna's number in its packets.

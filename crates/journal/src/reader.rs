@@ -1,5 +1,6 @@
 //! Reading a station's blocks, on any machine.
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -15,6 +16,18 @@ use crate::{Block, Cluster, Doubt, Epoch, Reply, Request, Station};
 
 /// While a station is quiet, the log is read this often.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
+
+/// Every machine that may have a station's block at a Unix second has answered, and none has it.
+#[derive(Debug)]
+pub struct NoCopy(Station, f64);
+
+impl fmt::Display for NoCopy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self(station, second) = self;
+        write!(f, "station {station} at Unix second {second} is lost: no holder has a copy. ")?;
+        write!(f, "Bring its disks back, or run `kahn give-up`")
+    }
+}
 
 struct Known {
     history: Arc<[Epoch]>,
@@ -169,9 +182,7 @@ impl Reader {
             // Most of its holders are up, and release nothing until their change is over.
             Some(_) if fenced >= 2 && block >= self.known().released => Ok(None),
             Some(why) => bail!("no copy of station {station} at Unix second {second} is within reach: {why}"),
-            None => bail!(
-                "station {station} at Unix second {second} is lost: no holder has a copy. Bring its disks back, or run `kahn give-up`"
-            ),
+            None => bail!(NoCopy(station, second)),
         }
     }
 

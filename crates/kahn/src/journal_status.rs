@@ -21,6 +21,8 @@ pub struct JournalStatus {
     /// The Unix second of the first sample, if the workers listen to the job's antennas.
     #[serde(skip_serializing_if = "Option::is_none")]
     antennas_start: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    expendable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     disk_trouble: Option<String>,
 }
@@ -75,6 +77,7 @@ impl JournalStatus {
                         .await
                         .unwrap_or_default(),
                     antennas_start: binding.map(|binding| binding.start),
+                    expendable: array.is_expendable(folder),
                     disks: disks.map(|disks| disks.naming_job(client.ledger())),
                 }
             }

@@ -22,6 +22,8 @@ pub enum Directive {
         committed: u64,
         /// How many times the largest worker's backlog the whole job has, as last measured.
         spread: u32,
+        /// Whether states are saved at once, even if that is dear.
+        is_overdue: bool,
     },
     /// A move waits for this checkpoint, so spend no time on a backlog that is cheap to save.
     Urge(u64),

@@ -247,9 +247,9 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
-            Directive::Checkpoint { number, committed, spread } => self
+            Directive::Checkpoint { number, committed, spread, is_overdue } => self
                 .with_snapshots(Home::Durable, |snapshots, cx| {
-                    snapshots.begin(cx, number, committed, spread)
+                    snapshots.begin(cx, number, committed, spread, is_overdue)
                 }),
             Directive::Urge(number) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.urge(cx, number))

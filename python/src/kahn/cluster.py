@@ -47,10 +47,13 @@ class Cluster:
         with _file_of(network) as path:
             self.binary.call("check", path)
 
-    def submit(self, network: Network, *, workers: int | None = None) -> Job:
-        """Records a job, or resumes it, and returns. It starts once `workers` workers are up."""
+    def submit(self, network: Network, *, workers: int | None = None, expendable: bool = False) -> Job:
+        """Records a job, or resumes it, and returns. It starts once `workers` workers are up.
+
+        An `expendable` job loses its antennas' samples, and fails, before another job loses any.
+        """
         with _file_of(network) as path:
-            self.binary.call("submit", path, store=self.store, workers=workers)
+            self.binary.call("submit", path, store=self.store, workers=workers, expendable=expendable)
         return self.job(network.name)
 
     def run(

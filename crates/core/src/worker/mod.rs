@@ -321,7 +321,10 @@ impl Worker {
                 io.act(Action::Order(id, thread, Order::Tokens(read.end, batch, is_last)));
             }
             (Purpose::Journal(_, read), Reply::Missing, _) => {
-                let cause = format!("its input from byte {} on is missing from the store", read.offset);
+                let cause = format!(
+                    "its input from byte {} on is missing from the store, or was expendable and has been overwritten",
+                    read.offset
+                );
                 run.outbox.push(News::Notice(Notice::Failed(read.process, cause)));
             }
             (Purpose::Journal(thread, read), Reply::Quiet, _) => {

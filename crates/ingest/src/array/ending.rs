@@ -9,14 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kahn_journal::Station;
+use kahn_journal::{NoCopy, Station};
 use tokio::time::{Instant, sleep};
 
 use super::map::{self, Bound, Change, Cut, Rest};
 use super::progress::Cover;
 use super::{Array, Binding};
-use crate::Complaints;
 use crate::troubles::Troubles;
+use crate::{Complaints, Lost};
 
 /// No samples are handed on by a view of the log that is older than this.
 pub(super) const LEASE: Duration = Duration::from_secs(2);
@@ -123,7 +123,8 @@ impl Array {
             };
             self.renew_lease().await?;
             if log.view().state.cut(folder, station) == cut {
-                return read;
+                let is_final = |error: &anyhow::Error| error.is::<NoCopy>() && self.is_expendable(folder);
+                return read.map_err(|error| if is_final(&error) { Lost.into() } else { error });
             }
         }
     }

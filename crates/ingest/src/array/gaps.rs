@@ -91,6 +91,9 @@ impl Array {
         };
         within.end = binding.stations.values().map(reach).fold(within.end, u64::min);
         best.retain(|station, _| binding.stations.values().any(|read| read == station));
+        if job.logged.to == 0 && !best.is_empty() {
+            jobs.report_beginning(folder, binding).await?;
+        }
 
         // The job may have finished with no holder noticing, so its log is asked before anything is reported.
         let is_whole = |station| best.get(station).is_some_and(|it| it.1 == 0) && cut(station).is_none();

@@ -101,6 +101,14 @@ impl Jobs {
         .await
     }
 
+    /// Tells a job that waits for its start that its antennas have come to it.
+    pub async fn report_beginning(&self, folder: &str, binding: &Binding) -> Result<()> {
+        self.change(folder, |job, _| {
+            Vec::from_iter(beginning(job, binding).filter(|_| !job.state.is_final()))
+        })
+        .await
+    }
+
     /// Logs the changes that `make` makes in view of the job and the time.
     async fn change(&self, folder: &str, make: impl Fn(&Job, f64) -> Vec<JobChange>) -> Result<()> {
         loop {

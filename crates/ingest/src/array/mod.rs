@@ -128,6 +128,20 @@ impl Array {
         self.log().await?.change(decide).await
     }
 
+    /// Says whether the samples that a bound job keeps are overwritten before any other job loses one.
+    pub async fn set_expendable(&self, folder: &str, is_so: bool) -> Result<()> {
+        let decide = |array: &map::Array| {
+            let is_news = array.jobs.contains_key(folder) && array.expendable.contains(folder) != is_so;
+            Ok(is_news.then(|| Change::Expendable(folder.into(), is_so)))
+        };
+        self.log().await?.change(decide).await
+    }
+
+    /// Whether they were, when the log was last read.
+    pub fn is_expendable(&self, folder: &str) -> bool {
+        self.0.log.get().is_some_and(|log| log.view().state.expendable.contains(folder))
+    }
+
     /// A job's binding, if the log had one when it was last read.
     pub(crate) fn known_binding(&self, folder: &str) -> Option<Arc<Binding>> {
         Some(self.0.log.get()?.view().state.jobs.get(folder)?.binding.clone())

@@ -76,8 +76,9 @@ impl Array {
         let stations =
             by_station(&holders).into_iter().filter(|(station, _)| map.routes.contains_key(station));
         let oldest = stations.map(|(_, it)| it.oldest.unwrap_or(it.released)).max().filter(|&it| it > 0);
-        let jobs = &log.view().state.jobs;
-        let keepers = jobs.iter().filter_map(|(folder, job)| Some((job.kept()?.start, folder)));
+        let array = &log.view().state;
+        let jobs = array.jobs.iter().filter(|(folder, _)| !array.expendable.contains(*folder));
+        let keepers = jobs.filter_map(|(folder, job)| Some((job.kept()?.start, folder)));
         Ok(Some(DiskStatus {
             up: holders.len(),
             down: machines.len() - holders.len(),

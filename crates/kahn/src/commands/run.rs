@@ -1,9 +1,9 @@
 //! `submit`, and `run`, which also starts the workers and sees the job to its end.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
-use kahn_client::Client;
 use kahn_client::ledger::{Job, JobOptions};
+use kahn_client::{Client, bad_input};
 use kahn_ingest::Journal;
 use kahn_network::{Graph, Network};
 use kahn_process::Registry;
@@ -22,6 +22,9 @@ pub struct Switches {
     /// Never move processes to even the load
     #[arg(long)]
     no_balancing: bool,
+    /// Overwrite the antennas' samples that this job has yet to read, and fail it, before another job loses any
+    #[arg(long, conflicts_with = "mend")]
+    expendable: bool,
     /// Resume the job although your own kinds have been rebuilt; their states must still mean the same
     #[arg(long)]
     accept_new_build: bool,
@@ -46,6 +49,10 @@ impl Switches {
         workers: Option<u32>,
     ) -> Result<&'a Job> {
         let Some(sources) = Sources::of(network)? else {
+            ensure!(
+                !self.expendable,
+                bad_input("--expendable is for jobs that read antennas from the workers' disks")
+            );
             return self.submit(client, (network, graph), registry, workers).await;
         };
         let journal = Journal::new(client.store().clone());
@@ -57,6 +64,9 @@ impl Switches {
         let job = self.submit(client, (network, graph), registry, workers).await?;
         if !job.state.has_stopped() {
             sources.bind(&journal, &job.submission.folder).await?;
+            if !self.mend {
+                journal.array().set_expendable(&job.submission.folder, self.expendable).await?;
+            }
         }
         // Nothing has kept its first samples until now.
         if is_new && let Err(refusal) = sources.check_start(&journal).await {
@@ -74,7 +84,9 @@ impl Switches {
         registry: &Registry,
         workers: Option<u32>,
     ) -> Result<&'a Job> {
-        let mut options = JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing };
+        let starts_at = Sources::of(network)?.and_then(|sources| sources.job_start());
+        let mut options =
+            JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing, starts_at };
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
             client.mend_keeping(network, &self.afresh, &self.keep_state, registry).await?;

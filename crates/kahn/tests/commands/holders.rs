@@ -11,7 +11,7 @@ use kahn_client::Client;
 use kahn_ingest::{AntennaMap, Binding, Journal, Route};
 use rustix::process::Signal;
 
-use crate::scene::{Running, Scene, eventually, parent_if_alive, signal};
+use crate::scene::{Running, Said, Scene, eventually, parent_if_alive, signal};
 
 const STATIONS: u16 = 2;
 /// Slow enough that no socket overflows on a busy machine.
@@ -116,6 +116,17 @@ impl Night {
         self.with_journal(async |client, journal| {
             journal.bind(&client.job(name).unwrap().submission.folder, binding).await.unwrap()
         });
+    }
+
+    /// Submits a job that saves some seconds of the first antenna.
+    fn ask_for(&self, name: &str, (start, seconds): (u64, u32), flags: &str, code: i32) -> Said {
+        let antenna =
+            format!("{{ station = 0, sample_rate = {RATE}, start = {start}, samples = {} }}", seconds * RATE);
+        self.scene.write_network(&format!(
+            "name = '{name}'\nlockstep = true\nchannels = [{{ from = 'in', to = 'out_0' }}]\n\
+             processes = {{ in = {{ kind = 'live', size = 1000, antenna = {antenna} }}, out_0 = {{ kind = 'sink' }} }}"
+        ));
+        self.scene.expect(code, &format!("submit network.toml {flags}"))
     }
 
     fn send(&self, seconds: usize, flags: &str) -> Running {
@@ -364,27 +375,45 @@ fn a_full_disk_makes_a_gap_and_keeps_what_a_job_needs() {
 fn a_side_job_keeps_only_its_own_second_and_one_that_comes_too_late_is_refused() {
     let night = Night::new(3, 3, "--disk-size 16MB");
     let (start, antennas) = (unix_second(), night.send(20, ""));
-    let ask_for = |name: &str, second: u64, code| {
-        let antenna =
-            format!("{{ station = 0, sample_rate = {RATE}, start = {}, samples = {RATE} }}", start + second);
-        night.scene.write_network(&format!(
-            "name = '{name}'\nlockstep = true\nchannels = [{{ from = 'in', to = 'out_0' }}]\n\
-             processes = {{ in = {{ kind = 'live', size = 1000, antenna = {antenna} }}, out_0 = {{ kind = 'sink' }} }}"
-        ));
-        night
-            .scene
-            .expect(code, &format!("submit network.toml --workers {}", if name == "stuck" { 9 } else { 1 }))
-    };
+    let ask_for = |name, second, flags, code| night.ask_for(name, (start + second, 1), flags, code);
     night.submit("night", start, None);
-    ask_for("stuck", 2, 0);
+    ask_for("stuck", 2, "--workers 9", 0);
     night.await_second("night", 19);
-    ask_for("late", 8, 2).complains_of(&["no longer hold", "or later"]);
+    ask_for("late", 8, "", 2).complains_of(&["no longer hold", "or later"]);
     night.scene.expect(2, "status late");
-    ask_for("kept", 2, 0);
+    ask_for("kept", 2, "", 0);
     night.scene.expect(0, "wait kept");
     night.assert_whole("night", antennas, start);
     let [all, kept] = ["night", "kept"].map(|job| night.scene.expect(0, &format!("cat {job} out_0")).out);
     assert!(kept == all[2 * SECOND..3 * SECOND]);
+}
+
+#[test]
+fn an_expendable_job_fails_before_the_night_loses_a_sample() {
+    let night = Night::new(3, 3, "--disk-size 16MB");
+    let (start, antennas) = (unix_second(), night.send(20, ""));
+    night.submit("night", start, None);
+    night.ask_for("side", (start, 1000), "--expendable --workers 9", 0);
+    night.assert_whole("night", antennas, start);
+    assert_eq!(night.scene.status("side")["expendable"], true);
+    night.ask_for("side", (start, 1000), "--expendable", 0);
+    night.scene.expect(1, "wait side").complains_of(&["expendable", "overwritten"]);
+}
+
+#[test]
+fn a_job_for_later_is_placed_only_near_its_start() {
+    let night = Night::new(3, 3, "");
+    let (_antennas, start) = (night.send(60, ""), unix_second() + 6);
+    night.ask_for("tomorrow", (start + 86_400, 1), "", 0);
+    night.ask_for("soon", (start, 1), "", 0);
+    night.scene.expect(0, "wait soon");
+    let status = night.scene.status("tomorrow");
+    assert!(
+        status["state"] == "waiting" && status["cause"].as_str().unwrap().contains("first sample"),
+        "{status}"
+    );
+    assert!(night.scene.events("tomorrow", "stall").is_empty());
+    night.scene.expect(0, "stop tomorrow --end-short");
 }
 
 #[test]

@@ -81,6 +81,9 @@ pub struct Job {
     /// The one that this replaced, if the job [cannot replay](Job::can_replay). It is kept, with the input after it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub spare_checkpoint: Option<Checkpoint>,
+    /// Whether a run has started and ended since its last checkpoint.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_missed_checkpoint: bool,
     /// Its last light checkpoint, if that is the better one to restore.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub light: Option<LightCheckpoint>,
@@ -268,6 +271,7 @@ impl Job {
             stopped_at: None,
             checkpoint: None,
             spare_checkpoint: None,
+            has_missed_checkpoint: false,
             light: None,
             earlier_light: None,
             is_paced: false,
@@ -395,6 +399,8 @@ impl Job {
             JobChange::Begin(run) if is_live => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
                 (self.run, self.stall) = (*run, None);
+                self.has_missed_checkpoint =
+                    self.started_run > self.checkpoint.as_ref().map_or(0, |it| it.run);
                 self.heard.clear();
                 self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);
@@ -542,6 +548,7 @@ impl Job {
                 // An earlier run's is committed again once its manifests are merged.
                 if checkpoint.run == self.run {
                     self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
+                    self.has_missed_checkpoint = false;
                 }
                 let last = self.checkpoint.replace(checkpoint.clone());
                 if let Some(last) = last.filter(|last| id_of(last) != id_of(checkpoint) && !self.can_replay())

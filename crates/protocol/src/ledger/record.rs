@@ -375,11 +375,14 @@ pub struct JobOptions {
     pub detect: bool,
     /// Whether to measure costs and move processes. Off is for measuring what that gains.
     pub balance: bool,
+    /// It takes no memory before this Unix second, unless its antennas begin sooner.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub starts_at: Option<u64>,
 }
 
 impl Default for JobOptions {
     fn default() -> Self {
-        Self { workers: None, detect: true, balance: true }
+        Self { workers: None, detect: true, balance: true, starts_at: None }
     }
 }
 

@@ -146,9 +146,9 @@ impl Snapshots {
     }
 
     /// Takes the leader's order.
-    pub fn begin(&mut self, cx: &mut Context, number: u64, committed: u64, spread: u32) {
+    pub fn begin(&mut self, cx: &mut Context, number: u64, committed: u64, spread: u32, is_overdue: bool) {
         if self.join(cx.now, number) {
-            self.checkpoint.committed = Some(committed);
+            (self.checkpoint.committed, self.checkpoint.is_overdue) = (Some(committed), is_overdue);
             self.checkpoint.drain_bytes_per_second =
                 DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(spread));
             cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint(self.home));
@@ -240,7 +240,7 @@ impl Snapshots {
             return;
         } else if self.home == Home::Light {
             return self.review_light(cx);
-        } else if checkpoint.is_overdue && cx.spills.is_empty() {
+        } else if checkpoint.is_overdue && checkpoint.saves_backlogs && cx.spills.is_empty() {
             return;
         }
         let queued = cx.channels.queues().iter().map(Queue::weight).sum::<u64>() + cx.spills.all_stored();
@@ -250,9 +250,9 @@ impl Snapshots {
         }
         let waited = (cx.now - checkpoint.draining_since) / SECOND
             + u64::from(checkpoint.is_urgent && queued <= cx.capacity.budget().limit() / URGENT_PARTS);
-        checkpoint.is_overdue = self.is_frozen || cx.now - checkpoint.began >= LONGEST_WAIT;
-        checkpoint.saves_backlogs =
-            checkpoint.is_overdue || waited > queued / checkpoint.drain_bytes_per_second;
+        let waits_no_more = self.is_frozen || cx.now - checkpoint.began >= LONGEST_WAIT;
+        checkpoint.is_overdue |= waits_no_more;
+        checkpoint.saves_backlogs = waits_no_more || waited > queued / checkpoint.drain_bytes_per_second;
         if checkpoint.saves_backlogs {
             self.consider_all();
         }

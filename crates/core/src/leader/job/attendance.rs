@@ -27,6 +27,13 @@ pub(super) fn old_start(scope: &Scope, graph: &Graph) -> Option<Wait> {
     members.starter_for(scope.name, now).or(unheard.map(|(leader, _)| leader)).map(Wait::OldStart)
 }
 
+/// Whether the job is for later. The antennas have the last word, since the leader's date may be wrong.
+pub(super) fn is_early(scope: &Scope) -> bool {
+    let job = scope.job;
+    let is_wanted = job.antenna_token_bytes.is_some() || job.stopping.is_some() || job.pause.is_some();
+    !is_wanted && job.options.starts_at.is_some_and(|second| scope.io.unix < second as f64)
+}
+
 /// What the job still waits for. It was last interrupted at this time.
 pub(super) fn awaited(scope: &Scope, since: Time) -> Option<Wait> {
     let (job, members, now) = (scope.job, &scope.members, scope.io.now);

@@ -6,7 +6,7 @@ use kahn_protocol::assignment::Assignment;
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Part;
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::{Checkpoint, RunId};
+use kahn_protocol::ledger::{Checkpoint, Job, RunId};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 use crate::io::Link;
@@ -155,6 +155,7 @@ impl Checkpoints {
         &mut self,
         now: Time,
         jobs: usize,
+        job: &Job,
         backlogs: impl Iterator<Item = u64> + Clone,
     ) -> Option<Directive> {
         self.seen_at = now;
@@ -182,6 +183,8 @@ impl Checkpoints {
                     number: self.number,
                     committed: self.committed,
                     spread: spread(backlogs),
+                    // Runs that are shorter than the wait for cheap states would never free their input.
+                    is_overdue: job.has_missed_checkpoint && !job.submission.live_sources.is_empty(),
                 })
             }
             _ => None,

@@ -34,7 +34,6 @@ impl Obsolete {
 struct Spent {
     /// Its run and number, and how often the job had been mended.
     by: (RunId, u64, u32),
-    used: BTreeMap<ProcessId, u64>,
     over: BTreeSet<ProcessId>,
     obsolete: Obsolete,
 }
@@ -83,14 +82,13 @@ impl Cleanup {
     }
 
     /// The checkpoint that the run began from has just become the spare one. If this leader did not see it committed,
-    /// the earlier ones are due all the same. Its input waits for the next checkpoint.
+    /// the earlier ones are due all the same.
     pub fn recall_spare(&mut self, scope: &Scope, manifests: &Manifests) {
         let Some(spare) = &scope.job.spare_checkpoint else { return };
         let by = (spare.run, spare.number, scope.job.mends);
         if self.spent.as_ref().is_none_or(|spent| spent.by != by) {
             self.spent = manifests.objects_of(spare).map(|objects| Spent {
                 by,
-                used: BTreeMap::new(),
                 over: BTreeSet::new(),
                 obsolete: Obsolete::Before(spare.run, spare.number, objects),
             });
@@ -146,15 +144,17 @@ impl Cleanup {
             }
         }
         let (obsolete, mends) = (Obsolete::Before(last.run, last.number, objects), scope.job.mends);
-        let spent = Spent { by: (last.run, last.number, mends), used, over, obsolete };
+        let spent = Spent { by: (last.run, last.number, mends), over, obsolete };
         let spare = scope.job.spare_checkpoint.as_ref().map(|spare| (spare.run, spare.number, mends));
         let due = match scope.job.can_replay() {
             true => Some(spent),
             false => self.spent.replace(spent).filter(|earlier| Some(earlier.by) == spare),
         };
-        if let Some(Spent { used, over, obsolete, .. }) = due {
-            self.begin(scope, (&used, &over), obsolete);
-        }
+        // The log says what the spare one reads, so input is freed whichever leader committed that.
+        let spare = BTreeMap::from_iter(scope.job.spare_checkpoint.iter().flat_map(|it| &it.fed).copied());
+        used.retain(|source, offset| spare.get(source).map(|&fed| *offset = fed.min(*offset)).is_some());
+        let (over, obsolete) = due.map(|spent| (spent.over, spent.obsolete)).unzip();
+        self.begin(scope, (&used, &over.unwrap_or_default()), obsolete);
     }
 
     /// Now and then, deletes what tails have freed, once their followers have had time to read it.
@@ -200,7 +200,7 @@ impl Cleanup {
         let job = scope.job;
         let used = |(source, name): &(ProcessId, String)| Some((*source, *job.taken.get(name)?));
         let used = job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
-        self.begin(scope, (&used, &BTreeSet::new()), Obsolete::All);
+        self.begin(scope, (&used, &BTreeSet::new()), Some(Obsolete::All));
         if job.read_to == Some(u64::MAX) {
             let request = Request::MeasureJournal { folder: job.submission.folder.clone() };
             self.requests.ask(scope.io, request, Step::Measure);
@@ -212,7 +212,7 @@ impl Cleanup {
         &mut self,
         scope: &mut Scope,
         (used, over): (&BTreeMap<ProcessId, u64>, &BTreeSet<ProcessId>),
-        obsolete: Obsolete,
+        obsolete: Option<Obsolete>,
     ) {
         let (job, folder) = (scope.job, &scope.job.submission.folder);
         let is_under_way =
@@ -232,6 +232,7 @@ impl Cleanup {
                 Step::Trim,
             );
         }
+        let Some(obsolete) = obsolete else { return };
         if !is_deleting {
             self.began = scope.io.now;
             let request = Request::List { prefix: format!("{folder}/checkpoints") };

@@ -30,6 +30,8 @@ pub(super) enum Wait {
     LeaderTooSmall(u64),
     /// Other jobs hold the leader's memory.
     LeaderFull,
+    /// Its antennas' start is not near yet.
+    Start,
     NoWorker,
     /// Too few workers have what its kinds need, and the others lack this.
     Unlike(String),
@@ -80,6 +82,7 @@ impl fmt::Display for Wait {
             Self::LeaderFull => {
                 write!(f, "other jobs hold the memory that the leading worker needs for its network")
             }
+            Self::Start => write!(f, "it starts a few seconds before its first sample"),
             Self::NoWorker => write!(f, "no worker that has the job's kinds can be reached"),
             Self::Unlike(lacks) => write!(f, "too few workers have what it was submitted with: {lacks}"),
             Self::TooFewWorkers(workers, why) => {
@@ -200,7 +203,7 @@ impl Lifecycle {
             self.wait_changed_at = scope.io.now;
             scope.commit(RunChange::Hold(cause.clone()));
             // What holds a run up has had an event of its own, which names a process.
-            if !matches!(wait, Wait::HeldUp(_) | Wait::Starting) {
+            if !matches!(wait, Wait::HeldUp(_) | Wait::Starting | Wait::Start) {
                 scope.record_stall(vec![], cause);
             }
         }
@@ -221,8 +224,9 @@ impl Lifecycle {
                 *reason == Reason::Takeover && before.saturating_add(scope.io.now - at) >= LEADER_ABSENCE
             });
         let is_overdue = is_long_unled || scope.io.now >= since + START_OVERDUE;
-        // The state of a job that has yet to start says as much.
-        if is_overdue && (scope.job.state != JobState::Waiting || matches!(wait, Wait::OldStart(_))) {
+        // The state of a job that has yet to start says as much, unless its cause says otherwise.
+        let is_plain = scope.job.state == JobState::Waiting && self.waits_for() != Some(&Wait::Start);
+        if is_overdue && (!is_plain || matches!(wait, Wait::OldStart(_))) {
             self.wait(scope, wait);
         }
     }

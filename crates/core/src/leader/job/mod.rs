@@ -487,6 +487,9 @@ impl Job {
     }
 
     fn prepare(&mut self, scope: &mut Scope, since: Time) {
+        if attendance::is_early(scope) {
+            return self.lifecycle.wait(scope, Wait::Start);
+        }
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
         let is_damage_new = std::mem::take(&mut self.manifests.is_damage_new);
         // An audit must pass again the firing that went wrong.

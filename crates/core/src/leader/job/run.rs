@@ -431,7 +431,7 @@ impl Run {
                     .map_or(0, |usage| usage.kinds.values().map(|kind| kind.queued_bytes).sum())
             };
             while let Some(directive) =
-                self.checkpoints.due(now, scope.jobs, self.roster.links.keys().map(backlog))
+                self.checkpoints.due(now, scope.jobs, scope.job, self.roster.links.keys().map(backlog))
             {
                 self.roster.direct(scope.io, &directive);
             }

@@ -16,7 +16,7 @@ use serde::Deserialize;
 use super::blame;
 use crate::terminal::{local_time, note};
 
-/// A job that states no start gets this long to come up, and more for each source.
+/// A job gets this long to come up before its first sample, and more for each source.
 const LEAD: Duration = Duration::from_secs(3);
 const LEAD_FOR_SOURCE: Duration = Duration::from_millis(15);
 
@@ -49,6 +49,15 @@ impl Sources {
             return Err(bad_input("a network whose sources name an `antenna` needs `lockstep = true`"));
         }
         Ok(sources)
+    }
+
+    fn lead(&self) -> Duration {
+        LEAD + LEAD_FOR_SOURCE * self.stations.len() as u32
+    }
+
+    /// The Unix second at which their job should come up, if they state a start.
+    pub fn job_start(&self) -> Option<u64> {
+        Some(self.antenna.start?.saturating_sub(self.lead().as_secs()))
     }
 
     fn binding(&self, start: u64) -> Binding {
@@ -89,7 +98,7 @@ impl Sources {
             return Ok(binding);
         }
         let now = SystemTime::UNIX_EPOCH.elapsed()?;
-        let binding = self.binding((now + LEAD + LEAD_FOR_SOURCE * self.stations.len() as u32).as_secs());
+        let binding = self.binding((now + self.lead()).as_secs());
         journal.bind(folder, binding.clone()).await.map_err(blame)?;
         note(format!("the antennas are read from {}", local_time(binding.start as f64)));
         Ok(binding.into())
