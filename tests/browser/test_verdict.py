@@ -143,6 +143,17 @@ def test_a_source_that_trickles_is_not_called_quiet(scene, page):
     assert "quiet" not in scene.run("status", "live").stdout
 
 
+def test_a_disk_that_is_all_but_full_is_not_healthy(scene, page):
+    for name in "abc":
+        scene.worker(f"--disk={name}", "--disk-size=64MiB")
+    scene.eventually(lambda: scene.run("map", "--antennas=1", "--senders=127.0.0.1").returncode == 0)
+    sky = ["observe", "--live", "--antennas=1", "--seconds=600"]
+    scene.start(*sky, "--send=127.0.0.1")
+    assert scene.run(*sky, "--submit").returncode == 0
+    page.goto(scene.watch())
+    expect_verdict(scene, page, "observation", "losing_input", r"the fullest disk has room for \d+ s")
+
+
 def test_a_station_whose_listeners_are_all_down_is_named(scene, page):
     addresses = [f"127.0.0.1:{scene.free_port()}" for _ in range(6)]
     workers = {

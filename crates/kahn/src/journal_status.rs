@@ -60,6 +60,11 @@ impl JournalStatus {
         self.antennas_start.and(self.disks.as_ref()).map_or(0, |disks| disks.down)
     }
 
+    /// How long the fullest disk would last, if the job reads from holders.
+    pub fn disk_seconds_left(&self) -> Option<u64> {
+        self.antennas_start.and(self.disks.as_ref())?.seconds_left
+    }
+
     /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.
     pub async fn of(client: &Client, job: &Job) -> Self {
         let (journal, sources) = (Journal::new(client.store().clone()), &job.submission.live_sources);
