@@ -1,4 +1,4 @@
-//! What `run` shows while a job goes on: a progress line on a terminal, and noteworthy events.
+//! What `run` and `rm` show as they go: a progress line on a terminal, and noteworthy events.
 
 use std::collections::{BTreeSet, HashMap};
 use std::mem::{Discriminant, discriminant};
@@ -17,6 +17,23 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 /// One cause can stall a thousand sinks, so of a burst of like events only the first are shown.
 const BURST: Duration = Duration::from_secs(10);
 const SHOWN_OF_A_BURST: u32 = 2;
+
+/// Removes a job, and counts its objects as they go.
+pub async fn remove(mut client: Client, name: &str) -> Result<()> {
+    let (line, store) = (line()?, client.store().clone());
+    let mut removal = std::pin::pin!(client.remove(name));
+    loop {
+        match tokio::time::timeout(REDRAW_INTERVAL, &mut removal).await {
+            Ok(outcome) => return outcome,
+            Err(_) => line.set_message(format!("deleted {}", counted(store.removed_objects(), "object"))),
+        }
+    }
+}
+
+fn line() -> Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{elapsed_precise} {wide_msg}")?;
+    Ok(ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear))
+}
 
 /// The events of one `run`.
 #[derive(Default)]
@@ -40,9 +57,8 @@ pub struct Progress {
 impl Progress {
     /// Leaves out the events that the job has had so far.
     pub fn new(job: &Job) -> Result<Self> {
-        let style = ProgressStyle::with_template("{elapsed_precise} {wide_msg}")?;
         Ok(Self {
-            line: ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear),
+            line: line()?,
             drawn_at: Instant::now(),
             cursor: Cursor::after_events(job),
             bursts: HashMap::new(),

@@ -33,6 +33,7 @@ use tokio::signal::unix::SignalKind;
 
 use crate::ending::{end_at_signals, end_with_owner};
 use crate::exit::{self, Exit};
+use crate::progress;
 use crate::terminal::note;
 
 /// `wait` says what holds a job up once that has lasted this long.
@@ -148,7 +149,7 @@ impl Command {
             Self::Set(set) => block_on(set.run(&registry)),
             Self::Stop(stop) => return block_on(stop.run(&registry)),
             Self::Cancel(job) => block_on(async { job.open().await?.cancel(&job.name).await }),
-            Self::Rm(job) => block_on(async { job.open().await?.remove(&job.name).await }),
+            Self::Rm(job) => block_on(async { progress::remove(job.open().await?, &job.name).await }),
             #[cfg(feature = "radio")]
             Self::Map(map) => block_on(map.run()),
             Self::GiveUp(job) => block_on(live::give_up(&job)),

@@ -2,19 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
 use percent_encoding::percent_decode_str;
+use walkdir::WalkDir;
 
 use super::Objects;
 use super::errors::{convert, is_throttling};
 use crate::endpoints::Timeouts;
 use crate::error::{At, optional};
 use crate::s3::Server;
-use crate::{Error, Patience, Result, files};
+use crate::{Error, Patience, Result, Store, files};
 
 /// These calls take as long as the folder is large.
 const LISTING: Timeouts = Timeouts::fixed(Duration::from_secs(10), Duration::from_secs(300));
@@ -24,6 +26,13 @@ const DELETING: Timeouts = Timeouts::fixed(Duration::from_secs(60), Duration::fr
 const KEYS_PER_DELETE: usize = 1000;
 const BULK_DELETES_AT_ONCE: usize = 4;
 const DELETES_AT_ONCE: usize = 32;
+
+impl Store {
+    /// How many objects [`Store::remove_folder`] has deleted so far, through this handle and its clones.
+    pub fn removed_objects(&self) -> u64 {
+        self.0.objects.removed.load(Relaxed)
+    }
+}
 
 impl Objects {
     pub(super) fn local_path(&self, path: &Path) -> Option<PathBuf> {
@@ -36,8 +45,16 @@ impl Objects {
         let (path, place) = self.locate(folder)?;
         let (path, place) = (&path, &place);
         if let Some(directory) = self.local_path(path) {
-            let _held = self.hold().await?;
-            let remove = move || optional(std::fs::remove_dir_all(&directory).at(&directory)).map(drop);
+            let (_held, removed) = (self.hold().await?, self.removed.clone());
+            let remove = move || {
+                // The walk is for the count. What it fails to delete is tried again, and reported, after it.
+                for entry in
+                    WalkDir::new(&directory).follow_root_links(false).min_depth(1).into_iter().flatten()
+                {
+                    removed.fetch_add(std::fs::remove_file(entry.path()).is_ok().into(), Relaxed);
+                }
+                optional(std::fs::remove_dir_all(&directory).at(&directory)).map(drop)
+            };
             return tokio::task::spawn_blocking(remove)
                 .await
                 .map_err(|error| Error::unavailable(place, error))?;
@@ -50,6 +67,7 @@ impl Objects {
             };
             let keys = patience.retry(|| self.call(place, LISTING, pages)).await?;
             self.delete_keys(&keys, place, patience).await?;
+            self.removed.fetch_add(keys.len() as u64, Relaxed);
             // Some tools keep a folder as a key that ends in a slash. Its path lacks that, so it is listed again.
             let Some(furthest) = keys.into_iter().max().filter(|key| *key > last) else { return Ok(()) };
             last = furthest;

@@ -8,6 +8,7 @@ mod folders;
 use std::collections::HashSet;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub struct Objects {
     anchor: Option<Arc<Anchor>>,
     /// The objects for which a put has begun here, and none has been acknowledged.
     unsettled: Arc<Mutex<HashSet<Path>>>,
+    /// How many have gone with their folders.
+    removed: Arc<AtomicU64>,
 }
 
 impl Objects {
@@ -72,7 +75,8 @@ impl Objects {
             }
         };
         let servers = Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting));
-        Ok(Self { servers, prefix, place, directory, anchor: None, unsettled: Arc::default() })
+        let (unsettled, removed) = Default::default();
+        Ok(Self { servers, prefix, place, directory, anchor: None, unsettled, removed })
     }
 
     /// From now on, calls fail while the directory is not that store's.
@@ -93,6 +97,7 @@ impl Objects {
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),
             anchor: self.anchor.clone(),
             unsettled: self.unsettled.clone(),
+            removed: self.removed.clone(),
         }
     }
 

@@ -96,6 +96,11 @@ async fn a_folder_is_removed_whole_and_alone(fixture: Fixture) {
         store.remove_folder("jobs/x").await.unwrap();
     }
     assert_eq!(store.list("jobs").await.unwrap(), ["jobs/xy/3"]);
+
+    let before = store.removed_objects();
+    store.put("jobs/xy/deep/4", vec!["bytes".into()]).await.unwrap();
+    store.remove_folder("jobs/xy").await.unwrap();
+    assert_eq!(store.removed_objects() - before, 2);
 }
 
 #[tokio::test]
