@@ -281,7 +281,9 @@ fn a_long_run_of_junk_costs_only_the_frames_that_it_replaces() {
         let (mut played, mut expected) = (samples.clone(), samples.clone());
         expected[500 * 4000..][..replaced * 4000].fill(Sample::default());
         for block in played.chunks_mut(250_000) {
+            let earlier = crate::bytes_read();
             reader.read(&mut position, block).unwrap();
+            assert!(crate::bytes_read() - earlier < 7 << 20);
         }
         assert!(played == expected && position.faults().junk_bytes == junk.len() as u64);
     }
@@ -438,6 +440,19 @@ fn frequent_repeats_cost_nothing_behind_a_gap_or_beside_a_late_thread() {
                 Night::new(threads).with(0..FRAMES, repeated).with(start..start + lost, |_| Vec::new());
             night.assert_loses(start..start + lost, &format!("a repeat every {every}"));
         }
+    }
+}
+
+#[test]
+fn shuffled_frames_play_in_their_places_at_a_given_rate() {
+    let unrated = |slot| frame(FrameHeader { extended: [0; 4], ..timed(0, slot) }, slot);
+    let rated = Selection { sample_rate: Some(4.0 * PER_SECOND as f64), ..Selection::default() };
+    for seed in 0..40 {
+        let (mut night, mut random) = (Night::new(1).with(0..FRAMES, unrated), Random(seed));
+        for window in night.turns.chunks_mut([3, 5, 12, 60][seed as usize % 4]) {
+            (1..window.len()).for_each(|last| window.swap(last, random.below(last + 1)));
+        }
+        night.assert_lacks(play(&night.bytes(), &rated).unwrap(), 1..1, &format!("seed {seed}"));
     }
 }
 

@@ -112,3 +112,9 @@ fn what_is_no_recording_is_refused() {
     assert_refused(&folder.file("text", b"name = \"observation\"\n"), &all, "neither VDIF nor DADA");
     assert_refused(&folder.file("zeros", &[0; 9000]), &all, "neither VDIF nor DADA");
 }
+
+/// By this thread so far, from any file.
+fn bytes_read() -> usize {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+    counts.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
