@@ -165,6 +165,25 @@ def test_any_nan_is_itself_after_a_restore():
     assert [new.state.marks[it] for it in (new.stage.missing, new.state.own)] == [1, 2]
 
 
+def with_values(**values):
+    vars(stage := stage_of(list)).update(values)
+    (instance := Instance(pack(stage)[0])).open()
+    return instance
+
+
+@pytest.mark.parametrize("kind", [float, np.float32])
+def test_a_nan_is_known_by_its_name_after_a_mend(kind):
+    old = with_values(missing=kind("nan"), other=kind("nan"))
+    old.state.last = old.stage.missing
+    for names in ["missing"], ["other", "missing"], ["more", "missing", "other"]:
+        (new := with_values(**{name: kind("nan") for name in names})).restore(old.save())
+        assert new.state.last is new.stage.missing
+    (new := with_values(missing=0, other=kind("nan"))).restore(old.save())
+    assert type(new.state.last) is kind and np.isnan(new.state.last) and new.state.last is not new.stage.other
+    with pytest.raises(kahn.StageError, match="the NaN of `self.missing`"):
+        with_values(renamed=kind("nan")).restore(old.save())
+
+
 def test_a_modules_nan_is_itself_in_a_stage_and_after_a_restore():
     marks = {np.nan: 1, math.nan: 2}
     instance = Instance(pack(stage_of(lambda: [marks[np.nan], marks[math.nan]]))[0])

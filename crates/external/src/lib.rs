@@ -22,6 +22,7 @@ pub fn register(registry: &mut Registry) {
     registry
         .add::<Python>()
         .add_environment(python::ENVIRONMENT)
+        .add_mend_check(Python::NAME, python::check_mend)
         .add_likeness(Python::NAME, python::is_alike);
     registry.add::<Command>().add::<ReadLines>().add::<ReadRecords>();
     registry.add::<WriteFile>().add_likeness(WriteFile::NAME, files::is_alike);

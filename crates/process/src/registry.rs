@@ -62,6 +62,9 @@ type MakeView = fn(&Params) -> Result<Box<dyn View>>;
 /// Whether a stored process and a new one are the same, though their parameters are spelled differently.
 type Likeness = fn(&Params, &Params) -> bool;
 
+/// Refuses a mend, from the first parameters to the second, that the kind's state could not notice to be wrong for it.
+type MendCheck = fn(&Params, &Params) -> Result<()>;
+
 /// For a kind that uses a worker's programs or files, which only `kahn worker --allow-programs` has. A job runs only on workers that offer all that
 /// its processes need. Each is a short text, such as a package with its version.
 #[derive(Clone, Copy)]
@@ -91,6 +94,7 @@ pub struct Registry {
     kinds: BTreeMap<&'static str, KindEntry>,
     environments: BTreeMap<&'static str, Environment>,
     likenesses: BTreeMap<&'static str, Likeness>,
+    mend_checks: BTreeMap<&'static str, MendCheck>,
     /// The names of the built-in kinds, once they are [marked](Registry::mark_built_in).
     built_in: Option<BTreeSet<&'static str>>,
     yardsticks: Vec<Yardstick>,
@@ -133,6 +137,7 @@ impl Registry {
         assert!(other.is_none_or(|other| other.is_trusted), "two kinds are called `{}`", entry.name);
         self.environments.remove(entry.name);
         self.likenesses.remove(entry.name);
+        self.mend_checks.remove(entry.name);
         self.built_in.iter_mut().for_each(|names| _ = names.remove(entry.name));
         self
     }
@@ -181,6 +186,17 @@ impl Registry {
     /// Whether a process with the `new` parameters is the one that was stored with the `old`.
     pub fn is_alike(&self, kind: &str, old: &Params, new: &Params) -> bool {
         old == new || self.likenesses.get(kind).is_some_and(|is_alike| is_alike(old, new))
+    }
+
+    /// Says which mends a process of a kind cannot keep its state through.
+    pub fn add_mend_check(&mut self, kind: &'static str, check: MendCheck) -> &mut Self {
+        self.mend_checks.insert(kind, check);
+        self
+    }
+
+    /// That a process may go on with the `new` parameters, in the state that the `old` have left.
+    pub fn check_mend(&self, kind: &str, old: &Params, new: &Params) -> Result<()> {
+        self.mend_checks.get(kind).filter(|_| old != new).map_or(Ok(()), |check| check(old, new))
     }
 
     /// Says what a kind needs of a worker.

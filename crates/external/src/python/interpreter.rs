@@ -65,6 +65,7 @@ enum Call<'a> {
     Offer,
     Describe { file: &'a Path, name: Option<&'a str>, parameters: &'a Params },
     IsAlike { old: &'a str, new: &'a str },
+    ReordersASet { old: &'a str, new: &'a str },
     Open { process: u64, code: &'a str, needs: &'a [String], state_bytes: u64, kept_bytes: u64 },
     Fire { process: u64, inputs: &'a [Span], free: usize },
     Save { process: u64 },
@@ -157,6 +158,11 @@ impl Interpreter {
     /// Whether two packed stages are the same.
     pub fn is_alike(&mut self, old: &str, new: &str) -> Result<bool> {
         Ok(self.call(Call::IsAlike { old, new }, &[])?.0)
+    }
+
+    /// Whether the new packed stage gives one of the old one's sets another order.
+    pub fn reorders_a_set(&mut self, old: &str, new: &str) -> Result<bool> {
+        Ok(self.call(Call::ReordersASet { old, new }, &[])?.0)
     }
 
     /// Makes a process in its first state, and returns its number.

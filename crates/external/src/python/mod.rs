@@ -52,6 +52,20 @@ pub fn is_alike(old: &Params, new: &Params) -> bool {
                 .unwrap_or(false))
 }
 
+/// A state of an earlier release does not say which order its sets had, but its code does.
+pub fn check_mend(old: &Params, new: &Params) -> Result<()> {
+    let [Some(old), Some(new)] = [old, new].map(|params| params.get("program")?["code"].as_str()) else {
+        return Ok(());
+    };
+    let reorders = ask(&("reorders", old, new), |python| python.reorders_a_set(old, new));
+    ensure!(
+        !reorders.context("its old and new code cannot be compared")?,
+        "a set of texts would have another order than it has had; mend it from a script with no PYTHONHASHSEED, or add --afresh \
+         with this process"
+    );
+    Ok(())
+}
+
 /// A network is declared several times over, and may have thousands of like stages, so the interpreter and its
 /// answers are kept.
 fn ask<T: Serialize + DeserializeOwned>(

@@ -9,7 +9,7 @@ from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
 from .reflection import mark_unsent, with_inner
-from .script_sets import quietly_sorted
+from .script_sets import ScriptSets, quietly_sorted
 from .sets import is_hashed_alike
 from .unpacking import unpack
 
@@ -29,20 +29,20 @@ class Code:
         self.classes = unpacker.classes
         """By the id with which each was packed."""
         self.functions = [made for made in unpacker.made if isinstance(made, FunctionType)]
-        self.nans, self.sets = unpacker.nans.made(), list(unpacker.sets.values())
+        self.nans, scripted = unpacker.nans.made(), list(unpacker.sets.values())
         literals = {
             id(it) for made in self.functions for code in with_inner(made.__code__) for it in code.co_consts
         }
-        self.plain_sets = [
+        plain = [
             it
             for key, it in unpacker.plain_sets.items()
             if key not in literals and len(it) > 1 and not is_hashed_alike(it, has_random_seed=True)
         ]
-        """Those that would be among `sets`, but that an earlier release has packed, or a Python with a worker's hash seed."""
+        self.sets = ScriptSets(scripted, plain)
         for function in self.functions:
             mark_unsent(function.__globals__, self.classes.values())
             # Numba knows only Python's own.
-            if self.sets and "numba" not in self.imports:
+            if scripted and "numba" not in self.imports:
                 function.__globals__.setdefault("sorted", quietly_sorted)
         self._parts: dict[Name, Any] = {}
         # No `id` among the names may pass to another object.

@@ -16,6 +16,7 @@ import numpy as np
 
 from .arrays import owner_of
 from .code import Code
+from .nans import is_own_nan
 from .outside import attributes_of, values_of
 from .script_sets import Scripted
 
@@ -51,8 +52,11 @@ class Constants:
         self._names = code.names if code else {}
         self._objects: dict[Place, object] = {}
         self._places: dict[int, Place] = {}
-        if code:
-            self._find(collections.deque(((name,), value) for (name, _), value in values_of(code)))
+        self.nans: dict[Place, object] = {}
+        named = list(values_of(code)) if code else []
+        self.names = {name for (name, _), _ in named}
+        """Those with which places begin."""
+        self._find(collections.deque(((name,), value) for (name, _), value in named))
         # By a constant's `id`: the arrays and containers that it holds, by theirs.
         self._parts: dict[int, dict[int, object]] = {}
         self._first = {id(it): self._contents(it) for it in self._objects.values()}
@@ -65,6 +69,8 @@ class Constants:
         seen, room = {}, MOST_ITEMS
         while waiting and len(self._objects) < MOST_CONSTANTS:
             place, value = waiting.popleft()
+            if is_own_nan(value):
+                self.nans[(*place, len(self.nans)) if place in self.nans else place] = value
             if id(value) in seen or id(value) in self._names:
                 continue
             seen[id(value)] = value
@@ -91,9 +97,9 @@ class Constants:
                         place = (*place, len(self._objects))
                     self._objects[place], self._places[id(value)] = value, place
             for step, item in itertools.islice(items, room):
-                if not isinstance(item, int | float | str):
+                if not (is_plain := isinstance(item, int | float | str)) or is_own_nan(item):
                     waiting.append(((*place[:8], step), item))
-                    room -= 1
+                    room -= not is_plain
 
     def _contents(self, value: object) -> tuple[int | None, list[int]]:
         """A checksum, unless it is too large or cannot be pickled, and the `id`s of the constants that it holds."""

@@ -186,6 +186,9 @@ class Host:
     def is_alike(self, old: str, new: str) -> bool:
         return likeness.is_alike(old, new)
 
+    def reorders_a_set(self, old: str, new: str) -> bool:
+        return likeness.reorders_a_set(old, new)
+
     def open(self, process: int, code: str, needs: list[str], state_bytes: int, kept_bytes: int) -> None:
         if lacking := environment.lacking(needs):
             raise StageError(

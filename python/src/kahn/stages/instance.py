@@ -40,9 +40,9 @@ class Instance:
         self._text = code
         self._unpack({})
 
-    def _unpack(self, notes: script_sets.Notes) -> None:
+    def _unpack(self, notes: script_sets.Notes | None) -> None:
         self.code = Code(self._text)
-        script_sets.follow(self.code.sets, notes)
+        self.code.sets.follow(notes)
         stage, self.imports = self.code.stage, self.code.imports
         self.stage, self.name = stage, type(stage).__name__
         self._call = settings.caller(self.code.settings)
@@ -216,10 +216,13 @@ class Instance:
 
     def save(self) -> bytes:
         try:
-            notes = (
-                None if self.code.plain_sets and not self.code.sets else script_sets.notes_of(self.code.sets)
+            whole = (
+                vars(self.state),
+                self._longest_read,
+                self.reads,
+                self.code.identity,
+                self.code.sets.notes(),
             )
-            whole = vars(self.state), self._longest_read, self.reads, self.code.identity, notes
             return saving.dumps(whole, self.code, self._constants)
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
@@ -248,9 +251,7 @@ class Instance:
         self.state = State()
         self.state, longest_read, reads, *later = self._load(saved)
         identity, notes = later[:1], later[1] if later[1:] else None
-        if notes is None:
-            notes = script_sets.earlier_notes(self.code.sets)
-        if self._follows_other_orders(notes):
+        if self.code.sets.follow(notes):
             # What `open` has built may follow the first ones.
             self._unpack(notes)
             self.open()
@@ -263,16 +264,6 @@ class Instance:
         elif identity != [self.code.identity]:
             # The first format does not say what code saved it.
             self._read_as_mended(saved)
-
-    def _follows_other_orders(self, notes: script_sets.Notes) -> bool:
-        try:
-            script_sets.check_plain(self.code.plain_sets, notes)
-            return script_sets.follow(self.code.sets, notes)
-        except script_sets.Reordered as order:
-            raise self.mistake(
-                "it goes through a set that has another order in this run of its script, and its new values may follow "
-                f"that; mend it again, with this in place of the set: {order}"
-            ) from None
 
     def _read_as_mended(self, saved: bytes) -> None:
         before = hashlib.sha256(self.save()).digest()

@@ -6,6 +6,7 @@ Nor does the script's order of a set count, or print options that are sent only 
 """
 
 import base64
+import collections
 import hashlib
 import io
 import pickletools
@@ -48,8 +49,39 @@ def _outline(code: str) -> list[object]:
     return outline
 
 
+def reorders_a_set(old: str, new: str) -> bool:
+    """Whether a set of texts that was filled in sorted order now has a layout, as a Python with a worker's hash seed packs it."""
+    (filled, laid_out), (_, now_laid_out) = _sets_of_texts(old), _sets_of_texts(new)
+    return bool((filled - laid_out) & now_laid_out)
+
+
+def _sets_of_texts(code: str) -> tuple[set[object], set[object]]:
+    """The items of those that are filled in sorted order, and of those that have a layout."""
+    root, identity = _parsed(io.BytesIO(zlib.decompress(base64.b64decode(code))))
+    filled, laid_out = set[object](), set[object]()
+
+    def noted_parts(node: _Node) -> list[_Node]:
+        if node.step != "REDUCE":
+            return node.parts
+        maker, arguments = node.parts[:2]
+        # A method's name is an argument of `getattr`.
+        words = (maker.parts[1] if maker.step == "REDUCE" else maker).parts
+        match words and words[-1].value, arguments.parts:
+            case ("frozenset", [items]) | ("update", [_, items]):
+                found = filled
+            case ("_frozen", [items, _]) | ("_fill", [_, _Node(parts=[items, _])]):
+                found = laid_out
+            case _:
+                return node.parts
+        found.add(frozenset(ascii(list(_walk(item, identity))) for item in items.parts))
+        return node.parts
+
+    collections.deque(_walk(root, identity, noted_parts), 0)
+    return filled, laid_out
+
+
 def digest_of_values(pickled: bytes) -> bytes:
-    """Of all that could follow the order of a set. Code cannot, nor can a float by itself."""
+    """Of all that could follow the order of a set. Code cannot."""
     digest = hashlib.sha256()
     for step in _walk(*_parsed(io.BytesIO(pickled)), _values_in):
         digest.update(ascii(step).encode())
@@ -59,8 +91,6 @@ def digest_of_values(pickled: bytes) -> bytes:
 def _values_in(node: _Node) -> list[_Node]:
     if node.step == "REDUCE" and (maker := node.parts[0]).called() == "_builtin_type":
         return [] if maker.parts[1].parts[0].value == "CodeType" else node.parts
-    if node.step == "EMPTY_DICT":
-        return [it for at, it in enumerate(node.parts) if not (at % 2 and it.step == "BINFLOAT")]
     return node.parts
 
 

@@ -23,6 +23,11 @@ def is_nan(value: object) -> bool:
     return type(value) is float and math.isnan(value)
 
 
+def is_own_nan(value: object) -> bool:
+    """Python's or NumPy's, but no module's."""
+    return isinstance(value, float | np.floating) and math.isnan(value) and id(value) not in STAND_INS
+
+
 class Nans:
     """The others of one pickle. Each is there as a `bytes` of its own, which a pickle does not copy."""
 

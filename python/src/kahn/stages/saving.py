@@ -18,6 +18,7 @@ from .arrays import Arrays, owner_of, owning
 from .code import Code, Name
 from .constants import Attribute, Constants, Place, kind_of
 from .earlier import Earlier
+from .script_sets import Order
 from .sets import Ordered, needs_layout
 from .sharing import Shared
 from .stage import State
@@ -167,17 +168,24 @@ class _Numbered:
         return self._call
 
 
+def _nan_stand_ins(code: Code, constants: Constants) -> dict[int, object]:
+    """The arguments of `_Restorer._nan`, by the `id` of each NaN that the stage has outside its state."""
+    places = {id(it): place for place, it in reversed(constants.nans.items())}
+    indexes = {id(it): at for at, it in enumerate(code.nans)}
+    return {
+        id(it): (places.get(id(it), ()), indexes.get(id(it)), len(code.nans), pickle.dumps(it))
+        for it in [*constants.nans.values(), *code.nans]
+    }
+
+
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(
         self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays, copied: set[int]
     ) -> None:
         super().__init__(file)
         self._copied = copied
-        self.stand_ins: dict[int, object] = {**nans.STAND_INS}
         self._nans = nans.Nans()
-        self.stand_ins |= {
-            id(it): (at, len(code.nans), self._nans.bits(it)) for at, it in enumerate(code.nans)
-        }
+        self.stand_ins: dict[int, object] = {**_nan_stand_ins(code, constants), **nans.STAND_INS}
         self.copying_tables: list[object] = []
         self._referred: list[int] = []
         self._names, self._constants, self._arrays = code.names, constants, arrays
@@ -300,19 +308,30 @@ class _Restorer(pickle.Unpickler):
         super().__init__(file)
         self._code, self._constants, self._numbered = code, constants, numbered or {}
         self._earlier, self._nans = earlier, nans.Nans()
+        self._copies: dict[tuple[Place, int | None], object] = {}
 
     def persistent_load(self, built: Any) -> object:
         if type(built) is tuple:
-            # Only their order tells the code's NaNs apart.
-            index, count, built = built
-            if count == len(self._code.nans):
-                return self._code.nans[index]
+            return self._nan(*built)
         return self._nans.nan(built) if type(built) is bytes else built
+
+    def _nan(self, place: Place, index: int | None, count: int, pickled: bytes) -> object:
+        """It is the one in that place. Only their order tells apart those that have none."""
+        placed, packed = self._constants.nans, self._code.nans
+        if place in placed:
+            return placed[place]
+        if not place and index is not None and count == len(packed):
+            return packed[index]
+        if (placed or packed) and not (place and place[0] in self._constants.names):
+            raise Gone(f"the NaN of {place[0]}" if place else "a NaN of its script's")
+        return self._copies.setdefault((place, index), pickle.loads(pickled))
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         if found is _Part:
             return self._part
+        if found is Order:
+            return self._code.sets.order
         if found is _constant:
             return self._constant
         if found is _shared_part or found is _memory:

@@ -31,7 +31,7 @@ from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
 from .outside import checksums
 from .reflection import reflected, texts_of
-from .script_sets import NOTE_BYTES, Scripted, in_steady_order
+from .script_sets import Scripted, in_steady_order
 from .sets import Ordered, is_hashed_alike
 from .stage import Stage
 
@@ -50,7 +50,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
     code, modules = pack(stage)
     instance = _started(code)
     needs, variables = environment.needed(modules | instance.imports, stage.avx512)
-    notes_bytes = sum(len(it.order) + NOTE_BYTES for it in instance.code.sets)
+    notes_bytes = instance.code.sets.most_note_bytes()
     usual_state_bytes = 2 * instance.first_bytes() + notes_bytes + SPARE_STATE_BYTES
     program = {
         "code": code,
@@ -201,6 +201,12 @@ def _refuse_hidden_namesake(name: str) -> None:
     found = importlib.machinery.PathFinder.find_spec(name)
     if loaded and loaded.has_location and found and _is_own(name, found.origin):
         raise StageError(f"{found.origin} has the name of the module {loaded.origin}; rename it")
+
+
+def package_folders() -> list[str]:
+    """Those on this Python's path that hold installed packages, or this one."""
+    folders = (*_installed(tuple(sys.path)), f"{Path(__file__).parents[2]}/")
+    return [entry for entry in sys.path if f"{entry}/" in folders]
 
 
 @functools.cache

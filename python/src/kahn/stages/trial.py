@@ -2,7 +2,6 @@
 
 import os
 import pickle
-import subprocess
 import sys
 import tempfile
 from collections.abc import Iterable
@@ -13,8 +12,9 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from ..errors import StageError
+from . import relay
 from .instance import Instance, Written
-from .shipping import process_of
+from .shipping import package_folders, process_of
 from .stage import Stage
 
 Outputs = dict[str, list[NDArray[Any]]]
@@ -55,16 +55,17 @@ class Trial:
 
     def _firings(self, restores: bool) -> list[Written]:
         settings = {"PYTHONHASHSEED": "0", "OMP_NUM_THREADS": "1", **self._program["settings"]}
+        settings["PYTHONPATH"] = os.pathsep.join(package_folders())
         with tempfile.TemporaryDirectory() as folder:
-            file = Path(folder, "trial")
-            file.write_bytes(pickle.dumps((self._program, self._fed, self._most_firings, restores)))
+            file, request = Path(folder, "trial"), (self._program, self._fed, self._most_firings, restores)
+            file.write_bytes(pickle.dumps(request))
             line = [sys.executable, "-P", "-m", "kahn.stages.trial_host", file, file.with_name("answer")]
-            status = subprocess.call(list(map(str, line)), env=os.environ | settings)
+            status = relay.run(list(map(str, line)), os.environ | settings)
             if not file.with_name("answer").exists():
                 raise self._model.mistake(f"it ended Python, with status {status}", "fire")
-            firings, error = pickle.loads(file.with_name("answer").read_bytes())
+            firings, error, report = pickle.loads(file.with_name("answer").read_bytes())
         if error is not None:
-            raise error
+            raise error from StageError(report)
         return list(firings)
 
     def _outputs(self, firings: list[Written]) -> Outputs:

@@ -11,6 +11,7 @@ from typing import Any
 import cloudpickle
 
 from ..errors import StageError
+from . import relay
 from .instance import Instance, Written
 
 
@@ -45,21 +46,21 @@ def _firings(
 def _failure(error: BaseException) -> bytes:
     """A pickle has no traceback, and not every error can be made again from one."""
     report = "".join(traceback.format_exception(error))
-    error.add_note(report)
     try:
-        pickle.loads(answer := bytes(cloudpickle.dumps(([], error))))
+        pickle.loads(answer := bytes(cloudpickle.dumps(([], error, report))))
     except Exception:  # noqa: BLE001
-        return pickle.dumps(([], StageError(report)))
+        return pickle.dumps(([], StageError(report), report))
     return answer
 
 
-def main(request: Path, answer: Path) -> None:
+def main(request: Path, answer: Path, pipe: int) -> None:
+    relay.send_to(pipe)
     faulthandler.enable()
     try:
-        answer.write_bytes(pickle.dumps((_firings(*pickle.loads(request.read_bytes())), None)))
+        answer.write_bytes(pickle.dumps((_firings(*pickle.loads(request.read_bytes())), None, "")))
     except BaseException as error:  # noqa: BLE001
         answer.write_bytes(_failure(error))
 
 
 if __name__ == "__main__":
-    main(*map(Path, sys.argv[1:]))
+    main(Path(sys.argv[1]), Path(sys.argv[2]), int(sys.argv[3]))
