@@ -149,7 +149,7 @@ impl Client {
                     };
                     let is_same = |now: &Job| {
                         footing(now) == footing(&job)
-                            && now.started_run == job.started_run
+                            && now.last_run() == job.last_run()
                             && !now.state.is_final()
                     };
                     let decide = |now: &Job| Ok(is_same(now).then(|| Change::Job(name.clone(), mend(now))));

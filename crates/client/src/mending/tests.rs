@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kahn_network::{Graph, Network};
-use kahn_process::engine::Batch;
+use kahn_process::engine::{Batch, Scope};
 use kahn_process::prelude::*;
 use kahn_process::{Registry, Role};
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
@@ -251,4 +251,64 @@ async fn a_new_build_may_not_swap_named_ports_in_a_job_of_the_first_release() {
     assert!(why.to_string().contains("--accept-new-build"), "{why}");
     client.submit_with_new_build(&network, &graph, &old, JobOptions::default()).await.unwrap();
     client.mend(&two_pairs(2), &[], &old).await.unwrap();
+}
+
+/// A sink to which run 5 has written more than any checkpoint has.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Ahead {}
+
+impl Kind for Ahead {
+    const NAME: &str = "ahead";
+    type State = ();
+    type Input = ();
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(In::<u64>::new(0, "in"));
+        declare.sink(Size::AtMost(1));
+        Ok(())
+    }
+
+    fn read(&self, (): &(), reads: &mut Reads) -> Read<()> {
+        reads.end()
+    }
+
+    fn fire(&mut self, (): &mut (), (): (), _: &mut Writes) -> Result<()> {
+        Ok(())
+    }
+
+    fn has_gone_beyond(&self, (): &(), _: &str) -> Option<bool> {
+        Some(Scope::current().run().number >= 5)
+    }
+}
+
+#[tokio::test]
+async fn a_mend_asks_about_a_run_whose_start_never_reached_the_log() -> Result<()> {
+    let (mut registry, directory) = (kahn_kinds::registry(), tempfile::tempdir()?);
+    registry.add::<Ahead>();
+    let [old, new] = [1, 2].map(|step| {
+        let processes = json!({"c": {"kind": "count", "step": step}, "out": {"kind": "ahead"}});
+        let network =
+            json!({"name": "job", "processes": processes, "channels": [{"from": "c", "to": "out"}]});
+        Network::from_json(&network.to_string()).unwrap()
+    });
+    let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await?;
+    client.submit(&old, &old.resolve(&registry)?, &registry, JobOptions::default()).await?;
+    client.commit(|_| Ok(Some(Change::Job("job".into(), JobChange::Begin(5))))).await?;
+    client.cancel("job").await?;
+    client.submit(&old, &old.resolve(&registry)?, &registry, JobOptions::default()).await?;
+    let why = client.mend(&new, &[], &registry).await.expect_err("the sink is ahead").to_string();
+    assert!(why.contains("`out` has saved more since"), "{why}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_sink_that_an_earlier_release_removed_is_told_from_an_empty_one() -> Result<()> {
+    let (_directory, mut client, graph) = submitted(&network("c1>s1 c2>s2")).await?;
+    assert!(client.job("job")?.sinks_removed_unrecorded().is_empty());
+    client.mend(&network("c1>s1"), &[], &kahn_kinds::registry()).await?;
+    let mut job = client.job("job")?.clone();
+    assert!(job.sinks_removed_unrecorded().is_empty());
+    job.sinks.values_mut().for_each(|sink| sink.is_removed = false);
+    assert!(job.sinks_removed_unrecorded().into_iter().eq(graph.find("s2")));
+    Ok(())
 }

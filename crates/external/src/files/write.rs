@@ -277,6 +277,8 @@ impl Output {
             return Err(self.displacement(run));
         }
         fence::check(&self.real_path, run)?;
+        // The label and the fence of a file that has been moved are beside its new path.
+        self.check_is_at(&self.real_path)?;
         self.file.write_all_at(token, offset)?;
         if let Some((expected, at)) = self.witness {
             let mut byte = [0];
@@ -494,6 +496,18 @@ mod tests {
             sink.open_output(&progress)?.write(&sink.run, 0, b"last")?;
             assert_eq!(fs::read(&sink.path)?, b"last");
         }
+        Ok(())
+    }
+
+    #[test]
+    fn a_run_that_is_cut_off_writes_nothing_to_a_file_that_has_been_moved() -> Result<()> {
+        let directory = tempfile::tempdir()?;
+        let (sink, moved) = (WriteFile::new(directory.path().join("file")), directory.path().join("moved"));
+        let mut cut_off = sink.open_output(&Progress::default())?;
+        cut_off.write(&sink.run, 0, b"ab")?;
+        fs::rename(&sink.path, &moved)?;
+        assert!(cut_off.write(&sink.run, 2, b"late").is_err());
+        assert_eq!(fs::read(moved)?, b"ab");
         Ok(())
     }
 

@@ -60,16 +60,29 @@ async fn written_elsewhere(
             writers.filter_map(|it| Some((it.name, PathBuf::from(it.params.get("path")?.as_str()?)))),
         );
     }
+    let unrecorded = job.sinks_removed_unrecorded();
     let described = empty.into_iter().filter_map(|(id, sink)| {
-        let place = match files.get(&sink.name).or(sink.left_file.as_ref()) {
-            Some(path) => path.display().to_string(),
-            // Until its end, a user's sink may save something too.
-            None if sink.writes_outside && sink.ending.is_some() => "its output elsewhere".into(),
+        let deed = match files.get(&sink.name).or(sink.left_file.as_ref()) {
+            Some(path) => format!("writes {}", path.display()),
+            // While it runs, a user's sink may yet save something too.
+            None if sink.writes_outside && (sink.ending.is_some() || job.state.has_stopped()) => {
+                "writes its output elsewhere".into()
+            }
+            None if unrecorded.contains(&id) => {
+                "may have written elsewhere before an earlier release removed it".into()
+            }
             None => return None,
         };
-        Some((id, format!("sink `{}` writes {place}, and has nothing in the store", sink.name)))
+        Some((id, format!("sink `{}` {deed}, and has nothing in the store", sink.name)))
     });
     Ok(described.collect())
+}
+
+async fn check_is_stored(client: &Client, job: &Job, selection: &Selection) -> Result<()> {
+    match written_elsewhere(client, job, selection).await?.pop_first() {
+        Some((_, place)) => Err(bad_input(format!("{place}; read it there"))),
+        None => Ok(()),
+    }
 }
 
 #[derive(Args)]
@@ -97,14 +110,15 @@ impl Cat {
                 self.sink
             )));
         }
-        if let Some((_, place)) = written_elsewhere(&client, job, &selection).await?.pop_first() {
-            return Err(bad_input(format!("{place}; read it there")));
-        }
+        check_is_stored(&client, job, &selection).await?;
         let mut output = Output::open()?;
         output.widen_pipe();
         let write = |_, bytes: &[u8]| output.write(bytes);
         match self.follow {
-            true => client.follow_output(&self.job.name, &selection, write).await,
+            true => {
+                client.follow_output(&self.job.name, &selection, write).await?;
+                check_is_stored(&client, client.job(&self.job.name)?, &selection).await
+            }
             false => client.read_output(job, &selection, &mut Cursor::default(), write).await,
         }
     }

@@ -124,6 +124,7 @@ pub fn a_destination_can_refuse_an_earlier_run() {
     scene.expect(0, "submit network.toml --workers 1");
     eventually("a higher number", || latest_run(&folder).filter(|&run| run > first));
     scene.expect(0, "cancel job");
+    scene.expect(2, "cat job out").complains_of(&["elsewhere"]);
 
     let woken = ScopeOwner::new(JobRun { number: first, ..JobRun::default() });
     let refusal =

@@ -30,6 +30,9 @@ pub struct Job {
     /// Its latest run that was started on its workers, or 0.
     #[serde(default)]
     pub started_run: RunId,
+    /// Its latest run of all, which may have written before the log heard that it was started. It is 0 before format 7.
+    #[serde(default)]
+    pub begun_run: RunId,
     /// Since when it has not been running, or has had no leader, in Unix seconds.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paused_at: Option<f64>,
@@ -162,6 +165,9 @@ pub struct Sink {
     /// Whether it is a user's sink that has been seen to write outside the store.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub writes_outside: bool,
+    /// Whether a mend has taken it out of the network. Before format 7 none recorded that, or its file.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_removed: bool,
     /// The file that it wrote, once a mend has taken it out of the network.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_file: Option<std::path::PathBuf>,
@@ -182,6 +188,7 @@ impl Sink {
             ending: None,
             consumed: None,
             writes_outside: false,
+            is_removed: false,
             left_file: None,
             freed: 0,
             tail: None,
@@ -235,6 +242,11 @@ impl Chapter {
 }
 
 impl Job {
+    /// No run after this one has reached a worker. It is 0 if none has.
+    pub fn last_run(&self) -> RunId {
+        self.begun_run.max(self.run).max(self.started_run)
+    }
+
     /// Whether a stop waits to learn how far a live source has been fed.
     pub fn awaits_fed(&self) -> bool {
         let mut sources = self.submission.live_sources.iter();
@@ -257,6 +269,7 @@ impl Job {
             cause: None,
             run: 0,
             started_run: 0,
+            begun_run: 0,
             paused_at: None,
             stall: None,
             deaths: 0,
@@ -398,9 +411,9 @@ impl Job {
             JobChange::Mend(mend) if !self.state.is_final() => self.mend((**mend).clone(), time),
             JobChange::Begin(run) if is_live => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = false);
-                (self.run, self.stall) = (*run, None);
                 self.has_missed_checkpoint =
                     self.started_run > self.checkpoint.as_ref().map_or(0, |it| it.run);
+                (self.run, self.begun_run, self.stall) = (*run, *run, None);
                 self.heard.clear();
                 self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);

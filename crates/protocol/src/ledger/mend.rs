@@ -63,6 +63,12 @@ impl Job {
         &self.sinks[&self.sink_number(process)]
     }
 
+    /// The keys in [`Job::sinks`] of those that an earlier release has removed, with no record of where they wrote.
+    pub fn sinks_removed_unrecorded(&self) -> BTreeSet<ProcessId> {
+        let unmarked = self.sinks.iter().filter(|(_, sink)| self.mends > 0 && !sink.is_removed);
+        &BTreeSet::from_iter(unmarked.map(|(&id, _)| id)) - &self.sink_numbers.values().copied().collect()
+    }
+
     /// The processes that are sinks and have not ended.
     pub fn running_sinks(&self) -> impl Iterator<Item = ProcessId> {
         let plain = self.sinks.keys().filter(|_| self.sink_numbers.is_empty());

@@ -148,6 +148,9 @@ impl<'a> Difference<'a> {
         if old.kind == new.kind {
             self.check_port_names(id)?;
         }
+        if !self.afresh.contains(&id) {
+            self.registry.check_mend(&new.kind, &old.params, &new.params)?;
+        }
         let changes = job.settings.iter().filter(|change| change.applies_to(&new.name));
         for key in changes.flat_map(|change| change.values.keys()) {
             let [old, new] = [old, new].map(|process| {
@@ -278,7 +281,7 @@ impl<'a> Difference<'a> {
         };
         let (mut sinks, mut sink_numbers) = (job.sinks.clone(), BTreeMap::new());
         for sink in sinks.values_mut().filter(|sink| seam.removed.contains(&sink.name)) {
-            sink.ending = Some(Ending::Ended);
+            (sink.ending, sink.is_removed) = (Some(Ending::Ended), true);
             sink.left_file =
                 self.old.graph.find(&sink.name).and_then(|id| self.written_file(self.old.graph.process(id)));
         }

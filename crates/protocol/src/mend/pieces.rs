@@ -133,12 +133,14 @@ impl Difference<'_> {
     /// Whether a sink that stays as it is may have written more outside the store, of which the log hears only later.
     fn is_ahead_outside(&self, job: &Job, id: ProcessId, snapshot: Option<&Snapshot>) -> bool {
         let (new, old) = (self.new.graph.process(id), self.old_process(id).expect("it stays"));
-        let stands_still = job.started_run == 0 || job.pause.as_ref().is_some_and(|pause| pause.is_ready);
+        let stands_still = job.last_run() == 0 || job.pause.as_ref().is_some_and(|pause| pause.is_ready);
         let is_other = old.params != new.params && !self.has_moved_its_file(job, id);
         if stands_still || self.afresh.contains(&id) || is_other {
             return false;
         }
-        self.has_gone_beyond(job, new, snapshot.map(|snapshot| &snapshot.state[..])) != Some(false)
+        // A job that has never started may be unable to replay.
+        self.has_gone_beyond(job, new, snapshot.map(|snapshot| &snapshot.state[..]))
+            .unwrap_or(job.started_run > 0)
     }
 
     /// Where a new channel's writer and its reader stand.
