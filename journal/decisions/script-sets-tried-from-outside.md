@@ -7,7 +7,7 @@ wrote wrong output after the mend, with exit 0:
 | --- | --- | --- |
 | the state holds the set, or a deep copy (2) | the copy had an order of its own | all copies share one `Order`, which a restore looks up in the code |
 | a network file's job is mended from a script (3) | the order was guessed to be that of a sorted fill, and the script's values were taken to follow it | a set that was plain may be used for look-ups; going through it fails by name |
-| an earlier release's script is mended from a network file | the state says nothing of its sets | the mend compares the two codes, without running either, and is refused |
+| an earlier release's script is mended from a network file | the state says nothing of its sets | the mend compares the two codes, without running either, and is refused. So is the other way, since otherwise nothing could undo that mend |
 | a mend adds a NaN | NaNs were told apart by their order | they are found by place, like other constants |
 
 **Tried and dropped.** Noting each plain set's order in the state would allow more mends. But that is 4 bytes an item, and an earlier release's job has only

@@ -141,7 +141,7 @@ def test_such_a_set_goes_on_in_a_state_as_it_would_without_a_restore():
 def test_code_with_plain_sets_is_mended_only_with_their_order():
     # With this seed a set is packed as earlier releases did.
     assert lines_up(packed(0), packed(0), packed(0, value="2"))
-    with pytest.raises(kahn.StageError, match="PYTHONHASHSEED=0"):
+    with pytest.raises(kahn.StageError, match="the workers' order"):
         lines_up(packed(0), packed(0), packed(1, value="list(NAMES)", more="VALUE == state.first"))
 
 
@@ -157,5 +157,5 @@ def test_a_mend_with_a_workers_hash_seed_does_not_reorder_a_set():
 @pytest.mark.parametrize("kind", ["set", "frozenset"])
 def test_only_a_workers_hash_seed_brings_a_layout(kind):
     script, other, file = (packed(seed, f"(lambda _: {kind}(map(str, range(99))))") for seed in (1, 2, 0))
-    assert reorders_a_set(script, file)
+    assert reorders_a_set(script, file) and reorders_a_set(file, script)
     assert not reorders_a_set(script, other) and not reorders_a_set(file, file)

@@ -60,8 +60,8 @@ pub fn check_mend(old: &Params, new: &Params) -> Result<()> {
     let reorders = ask(&("reorders", old, new), |python| python.reorders_a_set(old, new));
     ensure!(
         !reorders.context("its old and new code cannot be compared")?,
-        "a set of texts would have another order than it has had; mend it from a script with no PYTHONHASHSEED, or add --afresh \
-         with this process"
+        "a set of texts would have another order than it has had; leave that set as it was, and mend the job as it was \
+         submitted, from a script or from a network file, or add --afresh with this process"
     );
     Ok(())
 }

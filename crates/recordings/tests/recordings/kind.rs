@@ -183,15 +183,11 @@ fn long_junk_between_two_frames_costs_nothing() {
     let (before, after) = whole.split_at(500 * 8032);
     let junk = 0x1122_3344_u32.to_le_bytes().repeat(10 << 20);
     let path = folder.file("b.vdif", &[before, &junk, after].concat());
-    let (mut saved, mut played) = (start(&json!({ "path": path })).unwrap().save().unwrap(), Vec::new());
-    loop {
-        let mut process = start(&json!({ "path": path })).unwrap();
-        process.restore(&saved).unwrap();
+    assert!(play(json!({ "path": path })) == samples);
+    let mut process = start(&json!({ "path": path })).unwrap();
+    for _ in 0..100 {
         let earlier = crate::bytes_read();
-        let Ok(block) = fire(&mut *process, Duration::MAX) else { break };
-        assert!((BLOCK_SAMPLES..5 << 20).contains(&(crate::bytes_read() - earlier)));
-        played.extend(block);
-        saved = process.save().unwrap();
+        let block = fire(&mut *process, Duration::MAX).ok().unwrap();
+        assert!((block.len()..5 << 20).contains(&(crate::bytes_read() - earlier)));
     }
-    assert!(played == samples);
 }

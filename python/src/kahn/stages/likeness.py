@@ -50,9 +50,9 @@ def _outline(code: str) -> list[object]:
 
 
 def reorders_a_set(old: str, new: str) -> bool:
-    """Whether a set of texts that was filled in sorted order now has a layout, as a Python with a worker's hash seed packs it."""
-    (filled, laid_out), (_, now_laid_out) = _sets_of_texts(old), _sets_of_texts(new)
-    return bool((filled - laid_out) & now_laid_out)
+    """Whether a set of texts is filled in sorted order in one, and has a layout in the other, as a worker's hash seed packs it."""
+    (filled, laid_out), (now_filled, now_laid_out) = _sets_of_texts(old), _sets_of_texts(new)
+    return bool((filled - laid_out) & now_laid_out or (laid_out - filled) & now_filled)
 
 
 def _sets_of_texts(code: str) -> tuple[set[object], set[object]]:

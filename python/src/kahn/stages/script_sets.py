@@ -88,9 +88,8 @@ class Scripted:
     def __iter__(self) -> Iterator[Any]:
         if self.order.was_plain:
             raise StageError(
-                "the stage goes through a set that had the workers' order before this mend; if the job began from a network "
-                "file or with PYTHONHASHSEED=0, mend it likewise, or else with this in place of the set: "
-                f"{tuple(set(self._items))}"
+                "the stage goes through a set that had the workers' order before this mend, and its new values may follow "
+                f"another; mend it again, with this in place of the set: {tuple(set(self._items))}"
             )
         self.order.is_used = True
         return self._present(self.in_order())
