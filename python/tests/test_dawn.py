@@ -1,6 +1,7 @@
 """`kahn-products dawn` loses nothing, and stops no night whose products it cannot write."""
 
 import csv
+import dataclasses
 import shutil
 from types import SimpleNamespace
 
@@ -146,3 +147,13 @@ def test_the_products_of_a_backlog_need_room_too(empty, tmp_path, monkeypatch):
     dawn(job, tmp_path / "out")
     taken = sum(file.stat().st_size for file in (tmp_path / "out").rglob("*"))
     assert taken <= room < 3 * taken
+
+
+def test_a_night_whose_manifest_an_earlier_release_freed_is_not_stopped(running, tmp_path, monkeypatch):
+    status = running.status()
+    manifest = status.sinks["manifest"]
+    status.sinks["manifest"] = dataclasses.replace(manifest, freed_bytes=manifest.saved_bytes)
+    with monkeypatch.context() as patch, pytest.raises(kahn.KahnError, match="freed"):
+        patch.setattr(running, "status", lambda: status)
+        end_night(running, tmp_path)
+    assert running.status().stopped_at is None
