@@ -71,6 +71,14 @@ impl Lineage<'_> {
         }
     }
 
+    /// Finishes a new store whose maker was killed. Any process may be the one to append its first record.
+    pub async fn note_if_new(&self) -> Result<()> {
+        if self.load().await?.is_none() {
+            self.find().await?;
+        }
+        Ok(())
+    }
+
     /// Whether a backup seems ever to have been copied over this directory. The next append clears the signs of that, so
     /// they are noted.
     pub async fn was_overwritten(&self) -> Result<bool> {

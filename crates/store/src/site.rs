@@ -138,6 +138,7 @@ impl Site {
         }
         found.read_only.clone().filter(|_| claim != Claim::None).map_or(Ok(()), Err)?;
         if found.read_only.is_none() && home.is_none() {
+            lineage.note_if_new().await?;
             // This only takes a note for a later restore. The log goes on while the objects are out of reach.
             _ = lineage.was_overwritten().await;
         }

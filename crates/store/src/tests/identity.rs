@@ -112,6 +112,16 @@ async fn a_directory_with_no_origin_is_what_init_says() {
     }
 }
 
+#[tokio::test]
+async fn a_store_whose_maker_was_killed_needs_no_init() {
+    let fixture = Fixture::directory().await;
+    fs::remove_file(fixture.directory.path().join("marks/origin")).unwrap();
+    append(&fixture.site.open_existing().await.unwrap(), 1).await;
+    let store = fixture.site.open().await.unwrap();
+    append(&store, 2).await;
+    assert!(!store.is_copy());
+}
+
 async fn assert_awaits_init(site: &Site) {
     assert_says(site.open().await, "Run `kahn init`");
     let store = site.open_existing().await.unwrap();
