@@ -32,7 +32,7 @@ def packet(station, frame):
 def keep_time():
     """Lets this thread run ahead of all ordinary ones, as if it had a machine of its own. That takes root."""
     with contextlib.suppress(PermissionError):
-        os.sched_setscheduler(0, os.SCHED_RR, os.sched_param(1))
+        os.sched_setscheduler(0, os.SCHED_RR | os.SCHED_RESET_ON_FORK, os.sched_param(1))
 
 
 class Antennas(threading.Thread):

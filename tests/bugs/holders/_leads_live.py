@@ -57,6 +57,7 @@ class Racks(Cluster):
         self.worst_delay, self.sends = 0, True
 
         def send():
+            keep_time()
             out, frame = socket.socket(type=socket.SOCK_DGRAM), int(time.time() * FPS)
             while self.sends:
                 frame += 1

@@ -10,6 +10,7 @@ REAL_RATE = 2 * RATE
 
 
 def send(routes, until_second):
+    keep_time()
     out, noise = socket.socket(type=socket.SOCK_DGRAM), random.Random(1)
     for second in range(int(time.time()) + 1, until_second):
         frames = [
@@ -30,8 +31,9 @@ def send(routes, until_second):
 with Cluster(3) as c:
     routes = c.map(dict.fromkeys(LENGTHS))
     start = int(time.time()) + 3
+    (sender := threading.Thread(target=send, args=(routes, start + 7))).start()
     c.submit("night", LENGTHS, start, 5)
-    send(routes, start + 7)
+    sender.join()
     c.reaches("night", "finished failed", 20)
     status, saved = c.status("night"), {station: c.saved("night", station) for station in LENGTHS}
     shares = {

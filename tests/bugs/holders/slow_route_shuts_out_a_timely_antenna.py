@@ -7,7 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _leads_live import FPS, Cluster, packet, spans, until, verdict
+from _leads_live import FPS, Cluster, keep_time, packet, spans, until, verdict
 
 SLOW, TIMELY, SILENCE, SECONDS = 0, 1, range(4 * FPS, 5 * FPS), 20
 
@@ -18,6 +18,7 @@ def lost(delays):
         start, is_over = int(time.time()) + 5, threading.Event()
 
         def send():
+            keep_time()
             out, frame = socket.socket(type=socket.SOCK_DGRAM), int(time.time() * FPS)
             while not is_over.is_set():
                 frame += 1

@@ -10,6 +10,7 @@ FORMATS = {0: (1000, 1), 1: (80, 1), 2: (80, 0)}
 
 
 def send(routes, until_second):
+    keep_time()
     out = socket.socket(type=socket.SOCK_DGRAM)
     for second in range(int(time.time()) + 1, until_second):
         frames = [
@@ -27,8 +28,9 @@ def send(routes, until_second):
 with Cluster(3) as c:
     routes = c.map(dict.fromkeys(FORMATS))
     start = int(time.time()) + 3
+    (sender := threading.Thread(target=send, args=(routes, start + 7))).start()
     c.submit("night", FORMATS, start, 5)
-    send(routes, start + 7)
+    sender.join()
     assert c.reaches("night", "finished", 40), "the job did not finish"
     # The real parts of these samples are never 0.
     shares = [1 - c.saved("night", station)[::2].count(0) / (5 * RATE) for station in FORMATS]

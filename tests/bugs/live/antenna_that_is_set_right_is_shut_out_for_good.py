@@ -7,13 +7,14 @@ import sys
 import threading
 import time
 
-from _live import FPS, Cluster, packet, spans, until, verdict
+from _live import FPS, Cluster, keep_time, packet, spans, until, verdict
 
 BEHIND = {0: 50, 1: 20, 2: 0, 3: 0}
 RIGHT_FROM, SECONDS = 3, 25
 
 
 def send(ports, start, done):
+    keep_time()
     with socket.socket(type=socket.SOCK_DGRAM) as out:
         frame = int(time.time() * FPS)
         while not done.is_set():

@@ -6,7 +6,7 @@ import socket
 import sys
 import time
 
-from _live import FPS, Cluster, packet, spans, until, verdict
+from _live import FPS, Cluster, keep_time, packet, spans, until, verdict
 
 JUMPS, HEADER = {0: -50, 1: -200, 2: 0, 3: 0}, 32
 
@@ -14,6 +14,7 @@ with Cluster(3) as cluster, socket.socket(type=socket.SOCK_DGRAM) as out:
     cluster.map(dict.fromkeys(JUMPS, (0, 1, 2)))
     start = int(time.time()) + 4
     cluster.submit("night", JUMPS, start, 9)
+    keep_time()
     for frame in range((start - 2) * FPS, (start + 11) * FPS):
         until((frame + 1) / FPS)
         for station, jump in JUMPS.items():

@@ -10,12 +10,13 @@ import sys
 import threading
 import time
 
-from _live import FPS, FRAME, OFFSET_BINARY, ZEROS, Cluster, samples, until, verdict
+from _live import FPS, FRAME, OFFSET_BINARY, ZEROS, Cluster, keep_time, samples, until, verdict
 
 SECONDS = 8
 
 
 def send(routes, per_second, done):
+    keep_time()
     with socket.socket(type=socket.SOCK_DGRAM) as out:
         frame = int(time.time() * per_second)
         while not done.is_set():

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 
-from _live import FPS, Cluster, packet, until, verdict
+from _live import FPS, Cluster, keep_time, packet, until, verdict
 
 SENDERS, GROUPS, PORT = ["10.78.0.1", "fd78::1"], ["239.78.0.1", "ff15::78"], 12999
 
@@ -39,6 +39,7 @@ with Cluster(3) as cluster, four, six:
         verdict(None, "the group was refused")
     start = int(time.time()) + 4
     cluster.submit("night", [0, 1], start, 3)
+    keep_time()
     for frame in range((start - 2) * FPS, (start + 5) * FPS):
         until((frame + 1) / FPS)
         for station, out in enumerate((four, six)):

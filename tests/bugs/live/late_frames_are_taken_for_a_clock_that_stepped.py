@@ -7,7 +7,7 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from _live import FPS, Cluster, packet, spans, until, verdict
+from _live import FPS, Cluster, keep_time, packet, spans, until, verdict
 
 SECONDS = 10
 
@@ -27,6 +27,7 @@ def trial(pauses):
         routes, start = cluster.map({0: [0, 1, 2], 1: [0, 1, 2]}, "--lateness", 2), int(time.time()) + 3
         cluster.submit("night", [0, 1], start, SECONDS)
         frames = range(-2 * FPS, (SECONDS + 3) * FPS)
+        keep_time()
         for at, station, frame in sorted((sent_at(it, n, pauses), it, n) for it in routes for n in frames):
             until(start + at)
             for port in routes[station]:

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 
-from _live import FPS, Cluster, comes_true, packet, until, verdict
+from _live import FPS, Cluster, comes_true, keep_time, packet, until, verdict
 
 HOST, GROUP = "10.78.0.1", ("239.78.0.1", 12999)
 
@@ -21,6 +21,7 @@ def ip(*lines):
 
 
 def send(done):
+    keep_time()
     frame = int(time.time() * FPS)
     while not done.is_set():
         try:

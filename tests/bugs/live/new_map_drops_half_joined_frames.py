@@ -6,13 +6,14 @@ import struct
 import threading
 import time
 
-from _live import RATE, Cluster, until, verdict
+from _live import RATE, Cluster, keep_time, until, verdict
 
 LENGTH, SECONDS = 80, 8
 FRAMES = 2 * RATE // LENGTH
 
 
 def send(ports, start):
+    keep_time()
     frames = range((start - 1) * FRAMES, (start + SECONDS + 1) * FRAMES)
     with socket.socket(type=socket.SOCK_DGRAM) as out:
         for due, frame in sorted(((frame + 1) / FRAMES + frame % 2 * 0.1, frame) for frame in frames):

@@ -6,7 +6,7 @@ import socket
 import sys
 import time
 
-from _live import FPS, Cluster, packet, until, verdict
+from _live import FPS, Cluster, keep_time, packet, until, verdict
 
 with Cluster(3) as cluster, socket.socket(type=socket.SOCK_DGRAM) as out:
     path = cluster.array_file({0: [0, 1, 2], 1: [0, 1, 2]})
@@ -19,6 +19,7 @@ with Cluster(3) as cluster, socket.socket(type=socket.SOCK_DGRAM) as out:
     out.bind(("127.0.0.10", 0))
     start = int(time.time()) + 4
     cluster.submit("night", [0, 1], start, 3)
+    keep_time()
     for frame in range((start - 2) * FPS, (start + 5) * FPS):
         until((frame + 1) / FPS)
         for station in 0, 1:

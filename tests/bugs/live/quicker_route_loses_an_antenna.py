@@ -6,7 +6,7 @@ import socket
 import sys
 import time
 
-from _live import FPS, Cluster, packet, spans, until, verdict
+from _live import FPS, Cluster, keep_time, packet, spans, until, verdict
 
 DELAYS, REPAIRED_AT, SECONDS = {0: 0.5, 1: 0.2, 2: 0, 3: 0}, 3, 12
 
@@ -19,6 +19,7 @@ with Cluster(3) as cluster, socket.socket(type=socket.SOCK_DGRAM) as out:
         for frame in range((start - 2) * FPS, (start + SECONDS + 3) * FPS)
         for station, delay in DELAYS.items()
     )
+    keep_time()
     for moment, station, frame in arrivals:
         until(moment / FPS)
         for port in cluster.ports:

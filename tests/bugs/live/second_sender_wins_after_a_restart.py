@@ -20,6 +20,7 @@ def trial(restarts):
         c.submit("night", [0], start, 20)
 
         def send():
+            keep_time()
             for frame in range(int(time.time() * FPS), (start + 21) * FPS):
                 until((frame + 1) / FPS)
                 for port in ports:

@@ -6,7 +6,9 @@ import json
 import os
 import signal
 import sys
+from pathlib import Path
 
+sys.path.append(str(Path(__file__).parents[1]))
 from _harness.processes import end
 from _harness.site import KAHN, Site
 from _harness.verdicts import verdict
