@@ -233,7 +233,10 @@ def disks_outlast_an_old_log(kahn: str, hosts: Hosts, folder: Path) -> Findings:
         sending.result()
     yield from array.judge(may_be_lost=range(0))
     right = array.saved(array.site)
-    etcd.control("snapshot", "save", str(folder / "new"))
+    # Any later record would make this snapshot an old log too.
+    with paused(array.workers):
+        etcd.control("snapshot", "save", str(folder / "new"))
+        etcd.server.kill()
 
     etcd.restore(folder / "old")
     for when in "running", "started":
