@@ -1,6 +1,6 @@
 # A stated capacity holds before a user's sink
 
-**Problem.** Such a sink reads only tokens whose checksum is in the log. Behind a queue of 200 bytes it took [some 600 rows a second](../regression-own-sink-is-slow.md), so 8ce52c14 gave it an intake.
+**Problem.** Such a sink reads only tokens whose checksum is in the log. Behind a queue of 200 bytes it took [some 600 rows a second](../bugs/regression/regression-own-sink-is-slow.md), so 8ce52c14 gave it an intake.
 A review (by a model) found that a writer then gets 16 MiB past a stated capacity with no event, and that the simulator had been loosened to allow it.
 
 **The limit.** A token must exist before it is summed, and be logged before it is read. So the rate is at most what lies between writer and sink, over the time of a commit.

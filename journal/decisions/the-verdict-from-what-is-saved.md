@@ -22,7 +22,7 @@ back again and again, that was 4 of 13 readings of a night over 15 s late. So a 
 
 ## Weights
 
-`journal/views.md` had passed over `weights` as too many sinks. A stage that sums them would be cheaper to read, but would add a merge over all
+`journal/decisions/views.md` had passed over `weights` as too many sinks. A stage that sums them would be cheaper to read, but would add a merge over all
 stations to a network whose saved bytes are frozen, and would show nothing of a stored night. So the view reads the last 96 blocks of all of
 them, 29 MB at 1,200 antennas, in one walk through the chapters.
 

@@ -32,7 +32,7 @@ same bytes. None rolled back, except for a move or a failed machine.
 | a worker frozen | 1.2 s | 14.5 s | over 86 s | 6.5 s and 20 s: **missed** |
 
 At 1.3 times real time the workers used 71 cores, their machines 179, and the store's machines 14. No worker held over 910 MiB. The median machine was 47% busy, and
-the fullest 87%, counting what its host withheld. The [journal](../real-machines.md#what-set-the-pace) has the limits.
+the fullest 87%, counting what its host withheld. The [journal](real-machines.md#what-set-the-pace) has the limits.
 
 ## Live input
 
