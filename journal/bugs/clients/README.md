@@ -1,164 +1,0 @@
-# The journal
-
-Why kahn is as it is. A decision gives the problem, the options that lost and the wrong guesses. Each entry describes the code of its own day;
-the [manual](../../../README.md) describes the present. A new decision or measurement needs a line here, which `tests/docs` checks.
-
-## Decisions
-
-### Processes and networks
-
-- [The process API](../../decisions/process-api.md): a blocked `read` runs again from its start, so that a blocked process can be saved.
-- [The network file](../../decisions/network-files.md): a network's identity is its canonical JSON, and templates are only ranges and arithmetic.
-- [Shards](../../decisions/shard.md): each part owns its fields, and a kind's code never runs under its lane's lock.
-- [Light stages](../../decisions/light-stages.md): a token is a tag and one word, which makes all light stages quick.
-- [The relay](../../decisions/relay.md): a long token passes a line of in-place stages with no queue between them.
-- [Mistakes in users' stages](../../decisions/users-mistakes.md): code is known by its executable's checksum, and states are tried on the first real tokens.
-
-### Queues, deadlocks and memory
-
-- [Credit](../../decisions/credit.md): a reader issues credit for each channel, so a full queue never blocks a connection.
-- [The detector](../../decisions/detector.md): only a process at which a cycle could turn starts a search, with a message of fixed size.
-- [Growth](../../decisions/growth-policy.md): the smallest branch grows fourfold, in the queue where a byte buys most.
-- [Starvation](../../decisions/starvation.md): behind a reader that may be only slow, each growth waits the full time.
-- [Slack](../../decisions/slack.md): a queue on a cycle widens if it is full while its reader waits for another input.
-- [Capacity before a user's sink](../../decisions/stated-capacity-before-a-users-sink.md): a stated one holds, at a cost in rate. Replaces [the intake](../regression/regression-own-sink-is-slow.md).
-- [A worker's cap](../../decisions/memory.md): memory is reserved, and a needed growth may overdraw by what is measured unused.
-- [Heaps](../../decisions/heaps.md): a stage's allocations are counted, and believed only as far as resident memory agrees.
-- [Spilling](../../decisions/spilling.md): a backlog that doesn't fit is spread over workers, or goes to disk as a hole in its queue.
-
-### Placement and the network
-
-- [Placement](../../decisions/placement.md): cluster by traffic, and give every worker an equal share of every stage.
-- [Balancing](../../decisions/balancing.md): a move is a restart from a checkpoint, placed by measured costs.
-- [Draining](../../decisions/draining.md): a drain is a move that leaves one worker out.
-- [Transport](../../decisions/transport.md): TLS between machines, and plain TCP after a challenge within one.
-- [Peers' sockets](../../decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
-- [When messages leave](../../decisions/flush.md): each channel learns whether waiting brings more of its tokens.
-- [Scatterers](../../decisions/scatterers.md): a process with many outputs waited for more input. **Replaced** by [the flush rule](../../decisions/flush.md).
-
-### Checkpoints and recovery
-
-- [Checkpoints](../../decisions/checkpoints.md): they hold no input back, and wait for a backlog to drain before they write it.
-- [Light checkpoints](../../decisions/light-checkpoints.md): a second series, outside the store, shortens the replay after a failure.
-- [Large states](../../decisions/large-states.md): another thread serializes them, and they are cut into chunks by content.
-- [Recovery](../../decisions/recovery.md): a broken connection ends the run, and the whole job rolls back.
-- [The leader](../../decisions/leader.md): workers keep what they were told, so runs outlive a leader.
-- [Retries](../../decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
-- [Rescues and waits](../../decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
-
-### Stopping and changing a job
-
-- [Stopping](../../decisions/stop.md): sources end at logged positions that nothing saved has passed.
-- [Settings](../../decisions/settings.md): a change is a record in the log, placed by a count of tokens on one input.
-- [Mending](../../decisions/mending.md): the same job gets a new network, from a checkpoint at which old and new tokens cannot mix.
-- [Endings](../../decisions/endings-count-with-a-checkpoint.md): behind a fork, a sink's end counts only with a checkpoint.
-- [Other parts](../../decisions/parts-need-the-users-word.md): a mend that deals a stream otherwise needs `--afresh` or `--keep-state`.
-- [Old kinds](../../decisions/no-stand-ins-for-old-kinds.md): a job whose kinds have changed pauses. Replaces [the stand-ins](../known/known-78-night-after-an-upgrade.md).
-
-### The store and the log
-
-- [The log](../../decisions/store-and-log.md): an append creates a numbered record if it is absent, and trimming lets no paused writer in.
-- [Calls to the store](../../decisions/store-calls.md): output is gathered into few large puts, and a late put is overtaken under another key.
-- [When a put counts](../../decisions/put-then-mark-then-object.md): after the newest mark has been seen, and then the object.
-- [Held up by the store](../../decisions/held-up-by-the-store.md): every request gets an answer, so a long one is the store's doing.
-- [Calls to etcd](../../decisions/asking-etcd-only-for-news.md): lasting watches and one login for each process take the place of polling.
-- [A store's identity](../../decisions/store-identity.md): it covers the objects, the log and their place. **Partly replaced** by the next.
-- [Who a store is](../../decisions/only-init-says-who-a-store-is.md): only `kahn init` says, and never the first writer or a matching path.
-- [Confirming](../../decisions/what-was-not-checked-is-not-confirmed.md): no command says "done" of what it could not check.
-- [Stray output](../../decisions/stray-output.md): objects are filed by checkpoint, so two listings find those that a crash left.
-- [Freeing](../../decisions/freeing.md): a `tail` has objects of its own, and an export frees all sinks at once. **Amended** for nights by [what later products need](../../decisions/freeing-and-stated-positions.md).
-- [Deletions](../../decisions/deletions.md): kahn deletes only what is provably its own and can be had again, or what it was asked to.
-
-### Clients, files and Python
-
-- [Clients](../../decisions/client.md): they read the log, so they work with no worker up.
-- [Distant clients](../../decisions/distant-clients.md): a client that keeps losing the race to append gets a turn.
-- [`feed`](../../decisions/feed-command.md): it can run its producer, since a pipe cannot tell a crash from an end.
-- [Awkward surroundings](../../decisions/operating-commands.md): commands survive interruptions, full disks and a broken standard error.
-- [Starting a cluster](../../decisions/starting-a-cluster.md): files that sites edit, tested under real Slurm and systemd.
-- [Input files](../../decisions/inputs-are-checked-whole.md): they are checked whole, and their times trusted only on listed file systems.
-- [Output outside the store](../../decisions/output-outside-is-recorded.md): it is recorded, and never inferred.
-- [`replace = true`](../../decisions/replace-pins-its-file.md): it deletes only the file that the submitter saw.
-- [The Python package](../../decisions/python.md): it drives the binary, with no native extension.
-- [Stages in Python](../../decisions/python-stages.md): they run in one child for each job and thread.
-- [Python restores](../../decisions/python-restores-share-or-fail.md): what was shared is shared again, or the job fails and names it.
-- [A script's sets](../../decisions/script-sets.md): a stage gets them in the script's order. **Amended** by the next.
-- [Sets and NaNs in a mend](../../decisions/script-sets-tried-from-outside.md): a set's copies share one order, and a lone float is no exception.
-
-### Live input
-
-- [The journal of live input](../../decisions/live-journal.md): each writer commits to a log of its own. For antennas, **replaced** by the next.
-- [Holders](../../decisions/holders.md): each antenna sends to three workers, which write what they hear.
-- [Live nights](../../decisions/live-nights.md): a map deals antennas to the least busy machines, and placement follows it.
-- [The antennas' clock](../../decisions/antennas-clock.md): a jump is believed once it has lasted as long as it is wide. **Partly replaced** by the next.
-- [Clocks and routes](../../decisions/clocks-and-routes.md): after a break in its timestamps, a station is believed only at a delay that it has had.
-- [Events about lost input](../../decisions/lost-and-gap-events.md): `gap` is what never came, and `lost` what is no longer held. Replaces [one event for both](../../decisions/holders.md#gaps-in-the-events).
-- [Full disks](../../decisions/full-disks.md): only what fits is sealed, and the rest waits while any listener keeps new samples.
-- [Side jobs](../../decisions/side-jobs.md): a job keeps only its own range, and an expendable one loses it before the night loses any.
-
-### The observation
-
-- [Its network](../../decisions/observation-graph.md): it is cut so that few large tokens are copied, and few small ones cross between workers.
-- [The array file](../../decisions/array-file.md): it is read once into parameters, and stages only turn directions about the pole.
-- [The band](../../decisions/band.md): it is a parameter of every stage, which recordings supply.
-- [Real arrays](../../decisions/real-arrays.md): a block is always 1,024 spectra, and two polarisations are twice the antennas.
-- [The per-antenna kernels](../../decisions/channelizer-kernel.md): 16-bit fixed point, with the same bits on three instruction sets.
-- [The correlator's kernel](../../decisions/correlator-kernel.md): it gains by needing fewer multiplications, more than by tuning.
-- [The gain solver](../../decisions/gain-solver.md): rescaled rounds of least squares. Its flagging is **replaced** by the next.
-- [Flagging gains](../../decisions/gains-are-flagged-at-a-fixed-tolerance.md): the tolerance is fixed, and each integration's measured bounds are saved.
-- [The pulse search](../../decisions/pulse-search.md): its trials spread as the sweep grows, and a verifier measures each candidate.
-- [Doubtful pulses](../../decisions/doubtful-pulses.md): a pulse must also show within its blocks to be confirmed. It is dumped either way.
-- [Recordings](../../decisions/recordings.md): a restore reads the same samples. Its cursor in a VDIF file is **replaced** by [an index](../../decisions/vdif-timestamps.md).
-- [Damaged VDIF](../../decisions/damaged-recordings.md): frames that skipped slots were judged by looking ahead. **Replaced** by the next.
-- [VDIF timestamps](../../decisions/vdif-timestamps.md): a frame plays at its timestamp, or the file is refused.
-- [What later products need](../../decisions/freeing-and-stated-positions.md): freeing stops at a whole integration, positions come back as stated, and a band may begin at 0 Hz.
-- [The seeded sky](../../decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.
-
-### Watching
-
-- [Counters](../../decisions/watching.md): shards sum them by stage, and the leader adds them up only when asked.
-- [Views](../../decisions/views.md): the server reads the ends of sinks, so the science on the page costs workers nothing.
-- [One verdict](../../decisions/verdict.md): the page and `status` call one function. What it judges by is **replaced** by the next.
-- [The verdict's evidence](../../decisions/the-verdict-from-what-is-saved.md): the lag and the weight of what is saved.
-
-### Testing
-
-- [The simulator](../../decisions/simulator.md): state machines do no I/O, so one thread can run a cluster under a seed.
-- [The history check](../../decisions/history-check.md): record what real clients see under faults, and judge it afterwards.
-- [The NumPy model](../../decisions/numpy-model.md): an exact model finds small mistakes, and one in floating point checks the formula.
-- [One harness](../../decisions/one-harness-for-scripts.md): the bugs' scripts share one implementation, with a thin subclass in each folder.
-- [CI's schedule](../../decisions/ci-schedule.md): groups run side by side, with temporary files in memory.
-
-## Measurements
-
-[Performance](../../../docs/performance.md) has the present figures.
-
-- [The baseline](../../measurements/baseline.md): the full observation at 8dafb5f.
-- [One machine, up to 82c55b8](../../measurements/performance-before.md): the observation, soaks, and the runtime's own cost.
-- [Where the observation's time goes](../../measurements/observation-speed.md): profiles, and what each change gained.
-- [What listening costs](../../measurements/live-cost.md): a live night's CPU against its limit.
-- [From 32 workers to 1,000](../../measurements/scale.md): connections, packets and records, counted on one machine.
-- [Real machines](../../measurements/real-machines.md): what got in the way on clusters, and what set the pace.
-- [Separate machines, up to 82c55b8](../../measurements/real-machines-before.md): the earlier clusters' figures.
-- [Machines of one core](../../measurements/one-core-machines.md): the full array on 400, with faults.
-
-## Bugs
-
-A note says how a bug showed, its cause, its fix and its test. A later decision may have replaced the fix; the [known issues](../../../docs/known-issues.md) are what is open now.
-Most folders are named after those of the scripts in [`tests/bugs`](../../../tests/bugs).
-
-| folder | bugs in |
-| --- | --- |
-| [core](../core) | queues, memory, checkpoints and stopping |
-| [recovery](../recovery) | restarts, moves and drains |
-| [changes](../changes) | mends, settings and exports |
-| [clients](.) | commands, files and Python |
-| [operator](../operator) | stores, backups, upgrades and deployment |
-| [live](../live) | live nights, maps and senders |
-| [holders](../holders) | samples on the workers' disks |
-| [science](../science) | recordings, calibration, the search and products |
-| [guards](../guards) | the page, verdicts and limits |
-| [regression](../regression) | what other fixes broke |
-| [known](../known) | any area, from [the list at df82f81](../known/known-bugs.md) |
-| [leads](../leads) | any area, found by following up a suspicion |
-| [testing](../testing) | the tests themselves |
