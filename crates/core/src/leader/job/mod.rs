@@ -694,6 +694,11 @@ impl Job {
                     let (name, held) = (&placement.graph().process(process).name, ByteSize(held));
                     let lack = format!("process `{name}` holds {held}, and needs more memory");
                     self.await_workers(scope, "its states do not fit", lack);
+                } else if let Some(cause) =
+                    self.rescue.take_if(|it| it.failure.is_some()).and_then(|it| it.failure)
+                {
+                    // No one firing is at fault, so a run that tried each on a copy of this state would take hours for nothing.
+                    self.fail(scope, cause);
                 } else {
                     self.take_outcome(
                         scope,

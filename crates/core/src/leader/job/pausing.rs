@@ -27,7 +27,7 @@ const HUNG_IN_REPLAY: Time = 20 * SECOND;
 pub(super) struct Rescue {
     dooms: Dooms,
     /// The failure that is logged once there is such a checkpoint. With none, a user waits for it.
-    failure: Option<String>,
+    pub failure: Option<String>,
     /// When its last run began.
     began: Time,
     /// After a failure any process may be mended, so none gives an older snapshot, until a backlog leaves no choice.
