@@ -42,3 +42,20 @@ comes within 30 ms of a delay that the station has had. The delay is measured at
 
 A clock that is wrong at first hearing, within the lateness; a step that a change of delay hides at the same moment; and an antenna that returns from a silence a little behind,
 and is set right within the lateness and 0.5 s, which is also how a stall with lost packets looks.
+
+A sender's bursts are such a change of delay. With bursts of 0.1 s, a step forward of 0.1 s was saved at a wrong time for good, as by d23b0ef. Catching it would take holding
+every run for a burst's length before it is judged, which was not built: `a_step_forward_by_no_more_than_a_senders_burst_is_a_gap` is an expected failure.
+
+## What a trial from outside found
+
+Another model sent 14 schedules of 13 s to three workers, on this rule and on d23b0ef.
+
+| schedule | result | change |
+| --- | --- | --- |
+| a route gets 0.15 s quicker, and drops one packet as it does | a gap for the rest of the night, where d23b0ef lost one frame | a short hole is no break for frames that have overtaken either |
+| two of six antennas are doubted, and the others' sender restarts | 3.7 s of both were saved at a wrong time | stations that outvoted a time still count while they are silent |
+| three of four routes are 0.2 s slower for 8 s; later the fourth clock steps by 0.1 s | saved at a wrong time, since the median had moved, and the fourth's least delay with it | only a station's own arrivals lower its least delay |
+| a route drops 0.1 s and comes back 60 ms slower; or a lone sender restarts 0.1 s later | a gap until `--remeasure`, where d23b0ef kept all | none: a clock that steps back during the outage looks the same |
+
+The unit tests had frames of 8 bytes, so the step by which `quickest` follows a slower route, a 64th of a frame, was 0 in all of them. They now have 64.
+That showed one more loss: when a sender of most antennas lagged and then restarted, the remaining antenna was doubted for good.

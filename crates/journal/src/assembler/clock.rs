@@ -310,7 +310,15 @@ impl Clock {
             let is_nearer =
                 self.time_of(believed).abs_diff(self.date()) < self.time_of(rival).abs_diff(self.date());
             let of_date = usize::from(is_dated(believed) && is_nearer && !self.stands(rival.first.1));
-            return voices(rival) > voices(believed).max(of_date) && (rival.proof() >= jump || outlasts);
+            // Stations that have outvoted it don't take that back by falling silent.
+            let is_against = |(station, pace): &(&Station, &Pace)| {
+                pace.last.1 >= rival.first.1 + RECENT
+                    && !rival.stations.contains_key(station)
+                    && !self.stands(now)
+            };
+            return voices(rival) > voices(believed).max(of_date)
+                && voices(rival) >= believed.stations.iter().filter(is_against).count() + of_date
+                && (rival.proof() >= jump || outlasts);
         }
         if reached.is_some_and(|reached| rival.reading() <= reached) {
             return false;

@@ -21,6 +21,7 @@ const TELLING_BYTES: usize = 64;
 /// How far a station's frames are behind the antennas' time when they come, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delay {
+    /// The least that its own route has given it.
     pub least: i64,
     pub latest: i64,
 }
@@ -145,6 +146,8 @@ pub struct Route {
     pub delay: Option<Delay>,
     /// How many more samples its measurement takes.
     unmeasured: u64,
+    /// The lead of its frames when the delay last changed.
+    lead: Option<i64>,
     /// That of the frames that are kept, and who sent the last.
     kept: Option<(Pace, SocketAddr)>,
     /// Their positions and checksums, in order.
@@ -165,7 +168,7 @@ impl Route {
     /// It is 0 within the jitter.
     fn offset(&self, lead: i64, terms: &Terms) -> i64 {
         let (mut slowest, mut quickest) = match self.delay.filter(|_| self.unmeasured == 0) {
-            Some(Delay { least, latest }) => (terms.time - latest, terms.time - least),
+            Some(Delay { least, latest }) => (terms.time - least.max(latest), terms.time - least.min(latest)),
             None => terms.first.clone().into_inner(),
         };
         if let Some((pace, _)) = &self.kept {
@@ -199,7 +202,9 @@ impl Route {
         let is_early = run.as_ref().is_some_and(|it| self.offset(it.pace.quickest, terms) < 0);
         // Its break has been filled by frames that it overtook. An early one must go on, or its clock was just set right.
         let has_overtaken = run.as_ref().filter(|it| it.is_sound() && !is_behind).is_some_and(|it| {
-            Some(it.start()) == end && (!is_timely || it.pace.last.0 == position)
+            let is_reached =
+                end.is_some_and(|end| (end..=position.min(end + terms.jitter as u64)).contains(&it.start()));
+            is_reached && (!is_timely || it.pace.last.0 == position)
                 || follows && !is_early && it.start() == arrival.frame.end()
         });
         if is_timely || follows || has_overtaken {
@@ -216,7 +221,9 @@ impl Route {
             // Which of two senders is the antenna is not for their clocks to decide.
             judged.kept.push(arrival.clone());
         }
-        run.take_if(|it| is_early && position < it.start()).into_iter().for_each(|it| it.doubt(judged));
+        run.take_if(|it| is_early && position + (terms.jitter as u64) < it.start())
+            .into_iter()
+            .for_each(|it| it.doubt(judged));
         let mut run = run.unwrap_or_else(|| Run::new(&arrival));
         run.has_stepped |= is_behind;
         run.add(arrival.clone());
@@ -237,6 +244,7 @@ impl Route {
         let unmeasured = self.delay.map_or(terms.measured_over, |_| self.unmeasured);
         self.unmeasured = unmeasured.saturating_sub(arrival.frame.samples.len() as u64);
         self.delay.get_or_insert(Delay::steady(terms.time - arrival.lead));
+        self.lead.get_or_insert(arrival.lead);
         if self.notes.back().is_none_or(|last| last.0 < position) {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);
@@ -256,7 +264,11 @@ impl Route {
             let latest = terms.time - pace.quickest;
             // The time is made of the delays, and would wander if they followed every tremor.
             if pace.last.1 >= since && (latest - delay.latest).abs() > terms.jitter / 4 {
-                *delay = Delay { least: delay.least.min(latest), latest };
+                // A delay also falls while most other routes get slower, and this one was no quicker for that.
+                let gain = self.lead.replace(pace.quickest).map_or(0, |before| pace.quickest - before);
+                let is_quicker = 2 * gain > (delay.latest - latest).abs();
+                *delay =
+                    Delay { least: if is_quicker { delay.least.min(latest) } else { delay.least }, latest };
             }
         }
         self.runs.values_mut().for_each(|it| it.shed(u64::MAX, now.saturating_sub(terms.patience), judged));

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use super::*;
 
-/// A frame lasts 10 ms.
-const RATE: Rate = Rate(400);
-const FRAME: u64 = 8;
+/// A frame lasts 10 ms. With a shorter one, the steps by which a delay follows its route would round to 0.
+const RATE: Rate = Rate(3200);
+const FRAME: u64 = 64;
+const ZEROS: [u8; FRAME as usize] = [0; _];
 const SECOND: i64 = 100;
 const HOUR: i64 = 3600 * SECOND;
 /// The number of the night's first frame.
@@ -27,8 +28,10 @@ fn span(frames: i64) -> Duration {
     Duration::from_millis(10 * frames as u64)
 }
 
-fn samples(number: i64, port: u16) -> [u8; 8] {
-    (number + 1 + (i64::from(port) << 32)).to_le_bytes()
+fn samples(number: i64, port: u16) -> [u8; FRAME as usize] {
+    let mut samples = ZEROS;
+    samples[..8].copy_from_slice(&(number + 1 + (i64::from(port) << 32)).to_le_bytes());
+    samples
 }
 
 impl Night {
@@ -59,7 +62,7 @@ impl Night {
                 (self.assembler.stream_mut(station), self.journal.entry(station).or_default());
             held.settle(overdue);
             for run in held.runs(origin + bytes.len() as u64..u64::MAX, u64::MAX) {
-                assert!(run.positions.end - origin < 1 << 20, "the night was stretched");
+                assert!(run.positions.end - origin < FRAME << 17, "the night was stretched");
                 bytes.extend(run.samples.concat());
                 bytes.resize((run.positions.end - origin) as usize, 0);
             }
@@ -80,9 +83,9 @@ impl Night {
     /// The frames that are gaps, and those that hold anything else but what was sent then from port 1.
     fn flaws(&self, station: Station) -> (Vec<i64>, Vec<i64>) {
         assert_eq!(self.origin, Some(DUSK as u64 * FRAME));
-        let frames = || (0..).zip(self.journal[&station].as_chunks::<8>().0);
-        let gaps = frames().filter(|(_, frame)| **frame == [0; 8]).map(|(number, _)| number);
-        let wrong = frames().filter(|(number, frame)| ![[0; 8], samples(*number, 1)].contains(frame));
+        let frames = || (0..).zip(self.journal[&station].as_chunks().0);
+        let gaps = frames().filter(|(_, frame)| **frame == ZEROS).map(|(number, _)| number);
+        let wrong = frames().filter(|(number, frame)| ![ZEROS, samples(*number, 1)].contains(frame));
         (gaps.collect(), wrong.map(|(number, _)| number).collect())
     }
 
@@ -126,7 +129,7 @@ fn wrong_times_before_the_night_set_neither_its_start_nor_a_gap() {
             night.run(20 * SECOND, |_, _| Some(0));
             let skipped = if has_start { 0 } else { frames / SECOND * SECOND };
             assert_eq!(night.origin, Some((DUSK + skipped) as u64 * FRAME));
-            let kept = night.journal[&0].chunks(8).filter(|frame| **frame != [0; 8]).count();
+            let kept = night.journal[&0].chunks(FRAME as usize).filter(|frame| **frame != ZEROS).count();
             assert_eq!(kept as i64, 20 * SECOND);
         }
     }
@@ -159,7 +162,7 @@ fn a_clock_that_steps_back_among_few_gives_gaps() {
 fn the_clock_coasts_through_silence_and_the_antennas_come_back_in_time() {
     let mut night = Night::new(2, 99 * HOUR, false);
     night.run(40 * SECOND, |_, now| (now < 500).then_some(0));
-    assert!((37 * SECOND..38 * SECOND).contains(&(night.journal[&0].len() as i64 / 8)));
+    assert!((37 * SECOND..38 * SECOND).contains(&(night.journal[&0].len() as i64 / FRAME as i64)));
     night.run(SECOND, |_, _| Some(0));
     night.assert_lacks(1, 500..4000);
     assert_eq!(night.dropped, []);
@@ -169,14 +172,16 @@ fn the_clock_coasts_through_silence_and_the_antennas_come_back_in_time() {
 fn a_short_replay_and_one_faster_than_the_sky_are_taken() {
     let mut night = Night::new(1, 99 * HOUR, false);
     night.run(4 * SECOND, |_, now| (now < SECOND).then_some(0));
-    assert!(night.flaws(0).0.iter().all(|&gap| gap >= SECOND) && night.journal[&0].len() >= 800);
+    assert!(
+        night.flaws(0).0.iter().all(|&gap| gap >= SECOND) && night.journal[&0].len() >= 100 * FRAME as usize
+    );
 
     let mut night = Night::new(1, 99 * HOUR, false);
     for _ in 0..SECOND {
         (0..20).for_each(|extra| night.send(0, 19 * night.now + extra, 1));
         night.step();
     }
-    assert_eq!((night.journal[&0].len(), night.flaws(0).0), (16_000, vec![]));
+    assert_eq!((night.journal[&0].len(), night.flaws(0).0), (2000 * FRAME as usize, vec![]));
 }
 
 #[test]
@@ -195,7 +200,10 @@ fn two_senders_of_one_station_are_not_mixed_but_one_may_change_its_port() {
         night.send(0, 0, 1 + now / 10);
         night.step();
     }
-    assert_eq!((night.flaws(0).0, &night.dropped, night.journal[&0].len()), (vec![], &vec![], 4000));
+    assert_eq!(
+        (night.flaws(0).0, &night.dropped, night.journal[&0].len()),
+        (vec![], &vec![], 500 * FRAME as usize)
+    );
 }
 
 #[test]

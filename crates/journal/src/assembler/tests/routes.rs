@@ -307,3 +307,107 @@ fn a_first_frame_that_was_held_up_does_not_set_the_delay() {
         assert_eq!(night.flaws(0).0.last(), Some(&(first - 1)));
     }
 }
+
+/// A night of 40 s. `plan` gives the delay and the clock's error of each station's frames, or nothing for a lost one.
+fn planned_night(
+    stations: Station,
+    date_error: i64,
+    mut plan: impl FnMut(Station, i64) -> Option<(i64, i64)>,
+) -> Night {
+    let (mut night, mut on_the_way) =
+        (Night::new(stations, date_error, true), BTreeMap::<i64, Vec<_>>::new());
+    for now in 0..40 * SECOND {
+        for station in 0..stations {
+            let Some((delay, error)) = plan(station, now) else { continue };
+            let (position, samples) = ((DUSK + now + error) as u64 * FRAME, samples(now, 1).to_vec().into());
+            on_the_way.entry(now + delay).or_default().push(Frame { station, position, samples });
+        }
+        for frame in on_the_way.remove(&now).unwrap_or_default() {
+            _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now));
+        }
+        night.step();
+    }
+    night
+}
+
+#[test]
+fn a_change_of_route_costs_only_the_packets_that_it_drops() {
+    for (before, after) in [(15, 0), (0, 15), (25, 10), (5, 0)] {
+        for lost in [497, 499, 500, 515].into_iter().flat_map(|first| [first..first + 1, first..first + 3]) {
+            let night = planned_night(4, 0, |station, sent| match station {
+                0 if lost.contains(&sent) => None,
+                0 => Some((if sent < 500 { before } else { after }, 0)),
+                _ => Some((0, 0)),
+            });
+            assert_eq!(night.flaws(0), (lost.collect(), vec![]), "from {before} to {after}");
+        }
+    }
+}
+
+#[test]
+fn routes_may_change_while_packets_are_lost_and_overtaken() {
+    let mut bad = vec![];
+    for seed in 0..70 {
+        let (mut random, mut delay, mut lost) = (fastrand::Rng::with_seed(seed), 25, vec![]);
+        let night = planned_night(4, 0, |station, sent| {
+            if station > 0 {
+                return Some((0, 0));
+            }
+            delay = if sent % 500 == 499 { random.i64(0..25) } else { delay };
+            let is_lost = sent % 3 > 0 && sent < 3900 && random.u8(..10) == 0;
+            lost.extend(is_lost.then_some(sent));
+            (!is_lost).then(|| (delay + random.i64(0..=seed as i64 % 3), 0))
+        });
+        let (mut gaps, wrong) = night.flaws(0);
+        gaps.retain(|it| !lost.contains(it));
+        if !gaps.is_empty() || !wrong.is_empty() {
+            bad.push((seed, gaps.first().copied(), gaps.len()));
+        }
+    }
+    assert_eq!(bad, [], "seeds, each with its first lost frame and their count");
+}
+
+#[test]
+fn doubted_antennas_are_not_believed_because_the_others_fall_silent() {
+    for (doubted, error, date_error) in
+        [(2, 20, 0), (2, -20, 0), (2, SECOND, 0), (1, 20, 20), (1, 20, 99 * HOUR)]
+    {
+        let night = planned_night(5, date_error, |station, sent| match station < doubted {
+            true => Some((0, if (300..3000).contains(&sent) { error } else { 0 })),
+            false => (!(600..900).contains(&sent)).then_some((0, 0)),
+        });
+        night.assert_lacks(0, 300..3000);
+        night.assert_lacks(4, 600..900);
+    }
+}
+
+#[test]
+fn a_slow_spell_of_the_other_routes_does_not_hide_a_later_step() {
+    let night = planned_night(4, 0, |station, sent| match station {
+        0 => Some((0, if (2500..3500).contains(&sent) { 10 } else { 0 })),
+        _ => Some((if (500..2000).contains(&sent) { 20 } else { 0 }, 0)),
+    });
+    night.assert_lacks(0, 2500..3500);
+    night.assert_lacks(1, 0..0);
+}
+
+#[test]
+fn a_sender_of_most_antennas_that_lags_and_restarts_costs_the_others_nothing() {
+    let night = planned_night(4, 0, |station, sent| match (station, sent) {
+        (1.., 500..2000) => Some((20, 0)),
+        (1.., 2000..2200) => None,
+        _ => Some((0, 0)),
+    });
+    night.assert_lacks(0, 0..0);
+    night.assert_lacks(1, 2000..2200);
+}
+
+/// A known issue: a burst's first frame has waited, so it comes when it is due, and the others follow it.
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_forward_by_no_more_than_a_senders_burst_is_a_gap() {
+    let night = planned_night(4, 0, |station, sent| {
+        Some((9 - sent % 10, 10 * i64::from(station == 0 && sent >= 500)))
+    });
+    assert!(night.flaws(0).1.is_empty(), "saved at a wrong time");
+}
