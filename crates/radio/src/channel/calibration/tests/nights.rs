@@ -239,6 +239,8 @@ fn over_the_band_what_has_weight_is_right_and_most_has_weight() {
         let outcome = nights_in_band(NARROWEST_BAND, 7_000_000..7_000_030, 6..12, trouble);
         println!("{trouble:?}: {outcome:?}");
         assert!(outcome.is_right(0.003) && outcome.kept > least_kept);
+        let is_foreseeable = trouble.jump == 0.0 && trouble.begins == 0 && trouble.ends.is_none();
+        assert!(!is_foreseeable || outcome.ratio < 1.2 && outcome.wrong < 0.003);
     }
 }
 
@@ -249,6 +251,8 @@ fn a_step_of_amplitudes_costs_only_the_baselines_that_it_spoils() {
         let trouble = Trouble { step, ..Trouble::default() };
         let outcome = nights_in_band(NARROWEST_BAND, 7_000_000..7_000_030, 6..12, trouble);
         println!("{step:?}: {outcome:?}");
+        let is_tolerated = step.0.abs() <= 0.1;
+        assert!(outcome.ratio < 1.2 && (is_tolerated || outcome.wrong < 0.003));
         (outcome, if step.1 == 1 { 0.9 } else { 0.7 })
     });
     for (outcome, least_kept) in outcomes {
