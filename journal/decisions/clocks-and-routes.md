@@ -59,3 +59,6 @@ Another model sent 14 schedules of 13 s to three workers, on this rule and on d2
 
 The unit tests had frames of 8 bytes, so the step by which `quickest` follows a slower route, a 64th of a frame, was 0 in all of them. They now have 64.
 That showed one more loss: when a sender of most antennas lagged and then restarted, the remaining antenna was doubted for good.
+
+`slow_route_shuts_out_a_timely_antenna` failed on a crowded machine, where its sender lagged. An antenna that returned from a silence meanwhile was judged by the others' quickest frames,
+and 6 of 60 simulated nights lost up to 11 s. The others' present lag now excuses a new run, but not one that is already in doubt, which any stall would then end.

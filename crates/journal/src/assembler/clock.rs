@@ -222,11 +222,16 @@ impl Clock {
         self.date() - self.rate.signed(SPREAD.max(self.lateness))..self.date() + self.rate.signed(SPREAD)
     }
 
-    /// The lead of a frame with no delay: the median of the stations. The date decides between two middles.
+    /// The lead of a frame with no delay.
     fn time_of(&self, timeline: &Timeline) -> i64 {
+        self.median(timeline, |pace| pace.quickest)
+    }
+
+    /// That of the stations' leads, without their delays. The date decides between two middles.
+    fn median(&self, timeline: &Timeline, lead: fn(&Pace) -> i64) -> i64 {
         let heard = timeline.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= timeline.heard_at);
         let delay = |station| self.delay(station).map_or(0, |it| it.latest);
-        let mut all = Vec::from_iter(heard.map(|(&station, pace)| pace.quickest + delay(station)));
+        let mut all = Vec::from_iter(heard.map(|(&station, pace)| lead(pace) + delay(station)));
         all.sort_unstable();
         std::cmp::min_by_key(all[(all.len() - 1) / 2], all[all.len() / 2], |it| it.abs_diff(self.date()))
     }
@@ -244,6 +249,7 @@ impl Clock {
             if dated.contains(&time) { (dated.end - time).clamp(near, lateness) } else { lateness };
         Terms {
             time,
+            lag: (time - self.median(timeline, |pace| pace.latest)).max(0),
             first: time - if is_ahead { near } else { lateness }..=time + quickest,
             measured_over: rate.bytes(RECENT),
             jitter: rate.signed(JITTER),

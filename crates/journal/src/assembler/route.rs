@@ -36,6 +36,8 @@ impl Delay {
 pub struct Terms {
     /// The lead of a frame with no delay.
     pub time: i64,
+    /// How much later than that the stations' last frames came.
+    pub lag: i64,
     /// The leads at which a station may first be heard.
     pub first: RangeInclusive<i64>,
     /// A delay is measured over this many samples, since the first frames may have been held up.
@@ -165,12 +167,13 @@ impl Route {
     }
 
     /// By how much a lead is later than any delay that the route has had, or earlier if that is negative.
-    /// It is 0 within the jitter.
-    fn offset(&self, lead: i64, terms: &Terms) -> i64 {
+    /// It is 0 within the jitter, and if `lag` explains it.
+    fn offset(&self, lead: i64, lag: i64, terms: &Terms) -> i64 {
         let (mut slowest, mut quickest) = match self.delay.filter(|_| self.unmeasured == 0) {
             Some(Delay { least, latest }) => (terms.time - least.max(latest), terms.time - least.min(latest)),
             None => terms.first.clone().into_inner(),
         };
+        slowest -= lag;
         if let Some((pace, _)) = &self.kept {
             (slowest, quickest) = (slowest.min(pace.latest), quickest.max(pace.quickest));
         }
@@ -192,14 +195,16 @@ impl Route {
         let latest = run.as_ref().filter(|it| it.is_latest);
         // One frame of a clock that is ahead may be held up by just as much.
         let own = latest.filter(|it| position >= it.start());
+        // What holds the others up may hold it up too, but that ends no doubt.
+        let lag = if latest.is_none_or(|it| it.is_sound()) && !is_behind { terms.lag } else { 0 };
         let is_timely =
-            self.offset(own.map_or(arrival.lead, |it| it.pace.quickest.max(arrival.lead)), terms) == 0;
+            self.offset(own.map_or(arrival.lead, |it| it.pace.quickest.max(arrival.lead)), lag, terms) == 0;
         // A hole that is shorter than the jitter is no break.
         let follows = end
             .is_some_and(|end| position <= end + terms.jitter as u64 && end <= position + terms.reach)
             && note.is_none()
             && !latest.is_some_and(|it| it.has_stepped);
-        let is_early = run.as_ref().is_some_and(|it| self.offset(it.pace.quickest, terms) < 0);
+        let is_early = run.as_ref().is_some_and(|it| self.offset(it.pace.quickest, 0, terms) < 0);
         // Its break has been filled by frames that it overtook. An early one must go on, or its clock was just set right.
         let has_overtaken = run.as_ref().filter(|it| it.is_sound() && !is_behind).is_some_and(|it| {
             let is_reached =
@@ -282,7 +287,7 @@ impl Route {
     /// The runs that no passing delay explains, each with its [offset](Route::offset).
     pub fn doubts(&self, terms: &Terms) -> impl Iterator<Item = (SocketAddr, &Pace, i64)> {
         self.runs.iter().filter_map(move |(&sender, run)| {
-            let offset = self.offset(run.pace.quickest, terms);
+            let offset = self.offset(run.pace.quickest, 0, terms);
             (offset < 0 || !run.is_sound()).then_some((sender, &run.pace, offset))
         })
     }

@@ -402,6 +402,42 @@ fn a_sender_of_most_antennas_that_lags_and_restarts_costs_the_others_nothing() {
     night.assert_lacks(1, 2000..2200);
 }
 
+/// The sender's lag grows or shrinks by a tenth to a half of the time that passes, up to 1.5 s.
+#[test]
+fn an_antenna_that_returns_while_its_sender_lags_loses_nothing_more() {
+    for (seed, delays) in
+        (0..60).zip([&[0, 0, 0, 0][..], &[50, 0], &[120, 0], &[170, 60]].into_iter().cycle())
+    {
+        let (mut night, mut random) =
+            (Night::new(delays.len() as Station, 0, true), fastrand::Rng::with_seed(seed));
+        night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
+        let (mut lag, mut slope, mut next) = (0, 0, 0);
+        for now in 0..2500 {
+            slope = if now % 200 == 0 && now > 300 { random.i64(-5..=5) } else { slope };
+            lag = (lag + slope).clamp(0, 1500);
+            while next <= now - lag / 10 {
+                for (station, delay) in
+                    (0..).zip(delays).filter(|it| it.0 != 1 || !(900..1000).contains(&next))
+                {
+                    send_by_routes(&mut night, station, &[(now - next + delay, 0..9999)]);
+                }
+                next += 1;
+            }
+            night.step();
+        }
+        assert_eq!([0, 1].map(|station| night.flaws(station).0.len()), [0, 100], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_lag_of_the_others_ends_no_doubt() {
+    let night = planned_night(4, 0, |station, sent| match station {
+        0 => Some((0, if (1100..3500).contains(&sent) { -10 } else { 0 })),
+        _ => Some((if sent % 1000 < 150 && sent > 500 { 20 } else { 0 }, 0)),
+    });
+    night.assert_lacks(0, 1100..3500);
+}
+
 /// A known issue: a burst's first frame has waited, so it comes when it is due, and the others follow it.
 #[test]
 #[should_panic(expected = "saved at a wrong time")]
