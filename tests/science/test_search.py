@@ -216,6 +216,32 @@ def test_steps_that_vary_across_the_band_are_no_pulses(kahn, tmp_path):
     assert observe(kahn, tmp_path, 11 * len(steps), voltages).pulses.tolist() == []
 
 
+@pytest.mark.parametrize(
+    "share",
+    [
+        0,
+        pytest.param(
+            0.4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a known issue: steps between blocks hide them"
+            ),
+        ),
+    ],
+)
+def test_bright_pulses_are_found_while_a_small_array_loses_frames(kahn, tmp_path, share):
+    """All antennas but the first lose a frame in this share of their blocks."""
+    random, bursts = np.random.default_rng(0), [pulse(2 + 2 * n, 200, 0.15, 25) for n in range(6)]
+
+    def voltages(block):
+        shared = sky(random, bursts, block, BAND, floor=0)
+        antennas = np.array([shared + noise(random) for _ in range(4)])
+        antennas[1:, :4000] *= random.random((3, 1)) >= share
+        return antennas
+
+    night = observe(kahn, tmp_path, 140, voltages)
+    assert [bool(matches(night.pulses, burst).any()) for burst in bursts] == [True] * len(bursts)
+
+
 def test_a_wide_pulse_is_doubtful_unless_it_shows_within_blocks_and_is_dumped_either_way(kahn, tmp_path):
     bursts = [pulse(1 + 2 * n, 100, 0.18, snr) for n, snr in enumerate([9, 10, 11, 12, 14, 30])]
     night = hear(kahn, tmp_path, bursts, 13)
