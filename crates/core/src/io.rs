@@ -185,6 +185,8 @@ pub enum Action {
     Request(Ticket, Request),
     /// No answer is wanted any more.
     Cancel(Ticket),
+    /// End a put as soon as its memory can be free. It is still answered.
+    Abort(Ticket),
     /// Connect. Messages may be sent at once; a failure is an [`Input::Closed`].
     Dial(Link, Contact),
     /// Send a message, unless the link has closed.
@@ -294,6 +296,7 @@ struct Open<P> {
     request: Request,
     purpose: P,
     since: Time,
+    tried_at: Time,
     retry_at: Time,
     backoff: Backoff<Time>,
     error: Option<String>,
@@ -316,6 +319,7 @@ impl<P> Requests<P> {
                 request,
                 purpose,
                 since: io.now,
+                tried_at: io.now,
                 retry_at: NEVER,
                 backoff: Backoff::default(),
                 error: None,
@@ -328,9 +332,9 @@ impl<P> Requests<P> {
         self.open.contains_key(&ticket)
     }
 
-    /// When an open request was first made.
-    pub fn asked_at(&self, ticket: Ticket) -> Option<Time> {
-        self.open.get(&ticket).map(|open| open.since)
+    /// A wanted request, with when it was first and last made.
+    pub fn wanted(&self, ticket: Ticket) -> Option<(&Request, Time, Time)> {
+        self.open.get(&ticket).filter(|open| open.is_wanted).map(|open| (&open.request, open.since, open.tried_at))
     }
 
     pub fn answer(&mut self, io: &Io, ticket: Ticket, result: Result<Reply, String>) -> Option<(P, Reply)> {
@@ -365,7 +369,7 @@ impl<P> Requests<P> {
                 continue;
             }
             if open.retry_at <= io.now {
-                open.retry_at = NEVER;
+                (open.retry_at, open.tried_at) = (NEVER, io.now);
                 io.actions.push_back(Action::Request(ticket, open.request.clone()));
             }
             next = next.min(open.retry_at);
@@ -373,14 +377,15 @@ impl<P> Requests<P> {
         next
     }
 
-    /// Gives up some requests. A put under way keeps its purpose until it ends, for that holds its memory.
+    /// Gives up some requests. A put under way is aborted, and keeps its purpose until it ends, for that holds its memory.
     pub fn cancel(&mut self, io: &mut Io, is_unwanted: impl Fn(&P) -> bool) {
         self.open.retain(|&ticket, open| {
-            open.is_wanted &= !is_unwanted(&open.purpose);
-            let is_kept = open.is_wanted || (open.request.is_put() && open.retry_at == NEVER);
-            if !is_kept {
-                io.act(Action::Cancel(ticket));
+            if !open.is_wanted || !is_unwanted(&open.purpose) {
+                return true;
             }
+            open.is_wanted = false;
+            let is_kept = open.request.is_put() && open.retry_at == NEVER;
+            io.act(if is_kept { Action::Abort(ticket) } else { Action::Cancel(ticket) });
             is_kept
         });
     }

@@ -81,6 +81,12 @@ impl Driver {
                 self.requests.insert(ticket, task.abort_handle());
             }
             Action::Cancel(ticket) => self.requests.remove(&ticket).iter().for_each(AbortHandle::abort),
+            Action::Abort(ticket) => {
+                if let Some(put) = self.requests.get(&ticket).filter(|_| self.store.can_abort_puts()) {
+                    put.abort();
+                    self.inputs.give(Input::Answer(ticket, Err("its run has ended".into())));
+                }
+            }
             Action::Dial(link, to) => {
                 let (sender, outgoing) = mpsc::unbounded_channel();
                 self.links.insert(link, sender);

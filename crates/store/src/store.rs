@@ -140,6 +140,11 @@ impl Store {
         self.0.objects.repeat_put(start, put).await
     }
 
+    /// Whether a put ends when it is dropped. A file's write goes on, and keeps its bytes.
+    pub fn can_abort_puts(&self) -> bool {
+        matches!(self.0.location, Location::S3 { .. })
+    }
+
     /// Reads a whole object.
     pub async fn get(&self, name: &str) -> Result<Bytes> {
         self.0.objects.get(name, None).await

@@ -31,9 +31,9 @@ pub(super) struct Access {
     /// Since when it has tried in vain.
     trying_since: Option<Time>,
     tried_at: Time,
-    /// The size of the put that fails though the store answers. Only a try as large ends the trying.
+    /// The size of the put that fails though the store answers. Only an object as large ends the trying.
     failing_bytes: Option<usize>,
-    /// When such a try last passed.
+    /// When such an object last passed.
     cleared_at: Option<Time>,
     /// The tries under way, with their objects and sizes.
     open: BTreeMap<Ticket, (String, usize)>,
@@ -87,15 +87,25 @@ impl Access {
         }
     }
 
-    /// This request has been failing for seconds.
-    pub fn note_failing(&mut self, now: Time, request: &Request) {
-        if let Request::Put { chunks, .. } | Request::PutUnique { chunks, .. } = request
-            && self.is_served(now)
+    /// A request that was first made at `since` has been answered, or has failed. A failure counts only if the store
+    /// had been answering for seconds, for any other may be from an outage that has just ended.
+    pub fn note_outcome(&mut self, now: Time, request: &Request, since: Time, is_done: bool) {
+        let (Request::Put { chunks, .. } | Request::PutUnique { chunks, .. }) = request else { return };
+        let bytes = chunks.iter().map(Bytes::len).sum();
+        if is_done {
+            self.note_passed(now, bytes);
+        } else if self.served_for(now).min(now - since) >= STORE_OVERDUE
             && self.failing_bytes.is_none()
             && self.cleared_at.is_none_or(|at| now >= at + LONGEST_GAP)
         {
-            self.failing_bytes = Some(chunks.iter().map(Bytes::len).sum());
+            self.failing_bytes = Some(bytes);
             self.trying_since.get_or_insert(now);
+        }
+    }
+
+    fn note_passed(&mut self, now: Time, bytes: usize) {
+        if self.failing_bytes.take_if(|failing| *failing <= bytes).is_some() {
+            self.cleared_at = Some(now);
         }
     }
 
@@ -105,9 +115,7 @@ impl Access {
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, is_done: bool) {
         if let Some((name, bytes)) = self.open.remove(&ticket).filter(|_| is_done) {
-            if self.failing_bytes.take_if(|failing| *failing <= bytes).is_some() {
-                self.cleared_at = Some(io.now);
-            }
+            self.note_passed(io.now, bytes);
             self.note_answer(io.now, None);
             let ticket = io.number();
             io.act(Action::Request(ticket, Request::Delete { names: vec![name] }));

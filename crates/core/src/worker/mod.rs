@@ -9,7 +9,9 @@ mod pacing;
 mod pack;
 mod restore;
 mod states;
+mod unsent;
 mod upload;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -303,15 +305,18 @@ impl Worker {
         if self.access.owns(ticket) {
             return self.access.take_answer(io, ticket, result.is_ok());
         }
-        let asked_at = self.requests.asked_at(ticket);
+        let tried_at = self.requests.wanted(ticket).map(|(request, since, tried_at)| {
+            self.access.note_outcome(io.now, request, since, result.is_ok());
+            tried_at
+        });
         let Some(((id, purpose), reply)) = self.requests.answer(io, ticket, result) else { return };
         if purpose.source().is_none() {
-            self.access.note_answer(io.now, asked_at);
+            self.access.note_answer(io.now, tried_at);
         }
         let Some(run) = self.runs.get_mut(&id) else { return };
         match (purpose, reply, &mut run.phase) {
             (Purpose::State(sent), ..) => run.uploads.states.confirm(&sent),
-            (Purpose::Upload(sent), reply, _) => run.uploads.confirm(&sent, reply),
+            (Purpose::Upload(sent), reply, _) => run.uploads.confirm(io.now, &sent, reply),
             (Purpose::Fetch(fetch), reply, Phase::Restoring(restore)) => {
                 if let Err(error) = restore.deliver(io, id, &self.budget, fetch, reply) {
                     run.outbox.push(News::Unreadable(format!("{error:#}")));
@@ -394,11 +399,6 @@ impl Worker {
         }
         if self.requests.overdue(io.now, STORE_OVERDUE).next().is_some() {
             self.access.doubt(io.now);
-        }
-        for (_, request, _) in
-            self.requests.overdue(io.now, STORE_OVERDUE).filter(|(.., error)| error.is_some())
-        {
-            self.access.note_failing(io.now, request);
         }
         self.access.advance(io);
         if needs_light {

@@ -1,6 +1,6 @@
 //! Putting a run's output and checkpoint pieces in the store.
 //!
-//! Several objects may be on their way, but the leader hears of them in order. So it never sees a gap in a
+//! They go oldest first, as the [`Window`] has room, and the leader hears of them in order. So it never sees a gap in a
 //! sink's output, and a part of a checkpoint comes after the output that its sinks wrote before their snapshots.
 //! While one fails, no later one is put: it could not be saved, and might take the last room in the store.
 
@@ -24,16 +24,17 @@ use super::kept::Kept;
 use super::pacing::Pacing;
 use super::pack::Pack;
 use super::states::{LargeStates, Split};
+use super::unsent::{Size, Unsent};
+use super::window::{self, Place, Window};
 use super::{Purpose, RunRequests};
 use crate::io::{Io, Reply, Request, Stored};
 
 const LARGEST_OBJECT: u64 = 16 << 20;
-/// Of objects that are not full. So many full ones fit in the memory that is set aside for them.
-const MOST_IN_FLIGHT: usize = 4;
 
 /// An object on its way to the store.
 pub(super) struct Sent {
     number: u64,
+    place: Place,
     _charges: Vec<Staged>,
 }
 
@@ -44,13 +45,30 @@ struct Upload {
     news: Option<News>,
 }
 
+/// A stretch of the sinks' output.
+#[derive(Default)]
+struct Written {
+    sinks: BTreeMap<ProcessId, (Segment, Pack)>,
+    ended: Vec<(ProcessId, SinkPosition, Ending)>,
+}
+
+/// Pieces of a checkpoint, back to back, with the indices of their entries.
+#[derive(Default)]
+struct Pieces {
+    entries: Vec<usize>,
+    pack: Pack,
+}
+
 /// This worker's part of the checkpoint under way.
 #[derive(Default)]
 struct OpenPart {
     number: u64,
     unfinished_shards: usize,
+    /// Until a piece is sent, its extent has no object, and its range is within its bundle.
     entries: Vec<PieceEntry>,
-    pack: Pack,
+    pieces: Unsent<Pieces>,
+    /// Once it has all its pieces: how many bundles of output must be sent before it.
+    follows: Option<usize>,
     /// Objects that it has sent.
     objects: u64,
     bytes: u64,
@@ -66,11 +84,14 @@ pub(super) struct Uploads {
     /// An object is sent once it is this large, and output also when it is due.
     object_bytes: u64,
     pub pacing: Pacing,
-    output: BTreeMap<ProcessId, (Segment, Pack)>,
-    output_charged: u64,
+    window: Window,
+    output: Unsent<Written>,
     /// The sinks whose objects are deleted as they age, and so are shared with no other.
     tails: Vec<ProcessId>,
-    ended: Vec<(ProcessId, SinkPosition, Ending)>,
+    /// How many sinks end in `output`.
+    endings: usize,
+    /// Output and pieces take turns, so that a backlog of one doesn't stop the other.
+    was_output_last: bool,
     open: Option<OpenPart>,
     pub states: LargeStates,
     pub kept: Kept,
@@ -94,12 +115,13 @@ impl Uploads {
             run: plan.run,
             worker: plan.index,
             shards: plan.shards.len(),
-            object_bytes: (staging_limit / MOST_IN_FLIGHT as u64).min(LARGEST_OBJECT),
+            object_bytes: (staging_limit / window::OBJECTS as u64).min(LARGEST_OBJECT),
             pacing: Pacing::new(&plan.workers, plan.index),
-            output: BTreeMap::new(),
-            output_charged: 0,
+            window: Window::default(),
+            output: Unsent::default(),
             tails: plan.shards.iter().flat_map(tails).collect(),
-            ended: vec![],
+            endings: 0,
+            was_output_last: false,
             open: None,
             states: LargeStates::default(),
             kept: Kept::default(),
@@ -108,14 +130,20 @@ impl Uploads {
     }
 
     pub fn add_output(&mut self, Output { sink, from, to, batch, ending, staged }: Output) {
-        self.ended.extend(ending.map(|ending| (sink, to, ending)));
-        if from.bytes == to.bytes {
+        let bytes = to.bytes - from.bytes;
+        if bytes == 0 && ending.is_none() {
+            return;
+        }
+        let written = self.output.grow(Size { bytes, charged: staged.bytes() }, self.object_bytes);
+        self.endings += usize::from(ending.is_some());
+        written.ended.extend(ending.map(|ending| (sink, to, ending)));
+        if bytes == 0 {
             return;
         }
         let (segment, pack) =
-            self.output.entry(sink).or_insert_with(|| (Segment { sink, from, to }, Pack::default()));
+            written.sinks.entry(sink).or_insert_with(|| (Segment { sink, from, to }, Pack::default()));
         segment.to = to;
-        let mut replayed = (batch.payload_bytes() - (to.bytes - from.bytes)) as usize;
+        let mut replayed = (batch.payload_bytes() - bytes) as usize;
         for run in batch.runs() {
             let skipped = replayed.min(run.bytes().len());
             replayed -= skipped;
@@ -124,7 +152,6 @@ impl Uploads {
                 Run::Whole(buffer) => pack.push(Bytes::from_owner(buffer.clone()).slice(skipped..)),
             }
         }
-        self.output_charged += staged.bytes();
         pack.charge(staged);
     }
 
@@ -159,14 +186,27 @@ impl Uploads {
         staged: Staged,
     ) {
         let Some(open) = self.open.as_mut().filter(|open| open.number == number) else { return };
-        match &mut piece {
+        let staged = match &mut piece {
             Piece::Snapshot(snapshot) if staged.is_copy() => {
-                self.states.add(io, self.run, process, std::mem::take(&mut snapshot.state), staged)
+                self.states.add(io, self.run, process, std::mem::take(&mut snapshot.state), staged);
+                None
             }
-            _ => open.pack.charge(staged),
+            _ => Some(staged),
+        };
+        let chunks = piece.encode();
+        let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        let size = Size { bytes, charged: staged.as_ref().map_or(0, Staged::bytes) };
+        let Pieces { entries, pack } = open.pieces.grow(size, self.object_bytes);
+        let (range, mut crc) = (pack.len..pack.len + bytes, crc32fast::Hasher::new());
+        for chunk in chunks {
+            crc.update(&chunk);
+            pack.push(chunk);
         }
-        let extent = open.write(piece.encode());
+        staged.into_iter().for_each(|staged| pack.charge(staged));
+        entries.push(open.entries.len());
+        let extent = Extent { object: String::new(), range, crc: crc.finalize() };
         open.entries.push(PieceEntry { process, tokens, extent });
+        open.bytes += bytes;
     }
 
     pub fn take_split(&mut self, split: Split) {
@@ -194,7 +234,8 @@ impl Uploads {
         }
     }
 
-    pub fn confirm(&mut self, sent: &Sent, reply: Reply) {
+    pub fn confirm(&mut self, now: Time, sent: &Sent, reply: Reply) {
+        self.window.leave(now, &sent.place);
         let Some(upload) = self.in_order.iter_mut().find(|upload| upload.number == sent.number) else {
             return;
         };
@@ -243,74 +284,110 @@ impl Uploads {
         if requests.pending().any(|(purpose, _, error)| error.is_some() && is_own(purpose)) {
             return NEVER;
         }
-        let in_flight = self.in_order.iter().filter(|upload| !upload.is_durable).count();
-        let is_full =
-            |charged: u64| charged >= self.object_bytes || (is_pressed && charged > 0 && in_flight == 0);
         self.states.send(io, run, requests);
-        let is_part_done =
-            self.open.as_ref().is_some_and(|open| open.unfinished_shards == 0) && self.states.are_durable();
-        let is_part_due = is_part_done || self.open.as_ref().is_some_and(|open| is_full(open.pack.charged));
-        let has_output = !self.output.is_empty() || !self.ended.is_empty();
-        let is_output =
-            |upload: &&Upload| !upload.is_durable && matches!(upload.news, Some(News::Output(..)));
-        let outputs_in_flight = self.in_order.iter().filter(is_output).count();
-        let due = match in_flight {
-            MOST_IN_FLIGHT.. => NEVER,
-            _ if !self.ended.is_empty() && outputs_in_flight == 0 => io.now,
-            _ => self.pacing.due(outputs_in_flight),
-        };
-        if has_output && (is_part_done || io.now >= due || is_full(self.output_charged)) {
-            self.send_output(io, run, requests);
+        if let Some(open) = self.open.as_mut().filter(|open| open.unfinished_shards == 0)
+            && self.states.are_durable()
+        {
+            open.follows.get_or_insert(self.output.len());
         }
-        if is_part_done {
-            self.send_part(io, run, requests);
-        } else if is_part_due {
-            self.send_pieces(io, run, requests);
+        while let Some(bytes) = self.window.room(io.now) {
+            let limit = Size { bytes, charged: self.object_bytes };
+            let in_flight = || self.in_order.iter().filter(|upload| !upload.is_durable);
+            let outputs = in_flight().filter(|upload| matches!(upload.news, Some(News::Output(..)))).count();
+            let in_flight = in_flight().count();
+            let is_full = |charged: u64| charged >= limit.charged || (is_pressed && in_flight == 0);
+            let follows = self.open.as_ref().and_then(|open| open.follows);
+            let has_full_pieces =
+                self.open.as_ref().is_some_and(|open| !open.pieces.is_empty() && is_full(open.pieces.charged));
+            let due = match in_flight {
+                _ if self.output.is_empty() => NEVER,
+                _ if follows > Some(0) || is_full(self.output.charged) => io.now,
+                window::OBJECTS.. => NEVER,
+                _ if self.endings > 0 && outputs == 0 => io.now,
+                _ => self.pacing.due(outputs),
+            };
+            if (follows == Some(0) || has_full_pieces) && (self.was_output_last || io.now < due) {
+                self.send_checkpoint(io, run, limit, requests);
+            } else if io.now >= due {
+                self.send_output(io, run, limit, requests);
+            } else {
+                return due;
+            }
         }
-        if self.output.is_empty() && self.ended.is_empty() { NEVER } else { due }
+        NEVER
     }
 
-    fn send_output(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
-        for (segment, pack) in Vec::from_iter(self.tails.iter().filter_map(|tail| self.output.remove(tail))) {
+    fn send_output(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {
+        let bundles = self.output.take(limit);
+        if let Some(follows) = self.open.as_mut().and_then(|open| open.follows.as_mut()) {
+            *follows = follows.saturating_sub(bundles.len());
+        }
+        let (mut sinks, mut ended) = (BTreeMap::<ProcessId, (Segment, Pack)>::new(), vec![]);
+        for written in bundles {
+            ended.extend(written.ended);
+            for (sink, (segment, pack)) in written.sinks {
+                if let Some((whole, earlier)) = sinks.get_mut(&sink) {
+                    whole.to = segment.to;
+                    earlier.append(pack);
+                } else {
+                    sinks.insert(sink, (segment, pack));
+                }
+            }
+        }
+        (self.endings, self.was_output_last) = (self.endings - ended.len(), true);
+        for (segment, pack) in Vec::from_iter(self.tails.iter().filter_map(|tail| sinks.remove(tail))) {
             let output = SavedObject { object: String::new(), start: 0, segments: vec![segment] };
             let name = output_object(&self.output_folder, self.worker, io.number());
             let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering: None };
             self.put(io, run, requests, pack, request, Some(News::Output(Some(output), vec![])));
         }
         let (mut pack, mut segments) = (Pack::default(), vec![]);
-        for (segment, bytes) in std::mem::take(&mut self.output).into_values() {
+        for (segment, bytes) in sinks.into_values() {
             segments.push(segment);
             pack.append(bytes);
         }
-        self.output_charged = 0;
-        self.pacing.note_sent(io);
+        if self.output.is_empty() {
+            self.pacing.note_sent(io);
+        }
         let output =
             (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments });
-        let news = News::Output(output, std::mem::take(&mut self.ended));
+        let news = News::Output(output, ended);
         let name = output_object(&self.output_folder, self.worker, io.number());
         let gathering = self.pacing.gather_output(self.output_folder.clone(), pack.len);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering };
         self.put(io, run, requests, pack, request, Some(news));
     }
 
-    /// These keep the name that they are given, so that the manifest need not wait for them.
-    fn send_pieces(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
+    /// Pieces that go before the manifest keep the name that they are given, so that it need not wait for them.
+    fn send_checkpoint(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {
         let Some(open) = &mut self.open else { return };
+        let (mut entries, mut pack) = (vec![], Pack::default());
+        for pieces in open.pieces.take(limit) {
+            for &entry in &pieces.entries {
+                let range = &mut open.entries[entry].extent.range;
+                *range = pack.len + range.start..pack.len + range.end;
+            }
+            entries.extend(pieces.entries);
+            pack.append(pieces.pack);
+        }
+        self.was_output_last = false;
+        if open.follows == Some(0) && open.pieces.is_empty() {
+            return self.send_part(io, run, pack, requests);
+        }
         let name = format!(
             "{}/checkpoints/{}-{}-{}-{}",
             self.folder, self.run, open.number, self.worker, open.objects
         );
-        for entry in open.entries.iter_mut().filter(|entry| entry.extent.object.is_empty()) {
-            entry.extent.object = name.clone();
+        for entry in entries {
+            open.entries[entry].extent.object = name.clone();
         }
         open.objects += 1;
-        let pack = std::mem::take(&mut open.pack);
         self.kept.note_object(name.clone(), open.number, pack.len);
         self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks }, None);
     }
 
     /// Sends the manifest, followed by the pieces that have not gone yet.
-    fn send_part(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
+    fn send_part(&mut self, io: &mut Io, run: RunId, pieces: Pack, requests: &mut RunRequests) {
         let Some(open) = self.open.take() else { return };
         let (list, mut pack) = (checkpoint::encode(&open.entries), Pack::default());
         let part = Part {
@@ -322,7 +399,7 @@ impl Uploads {
             fed: open.fed,
         };
         pack.push(list);
-        pack.append(open.pack);
+        pack.append(pieces);
         let group = self.group(open.number);
         let name = format!("{group}-{}-{}", self.worker, open.objects);
         let gathering = self.pacing.gather_part(group, pack.len);
@@ -339,23 +416,11 @@ impl Uploads {
         request: impl FnOnce(Vec<Bytes>) -> Request,
         news: Option<News>,
     ) {
-        let (number, (chunks, charges)) = (io.number(), pack.finish());
+        let (number, bytes, (chunks, charges)) = (io.number(), pack.len, pack.finish());
         self.in_order.push_back(Upload { number, is_durable: chunks.is_empty(), news });
         if !chunks.is_empty() {
-            requests.ask(io, request(chunks), (run, Purpose::Upload(Sent { number, _charges: charges })));
+            let sent = Sent { number, place: self.window.enter(io.now, bytes), _charges: charges };
+            requests.ask(io, request(chunks), (run, Purpose::Upload(sent)));
         }
-    }
-}
-
-impl OpenPart {
-    /// The extent has no object until its pack is sent.
-    fn write(&mut self, chunks: Vec<Bytes>) -> Extent {
-        let (start, mut crc) = (self.pack.len, crc32fast::Hasher::new());
-        for chunk in chunks {
-            crc.update(&chunk);
-            self.pack.push(chunk);
-        }
-        self.bytes += self.pack.len - start;
-        Extent { object: String::new(), range: start..self.pack.len, crc: crc.finalize() }
     }
 }

@@ -187,6 +187,12 @@ impl World<'_> {
         match action {
             Action::Request(ticket, request) => self.request(index, ticket, request),
             Action::Cancel(ticket) => drop(self.worker(index).tickets.remove(&ticket)),
+            // A bucket's put ends at once, and may still arrive. A directory's runs to its end.
+            Action::Abort(ticket) if ticket.is_multiple_of(2) => {}
+            Action::Abort(ticket) => {
+                let input = Box::new(Input::Answer(ticket, Err("aborted".into())));
+                self.schedule(self.now, Event::Give { worker: index, input });
+            }
             Action::Dial(link, to) => self.dial(index, link, to),
             Action::Send(link, message) => self.send_control(index, link, message),
             Action::HangUp(link) => self.hang_up(index, link),
