@@ -1,6 +1,6 @@
 //! Spreading calls over equivalent servers, and failing over between them.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -8,8 +8,9 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use kahn_retry::{Backoff, Latency, Suspicion};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::motion::Motion;
 use crate::repeats::{Repeat, Repeats};
 use crate::{Error, Result};
 
@@ -46,6 +47,7 @@ pub enum Role {
 /// Calls that should take about as long as each other: what they do, and the class of their size.
 type CallKind = (&'static str, u32);
 
+/// They count from when the call's bytes last [moved](Motion).
 #[derive(Clone, Copy)]
 pub struct Timeouts {
     /// After this, the next server is asked too. The first is not cancelled, as it may only be busy.
@@ -133,38 +135,50 @@ impl<Server> Endpoints<Server> {
         let is_gateway = self.role == Role::Gateway;
         let attempts = order.len() + usize::from(is_gateway);
         let (mut asked, mut overdue, mut may_ask, mut repeat) = (0, false, true, None);
-        let (mut last_asked_at, mut paid, mut has_repeated) = (start, 0, false);
+        let (mut last_asked_at, mut late_at, mut paid, mut has_repeated) = (start, start, 0, false);
+        // The motion of all attempts together, and that of each that is running.
+        let (any, mut motions) = (Motion::default(), BTreeMap::new());
         let mut running = FuturesUnordered::new();
         loop {
             if std::mem::take(&mut may_ask) {
                 let (position, answer) = (asked, attempt(&self.servers[server(asked)]));
-                let (asked_at, repeat) = (Instant::now(), repeat.take());
+                let (asked_at, repeat, any, own) = (Instant::now(), repeat.take(), &any, Motion::default());
+                motions.insert(position, own.clone());
                 running.push(async move {
-                    let answer = match repeat {
-                        Some(Repeat::Trial { .. }) => timeout(trial_time, answer).await.ok(),
-                        _ => Some(answer.await),
+                    let answer = tokio::select! { biased;
+                        answer = any.watch(own.watch(Box::pin(answer))) => Some(answer),
+                        () = own.still_for(asked_at, trial_time), if matches!(repeat, Some(Repeat::Trial { .. })) => None,
                     };
                     (position, asked_at, matches!(repeat, Some(Repeat::Paid)), answer)
                 });
                 (asked, overdue, last_asked_at) = (asked + 1, false, asked_at);
             }
             let wants_second_opinion = overdue && running.len() < MOST_GATEWAYS_AT_ONCE;
+            let oldest: Motion = motions.values().next().expect("an attempt is running").clone();
             let (position, asked_at, was_paid, answer) = tokio::select! { biased;
                 Some(answered) = running.next() => answered,
-                () = sleep_until(start + give_up) => break,
-                granted = repeats.take(last_asked_at + trial_time), if wants_second_opinion => {
-                    paid += usize::from(matches!(granted, Repeat::Paid));
-                    (may_ask, repeat, has_repeated) = (true, Some(granted), true);
+                () = oldest.still_for(start, give_up) => break,
+                granted = async { repeats.take(any.still_since(last_asked_at) + trial_time).await }, if wants_second_opinion => {
+                    let is_paid = usize::from(matches!(granted, Repeat::Paid));
+                    if any.still_since(late_at) > late_at {
+                        repeats.give_back(is_paid);
+                        overdue = false;
+                    } else {
+                        paid += is_paid;
+                        (may_ask, repeat, has_repeated) = (true, Some(granted), true);
+                    }
                     continue;
                 }
-                () = sleep_until(last_asked_at + delay), if !overdue => {
-                    (overdue, may_ask) = (true, !is_gateway);
+                () = any.still_for(last_asked_at, delay), if !overdue => {
+                    (overdue, may_ask, late_at) = (true, !is_gateway, Instant::now());
                     if is_gateway && asked % 2 == 0 {
                         delay = (2 * delay).min(trial_time).max(delay);
                     }
                     continue;
                 }
             };
+            let is_last_word = motions.keys().next() == Some(&position) && start.elapsed() >= give_up;
+            motions.remove(&position);
             let Some(answer) = answer else {
                 may_ask = running.is_empty();
                 continue;
@@ -177,7 +191,7 @@ impl<Server> Endpoints<Server> {
                 repeats.give_back(1);
             }
             match answer {
-                Err(error) if error.is_unavailable() && (asked < attempts || !running.is_empty()) => {
+                Err(error) if error.is_unavailable() && !is_last_word && (asked < attempts || !running.is_empty()) => {
                     tracing::debug!(%error, "trying another server");
                     may_ask = asked < attempts || (overdue && !is_throttled);
                 }

@@ -1,4 +1,4 @@
-//! The HTTP client under both S3 and etcd.
+//! What the clients for S3 and etcd share, and the one for etcd.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -9,7 +9,9 @@ use crate::error::Kind;
 use crate::{Error, Result};
 
 /// Long enough for one lost SYN to be sent again.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Between TCP's probes of a silent connection.
+pub const KEEPALIVE_GAP: Duration = Duration::from_secs(1);
 
 /// Checks and tidies addresses. Each item may hold several, separated by commas.
 pub fn parse_endpoints(what: &str, lists: &[impl AsRef<str>]) -> Result<Vec<String>> {
@@ -44,7 +46,6 @@ pub fn are_plain(endpoints: &[String]) -> bool {
 /// A client for each scheme. They notice dead servers in seconds.
 #[derive(Clone, Debug)]
 pub struct Clients {
-    /// It takes no proxy, since one that is set for other programs would see the cluster's key.
     plain: Client,
     secure: Option<Client>,
 }
@@ -60,8 +61,8 @@ impl Clients {
         let build = |builder: ClientBuilder| {
             let builder = builder
                 .connect_timeout(CONNECT_TIMEOUT)
-                .tcp_keepalive(Duration::from_secs(2))
-                .tcp_keepalive_interval(Duration::from_secs(1))
+                .tcp_keepalive(2 * KEEPALIVE_GAP)
+                .tcp_keepalive_interval(KEEPALIVE_GAP)
                 .redirect(reqwest::redirect::Policy::none());
             adjust(builder).build().map_err(|error| Error::caused_by(Kind::Refused, place, &error))
         };

@@ -23,6 +23,7 @@
 
 mod anchor;
 mod ballast;
+mod connections;
 mod descriptor;
 mod endpoints;
 mod error;
@@ -35,6 +36,7 @@ mod init;
 mod location;
 mod log;
 mod marks;
+mod motion;
 mod mounts;
 mod namesakes;
 mod objects;
@@ -56,6 +58,7 @@ mod turn;
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};
 pub use log::{FLEETING_LOGS, Log, Share, Tail};
+pub use motion::Motion;
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;
 pub use store::{ReadBack, Store};

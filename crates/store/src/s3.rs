@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use ::http::HeaderValue;
+use ::http::{HeaderValue, Request};
 use async_trait::async_trait;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use futures_util::FutureExt;
+use futures_util::future::OptionFuture;
+use hyper_util::client::proxy::matcher::Matcher;
 use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService};
 use object_store::{ClientOptions, ObjectStore, PutOptions, PutPayload, RetryConfig};
 
+use crate::connections::Connections;
 use crate::endpoints::Greeting;
 use crate::settings::Settings;
 use crate::{Error, Result, http, tls};
@@ -50,10 +53,7 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
     // The role's token service is reached over TLS, whatever the endpoints are.
     let is_plain = has_keys && http::are_plain(&endpoints);
     let tls = (!is_plain).then(|| tls::configuration(&TLS, settings)).transpose()?;
-    // A server may be slow to read a put, which must not count as a dead path.
-    let clients = http::Clients::new(place, tls, |builder| {
-        builder.http1_only().pool_max_idle_per_host(4).tcp_user_timeout(None)
-    })?;
+    let connections = Connections::new(tls, Matcher::from_env());
 
     // Signing the payload would hash it on the runtime's thread.
     let mut builder = AmazonS3Builder::new().with_unsigned_payload(true);
@@ -64,7 +64,7 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
     }
     // The client's own retry would put the same key twice.
     let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-    let builder = builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(clients.clone());
+    let builder = builder.with_bucket_name(bucket).with_retry(retry).with_http_connector(connections.clone());
 
     let at = |url: &String| {
         let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, url);
@@ -85,8 +85,8 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
     };
     // It is unsigned and names no object, so a server refuses it without waiting for its peers.
     let greet = move |server: usize| {
-        let url = &endpoints[server];
-        clients.for_url(url).head(url).send().map(drop).boxed()
+        let (request, connections) = (Request::head(&endpoints[server]).body(HttpRequestBody::empty()), connections.clone());
+        async move { _ = OptionFuture::from(request.ok().map(|request| connections.send(request))).await }.boxed()
     };
     Ok((builders.into_iter().map(server).collect::<Result<_>>()?, Arc::new(greet)))
 }
@@ -104,18 +104,18 @@ pub fn checked(payload: &PutPayload) -> PutOptions {
     options
 }
 
-impl HttpConnector for http::Clients {
+impl HttpConnector for Connections {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(self.clone()))
     }
 }
 
 #[async_trait]
-impl HttpService for http::Clients {
+impl HttpService for Connections {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if let Some(ContentMd5(digest)) = request.extensions_mut().remove() {
             request.headers_mut().insert("content-md5", digest);
         }
-        self.for_url(&request.uri().to_string()).call(request).await
+        self.send(request).await
     }
 }

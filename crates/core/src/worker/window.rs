@@ -1,7 +1,7 @@
 //! How many of a run's bytes may be on their way to the store.
 //!
 //! Puts that share a link all end late, so more than keeps the store busy only delays the oldest. The window aims at
-//! what the store takes in about a second: an object that is stored sooner widens it, and a later one narrows it.
+//! what the store takes in about a second: each object that is stored corrects it, and it at most doubles in a round trip.
 
 use kahn_protocol::limits::STORE_OVERDUE;
 use kahn_protocol::time::Time;
@@ -64,12 +64,14 @@ impl Window {
     pub fn leave(&mut self, now: Time, place: &Place) {
         let taken = (now - place.sent_at).max(1);
         self.base = self.base.min(taken);
-        let target = self.target();
+        let (target, in_flight) = (self.target(), place.in_flight.max(self.in_flight));
         let in_target = |bytes: u64| (bytes as f64 * target as f64 / taken as f64) as u64;
         self.bytes = if taken <= target {
-            in_target(place.in_flight).clamp(self.bytes, self.bytes + place.bytes)
+            // A few bytes take as long as none, and don't show that the store is slow.
+            let least = if in_flight < LEAST_BYTES { self.bytes } else { LEAST_BYTES };
+            in_target(in_flight).clamp(least, self.bytes + place.bytes)
         } else {
-            (self.bytes.min(place.in_flight) + in_target(place.bytes)).saturating_sub(place.bytes).max(LEAST_BYTES)
+            (self.bytes.min(in_flight) + in_target(place.bytes)).saturating_sub(place.bytes).max(LEAST_BYTES)
         };
         if place.was_narrowest {
             self.base = taken;
@@ -114,7 +116,7 @@ mod tests {
             stored.retain(|&(at, ..)| at >= 60 * SECOND);
             let bytes: u64 = stored.iter().map(|&(_, bytes, _)| bytes).sum();
             let longest = stored.iter().map(|&(.., taken)| taken).max().unwrap();
-            assert!(bytes > 70 * rate, "{bytes} bytes in 100 s at {rate}");
+            assert!(bytes > if latency < SECOND { 85 } else { 50 } * rate, "{bytes} bytes in 100 s at {rate}");
             assert!(longest < 4 * (SECOND + latency), "{longest} ns at {rate}");
         }
     }

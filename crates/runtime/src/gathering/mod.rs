@@ -1,7 +1,7 @@
 //! Putting many workers' small objects in the store as one, since a call costs the store more than its bytes.
 //!
 //! A worker offers its bytes to the *gatherer* that its request names, and is told where they went. Nothing depends
-//! on the gatherer: if it fails or is late, the worker puts the bytes itself.
+//! on the gatherer: if it fails, or its put stands still, the worker puts the bytes itself.
 
 mod gatherer;
 mod offers;
@@ -22,7 +22,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::gatherer::Gatherer;
 use self::offers::Offers;
 
-/// What precedes the bytes on a connection to a gatherer. It is answered by an [`Answer`].
+/// What precedes the bytes on a connection to a gatherer. It is answered by an [`Answer`] in a `Some`, and until then
+/// by a `None` now and then while the object's bytes move.
 #[derive(Clone, Serialize, Deserialize)]
 struct Offer {
     /// The whole object is named after the first offer in it.
@@ -32,6 +33,9 @@ struct Offer {
     is_read_back: bool,
     length: u32,
 }
+
+/// An offer is not late before this. It leaves the gatherer time to overtake its own slow put.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
 
 type Answer = Result<Stored, String>;
 
@@ -64,7 +68,7 @@ impl Puts {
         if by.id != self.id {
             return self.offers.make(by, offer, chunks, alone).await;
         }
-        match self.gatherer.add(offer, chunks, None).await {
+        match self.gatherer.add(offer, chunks, None).1.await {
             Ok(stored) => Ok(stored),
             Err(_) => alone.await,
         }

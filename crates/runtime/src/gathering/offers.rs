@@ -14,14 +14,13 @@ use kahn_retry::{Latency, Suspicion};
 use kahn_store::Store;
 use kahn_transport::{Credentials, Stream};
 use tokio::io::AsyncWriteExt;
-use tokio::time::{Instant, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
 
-use super::{Answer, Offer};
+use super::{Answer, LEAST_WAIT, Offer};
 use crate::wire::{self, Greeting};
 
-/// It leaves the gatherer time to overtake its own slow put.
-const LEAST_WAIT: Duration = Duration::from_secs(1);
-/// Longer than a put may take. A gatherer that failed or was late gets no offer for this long at most.
+/// Longer than a put may stand still. A gatherer that failed or was late gets no offer for this long at most.
 const GIVE_UP: Duration = Duration::from_secs(60);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 
@@ -59,13 +58,14 @@ impl Offers {
             return alone.await;
         }
         let limit = offer.window + remote.standing().latency.second_try_after().max(LEAST_WAIT);
+        let (moves, signs) = watch::channel(());
         // It outlives this call, since its outcome tells whether the gatherer is back.
-        let gathered = tokio::spawn(remote.clone().offer(to, self.store.credentials(), offer, chunks));
+        let gathered = tokio::spawn(remote.clone().offer(to, self.store.credentials(), offer, chunks, moves));
         let mut gathered = pin!(async { gathered.await.ok().flatten() });
-        match timeout(limit, &mut gathered).await {
-            Ok(Some(stored)) => Ok(stored),
-            Ok(None) => alone.await,
-            Err(_) => {
+        match unless_still_for(limit, signs, &mut gathered).await {
+            Some(Some(stored)) => Ok(stored),
+            Some(None) => alone.await,
+            None => {
                 remote.standing().suspicion.blame(Instant::now());
                 let mut alone = pin!(alone);
                 let gathered = tokio::select! {
@@ -89,6 +89,18 @@ impl Offers {
     }
 }
 
+/// A timeout that starts anew with each sign of motion.
+async fn unless_still_for<T>(limit: Duration, mut signs: watch::Receiver<()>, call: impl Future<Output = T>) -> Option<T> {
+    let mut call = pin!(call);
+    loop {
+        tokio::select! { biased;
+            outcome = &mut call => return Some(outcome),
+            Ok(()) = signs.changed() => {}
+            () = sleep(limit) => return None,
+        }
+    }
+}
+
 impl Remote {
     async fn offer(
         self: Arc<Self>,
@@ -96,6 +108,7 @@ impl Remote {
         credentials: Credentials,
         offer: Offer,
         chunks: Vec<Bytes>,
+        moves: watch::Sender<()>,
     ) -> Option<Stored> {
         let (asked_at, idle) = (Instant::now(), self.standing().idle.pop());
         let exchange = async {
@@ -109,10 +122,15 @@ impl Remote {
             chunks.into_iter().for_each(|chunk| frame.extend_from_slice(&chunk));
             stream.write_all(&std::mem::take(&mut frame)).await?;
             stream.flush().await?;
-            let stored = wire::read::<Answer>(&mut stream).await?.map_err(anyhow::Error::msg)?;
-            anyhow::Ok((stream, stored))
+            loop {
+                match wire::read::<Option<Answer>>(&mut stream).await? {
+                    Some(answer) => return Ok((stream, answer.map_err(anyhow::Error::msg)?)),
+                    None => moves.send_replace(()),
+                }
+            }
         };
-        let outcome = timeout(GIVE_UP, exchange).await.unwrap_or_else(|late| Err(late.into()));
+        let outcome = unless_still_for(GIVE_UP, moves.subscribe(), exchange).await;
+        let outcome = outcome.unwrap_or_else(|| Err(anyhow::anyhow!("no answer")));
         let (mut standing, now) = (self.standing(), Instant::now());
         match outcome {
             Ok((stream, stored)) => {

@@ -6,6 +6,7 @@ mod failover;
 mod identity;
 mod load;
 mod log;
+mod motion;
 mod objects;
 mod opening;
 mod places;

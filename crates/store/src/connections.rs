@@ -1,0 +1,183 @@
+//! The HTTP client under S3. It keeps hold of its sockets, to see whether a put's bytes move and to stop them.
+
+use std::io::{self, IoSlice};
+use std::net::Shutdown;
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use ::http::{Extensions, Method, Uri};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use http_body_util::BodyExt;
+use hyper::rt::{Read, ReadBufCursor, Write};
+use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::legacy::connect::{
+    CaptureConnection, Connected, Connection, HttpConnector, capture_connection,
+};
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody};
+use rustls::{ClientConfig, RootCertStore};
+use socket2::SockRef;
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+use tower::{BoxError, Service, ServiceExt};
+
+use crate::http;
+use crate::motion::Motion;
+
+#[derive(Clone, Debug)]
+pub struct Connections(Client<HttpsConnector<Dialer>, HttpRequestBody>);
+
+impl Connections {
+    pub fn new(tls: Option<ClientConfig>, proxies: Matcher) -> Self {
+        let (tls, mut tcp) = (Arc::new(tls.unwrap_or_else(trusting_nobody)), HttpConnector::new());
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_connect_timeout(Some(http::CONNECT_TIMEOUT));
+        tcp.set_keepalive(Some(2 * http::KEEPALIVE_GAP));
+        tcp.set_keepalive_interval(Some(http::KEEPALIVE_GAP));
+        tcp.set_keepalive_retries(Some(3));
+        let dialer = Dialer { tcp, tls: tls.clone(), proxies: proxies.into() };
+        let mut client = Client::builder(TokioExecutor::new());
+        client.pool_timer(TokioTimer::new()).pool_max_idle_per_host(4);
+        Self(client.build(HttpsConnector::from((dialer, tls))))
+    }
+
+    /// A put reports its [`Motion`], and stops when it is dropped.
+    pub async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let mut put = Unanswered((request.method() == Method::PUT).then(|| capture_connection(&mut request).into()));
+        if let Some(connection) = put.0.as_ref().map(Arc::downgrade) {
+            Motion::report(Arc::new(move || Socket::of(&*connection.upgrade()?)?.moved_at()));
+        }
+        let response = self.0.request(request).await.map_err(failure)?;
+        if put.0.take().is_some() {
+            // The connection goes to other calls, and this one may have more to do.
+            let answered_at = Instant::now();
+            Motion::report(Arc::new(move || Some(answered_at)));
+        }
+        Ok(response.map(|body| HttpResponseBody::new(body.map_err(failure))))
+    }
+}
+
+/// The system's authorities cost memory, and a bare container has none.
+fn trusting_nobody() -> ClientConfig {
+    let builder = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+    let builder = builder.with_safe_default_protocol_versions().expect("the provider has them");
+    builder.with_root_certificates(RootCertStore::empty()).with_no_client_auth()
+}
+
+/// Its kind matters only to `object_store`'s own retries, which are off.
+fn failure(error: impl std::error::Error + Send + Sync + 'static) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, error)
+}
+
+/// Resets a put's connection, which would otherwise still deliver the megabytes in its buffers.
+struct Unanswered(Option<Arc<CaptureConnection>>);
+
+impl Drop for Unanswered {
+    fn drop(&mut self) {
+        if let Some(socket) = self.0.as_deref().and_then(Socket::of) {
+            let stream = socket.stream();
+            let socket = SockRef::from(stream.inner());
+            _ = socket.set_linger(Some(Duration::ZERO)).and_then(|()| socket.shutdown(Shutdown::Both));
+        }
+    }
+}
+
+/// Only `https://` goes through a proxy, since one that is set for other programs would see the cluster's key.
+#[derive(Clone)]
+struct Dialer {
+    tcp: HttpConnector,
+    tls: Arc<ClientConfig>,
+    proxies: Arc<Matcher>,
+}
+
+impl Service<Uri> for Dialer {
+    type Response = MaybeHttpsStream<Socket>;
+    type Error = BoxError;
+    type Future = BoxFuture<'static, Result<Self::Response, BoxError>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), BoxError>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, server: Uri) -> Self::Future {
+        let tcp = self.tcp.clone().map_response(|stream| Socket(Arc::new(Mutex::new(stream))));
+        let mut direct = HttpsConnector::from((tcp, self.tls.clone()));
+        let Some(proxy) = self.proxies.intercept(&server).filter(|_| server.scheme_str() == Some("https")) else {
+            return direct.call(server);
+        };
+        let tunnel = Tunnel::new(proxy.uri().clone(), direct);
+        let mut tunnel = proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth);
+        tunnel.call(server).map(|stream| Ok(stream?)).boxed()
+    }
+}
+
+type Stream = TokioIo<TcpStream>;
+
+struct Socket(Arc<Mutex<Stream>>);
+
+impl Socket {
+    fn of(connection: &CaptureConnection) -> Option<Self> {
+        let mut extras = Extensions::new();
+        connection.connection_metadata().as_ref()?.get_extras(&mut extras);
+        extras.get::<Weak<Mutex<Stream>>>()?.upgrade().map(Self)
+    }
+
+    /// Bytes move while some are sent and some acknowledged. On a dead path they are only sent, and a server that has
+    /// stopped reading only acknowledges.
+    fn moved_at(&self) -> Option<Instant> {
+        let (stream, mut length) = (self.stream(), size_of::<libc::tcp_info>() as libc::socklen_t);
+        // SAFETY: the structure is plain numbers, and the kernel writes at most `length` bytes of it.
+        let info = unsafe {
+            let (mut info, socket): (libc::tcp_info, _) = (std::mem::zeroed(), stream.inner().as_raw_fd());
+            let code = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+            (code == 0).then_some(info)?
+        };
+        Instant::now().checked_sub(Duration::from_millis(info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into()))
+    }
+
+    fn stream(&self) -> MutexGuard<'_, Stream> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl Connection for Socket {
+    fn connected(&self) -> Connected {
+        Connected::new().extra(Arc::downgrade(&self.0))
+    }
+}
+
+impl Read for Socket {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context<'_>, to: ReadBufCursor<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream()).poll_read(cx, to)
+    }
+}
+
+impl Write for Socket {
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.stream()).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(self: Pin<&mut Self>, cx: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut *self.stream()).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream()).poll_flush(cx)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream()).poll_shutdown(cx)
+    }
+}
