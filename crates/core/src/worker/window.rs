@@ -14,7 +14,8 @@ pub(super) const OBJECTS: usize = 4;
 pub(super) struct Window {
     bytes: u64,
     in_flight: u64,
-    /// How long a put takes with none of ours in its way. A store may be far away and still have room.
+    /// The shortest time of a put, since one was late even in the narrowest window. A store may be slow to answer
+    /// and still have room.
     base: Time,
     /// When the store last took an object, or was given one after it had taken all.
     progress_at: Time,
@@ -38,7 +39,7 @@ impl Default for Window {
 impl Window {
     /// How long a put should take.
     fn target(&self) -> Time {
-        STORE_OVERDUE / 3 + 2 * self.base
+        (STORE_OVERDUE / 3).max(2 * self.base)
     }
 
     /// Nothing says how fast a store that has stopped will be when it is back.
@@ -73,7 +74,7 @@ impl Window {
         } else {
             (self.bytes.min(in_flight) + in_target(place.bytes)).saturating_sub(place.bytes).max(LEAST_BYTES)
         };
-        if place.was_narrowest {
+        if place.was_narrowest && taken > target {
             self.base = taken;
         }
         (self.in_flight, self.progress_at) = (self.in_flight - place.bytes, now);

@@ -66,7 +66,7 @@ async fn a_put_that_stands_still_is_overtaken_and_sends_no_more() {
 async fn only_https_goes_through_a_proxy() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let connections = Connections::new(None, Matcher::builder().all(format!("http://a:b@{address}")).build());
+    let connections = Connections::new(None, Matcher::builder().all(format!("http://a:b@{address}")).build_lossy());
     let tunnel = format!("CONNECT {address} ");
     for (scheme, start) in [("http", "HEAD / "), ("https", &*tunnel)] {
         let request = http::Request::head(format!("{scheme}://{address}")).body(HttpRequestBody::empty());
