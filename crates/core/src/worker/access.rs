@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use kahn_protocol::control::StoreAccess;
 use kahn_protocol::ledger::WorkerId;
-use kahn_protocol::limits::STORE_OVERDUE;
+use kahn_protocol::limits::{PATH_TIMEOUT, STORE_OVERDUE};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Latency;
 
@@ -31,6 +31,8 @@ pub(super) struct Access {
     /// Since when it has tried in vain.
     trying_since: Option<Time>,
     tried_at: Time,
+    /// The size of a put that has just failed, until the next answer shows whether an outage was beginning.
+    failed_bytes: Option<usize>,
     /// The size of the put that fails though the store answers. Only an object as large ends the trying.
     failing_bytes: Option<usize>,
     /// When such an object last passed.
@@ -49,6 +51,7 @@ impl Access {
             served_since: 0,
             trying_since: None,
             tried_at: 0,
+            failed_bytes: None,
             failing_bytes: None,
             cleared_at: None,
             open,
@@ -70,8 +73,12 @@ impl Access {
 
     /// The store has done what it was asked to at this time.
     pub fn note_answer(&mut self, now: Time, asked_at: Option<Time>) {
+        let failed_bytes = self.failed_bytes.take();
         if !self.is_served(now) {
             self.served_since = now;
+        } else if failed_bytes.is_some() {
+            self.failing_bytes = failed_bytes;
+            self.trying_since.get_or_insert(now);
         }
         self.answered_at = Some(now);
         self.trying_since.take_if(|_| self.failing_bytes.is_none());
@@ -87,23 +94,23 @@ impl Access {
         }
     }
 
-    /// A request that was first made at `since` has been answered, or has failed. A failure counts only if the store
-    /// had been answering for seconds, for any other may be from an outage that has just ended.
+    /// A request that was first made at `since` has been answered, or has failed. A failure counts only if the put
+    /// has long waited while the store answered, for any other may be from an outage or a store that is behind.
     pub fn note_outcome(&mut self, now: Time, request: &Request, since: Time, is_done: bool) {
         let (Request::Put { chunks, .. } | Request::PutUnique { chunks, .. }) = request else { return };
         let bytes = chunks.iter().map(Bytes::len).sum();
         if is_done {
             self.note_passed(now, bytes);
-        } else if self.served_for(now).min(now - since) >= STORE_OVERDUE
+        } else if self.served_for(now).min(now - since) >= PATH_TIMEOUT
             && self.failing_bytes.is_none()
             && self.cleared_at.is_none_or(|at| now >= at + LONGEST_GAP)
         {
-            self.failing_bytes = Some(bytes);
-            self.trying_since.get_or_insert(now);
+            self.failed_bytes = Some(bytes);
         }
     }
 
     fn note_passed(&mut self, now: Time, bytes: usize) {
+        self.failed_bytes.take_if(|failed| *failed <= bytes);
         if self.failing_bytes.take_if(|failing| *failing <= bytes).is_some() {
             self.cleared_at = Some(now);
         }
@@ -144,5 +151,34 @@ impl Access {
         io.act(Action::Request(ticket, Request::Put { name: name.clone(), chunks }));
         self.open.insert(ticket, (name, bytes));
         self.tried_at = io.now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    /// Whether a worker ends up unanswered, if the store answers small objects outside `outage`, and a put fails in
+    /// these seconds and is then on its way.
+    fn is_blamed(outage: Range<u64>, failing: Range<u64>) -> bool {
+        let (mut access, put) = (Access::new(0), Request::Put { name: "a".into(), chunks: vec!["large".into()] });
+        for second in 0..100 {
+            if failing.contains(&second) {
+                access.note_outcome(second * SECOND, &put, 0, false);
+            }
+            if !outage.contains(&second) {
+                access.note_answer(second * SECOND, None);
+            }
+        }
+        access.status(100 * SECOND).is_unanswered
+    }
+
+    #[test]
+    fn failures_at_the_edges_of_an_outage_say_nothing_of_a_workers_path() {
+        assert!(!is_blamed(30..45, 30..55));
+        assert!(!is_blamed(0..0, 5..10));
+        assert!(is_blamed(0..0, 5..100) && is_blamed(30..45, 30..100));
     }
 }

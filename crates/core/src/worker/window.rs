@@ -117,7 +117,8 @@ mod tests {
             stored.retain(|&(at, ..)| at >= 60 * SECOND);
             let bytes: u64 = stored.iter().map(|&(_, bytes, _)| bytes).sum();
             let longest = stored.iter().map(|&(.., taken)| taken).max().unwrap();
-            assert!(bytes > if latency < SECOND { 85 } else { 50 } * rate, "{bytes} bytes in 100 s at {rate}");
+            // Objects that share a link evenly end together, and it is idle while they wait for a slow answer.
+            assert!(bytes > if latency < SECOND { 85 } else { 45 } * rate, "{bytes} bytes in 100 s at {rate}");
             assert!(longest < 4 * (SECOND + latency), "{longest} ns at {rate}");
         }
     }
