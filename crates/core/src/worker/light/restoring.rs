@@ -26,6 +26,7 @@ pub(in crate::worker) struct Restoring {
     arrived: Vec<(Arc<Contents>, usize)>,
     /// The thread and index of each process.
     places: BTreeMap<ProcessId, (u32, u32)>,
+    /// How much of each sink is saved, or in `outputs`.
     saved: BTreeMap<ProcessId, SinkPosition>,
     /// What sinks had written before their snapshots, and is still not saved.
     pub outputs: Vec<Output>,
@@ -126,6 +127,7 @@ impl Restoring {
                 batch.push_bytes(&chunk[skipped..]);
             }
             ensure!(to == written, "its unsaved output does not follow what is saved");
+            self.saved.insert(sink, to);
             self.outputs.push(Output { sink, from, to, batch, ending: None, staged });
         }
         Ok(())

@@ -13,11 +13,12 @@ use kahn_protocol::plan::{Beyond, WorkerPlan};
 use kahn_shard::Output;
 
 use super::parts::{Contents, FRAGMENT_BYTES};
+use crate::worker::window::LEAST_BYTES;
 
 /// Bytes that a sink wrote at once.
 struct Stretch {
     from: u64,
-    to: u64,
+    to: SinkPosition,
     chunks: Vec<Bytes>,
     charge: Arc<Staged>,
 }
@@ -68,13 +69,13 @@ impl Unsaved {
                 Run::Whole(buffer) => Bytes::from_owner(buffer.clone()).slice(skipped..),
             }
         });
-        sink.stretches.push_back(Stretch { from, to, chunks: chunks.collect(), charge: charge.into() });
+        sink.stretches.push_back(Stretch { from, to: output.to, chunks: chunks.collect(), charge: charge.into() });
     }
 
     pub fn note_saved(&mut self, sink: ProcessId, saved: SinkPosition) {
         let Some(sink) = self.sinks.get_mut(&sink) else { return };
         sink.saved = saved;
-        while sink.stretches.pop_front_if(|stretch| stretch.to <= saved.bytes).is_some() {}
+        while sink.stretches.pop_front_if(|stretch| stretch.to.bytes <= saved.bytes).is_some() {}
     }
 
     pub fn drop_all(&mut self) {
@@ -91,10 +92,14 @@ impl Unsaved {
         if sink.stretches.front().is_none_or(|first| first.from > sink.saved.bytes) {
             return false;
         }
-        let needed = || sink.stretches.iter().take_while(|stretch| stretch.to <= written.bytes);
-        assert_eq!(needed().last().map(|last| last.to), Some(written.bytes), "output precedes its snapshot");
-        contents.push(process, Item::Output(written), needed().flat_map(|stretch| stretch.chunks.clone()));
-        contents.charges.extend(needed().map(|stretch| stretch.charge.clone()));
+        let needed = Vec::from_iter(sink.stretches.iter().take_while(|stretch| stretch.to.bytes <= written.bytes));
+        assert_eq!(needed.last().map(|last| last.to), Some(written), "output precedes its snapshot");
+        // The next run can cut its objects only between items.
+        for item in needed.chunk_by(|one, next| one.from / LEAST_BYTES == next.from / LEAST_BYTES) {
+            let chunks = item.iter().flat_map(|stretch| stretch.chunks.clone());
+            contents.push(process, Item::Output(item[item.len() - 1].to), chunks);
+        }
+        contents.charges.extend(needed.iter().map(|stretch| stretch.charge.clone()));
         true
     }
 }
