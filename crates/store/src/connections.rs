@@ -108,12 +108,11 @@ impl Service<Uri> for Dialer {
     }
 
     fn call(&mut self, server: Uri) -> Self::Future {
-        let tcp = self.tcp.clone().map_response(|stream| Socket(Arc::new(Mutex::new(stream))));
-        let mut direct = HttpsConnector::from((tcp, self.tls.clone()));
+        let mut tcp = self.tcp.clone().map_response(|stream| Socket(Arc::new(Mutex::new(stream))));
         let Some(proxy) = self.proxies.intercept(&server).filter(|_| server.scheme_str() == Some("https")) else {
-            return direct.call(server);
+            return tcp.call(server).map(|socket| Ok(MaybeHttpsStream::Http(socket?))).boxed();
         };
-        let tunnel = Tunnel::new(proxy.uri().clone(), direct);
+        let tunnel = Tunnel::new(proxy.uri().clone(), HttpsConnector::from((tcp, self.tls.clone())));
         let mut tunnel = proxy.basic_auth().cloned().into_iter().fold(tunnel, Tunnel::with_auth);
         tunnel.call(server).map(|stream| Ok(stream?)).boxed()
     }
