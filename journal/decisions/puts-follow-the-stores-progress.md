@@ -33,6 +33,8 @@ None had a gap or a failure. `kahn watch` counted the disks' time down throughou
   began, and that is the 8.4 s. Now any flight of 256 KiB corrects it.
 - **A target of 1 s plus two round trips, measured by any put in the narrowest window.** Workers took each other's queues for the store's distance, and sinks stood still for 2.3 to 3.9 s.
 - **Counting a failure after 3 s of answers.** A worker counts as served for 3 s into an outage, so the outage's first failures passed. On a store with a quarter of the needed rate, that rolled the job back.
+- **One queue for output and pieces.** In the history check on four MinIO servers, on an overloaded machine, each put took seconds. A new run's checkpoint went in several
+  small objects, one at a time, and a sink stood still for 19 s. Now output passes pieces, and always has room for one object, and a part of up to 1 MiB is not cut.
 - **One item for a sink's unsaved output in a light checkpoint.** The next run put it as one object, of 4.5 MB on a link of 0.4 MB/s.
 
 Not built, on reckoning alone: watching the HTTP body being read, since the socket takes up to 4 MB at once; and a fixed window of four objects of 1 MiB, which five workers need 11 s to pass through 1.8 MB/s.

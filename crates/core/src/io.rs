@@ -334,7 +334,10 @@ impl<P> Requests<P> {
 
     /// A wanted request, with when it was first and last made.
     pub fn wanted(&self, ticket: Ticket) -> Option<(&Request, Time, Time)> {
-        self.open.get(&ticket).filter(|open| open.is_wanted).map(|open| (&open.request, open.since, open.tried_at))
+        self.open
+            .get(&ticket)
+            .filter(|open| open.is_wanted)
+            .map(|open| (&open.request, open.since, open.tried_at))
     }
 
     pub fn answer(&mut self, io: &Io, ticket: Ticket, result: Result<Reply, String>) -> Option<(P, Reply)> {

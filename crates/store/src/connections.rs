@@ -21,7 +21,9 @@ use hyper_util::client::legacy::connect::{
 };
 use hyper_util::client::proxy::matcher::Matcher;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody};
+use object_store::client::{
+    HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
+};
 use rustls::{ClientConfig, RootCertStore};
 use socket2::SockRef;
 use tokio::net::TcpStream;
@@ -51,7 +53,8 @@ impl Connections {
 
     /// A put reports its [`Motion`], and stops when it is dropped.
     pub async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let mut put = Unanswered((request.method() == Method::PUT).then(|| capture_connection(&mut request).into()));
+        let mut put =
+            Unanswered((request.method() == Method::PUT).then(|| capture_connection(&mut request).into()));
         if let Some(connection) = put.0.as_ref().map(Arc::downgrade) {
             Motion::report(Arc::new(move || Socket::of(&*connection.upgrade()?)?.moved_at()));
         }
@@ -109,7 +112,8 @@ impl Service<Uri> for Dialer {
 
     fn call(&mut self, server: Uri) -> Self::Future {
         let mut tcp = self.tcp.clone().map_response(|stream| Socket(Arc::new(Mutex::new(stream))));
-        let Some(proxy) = self.proxies.intercept(&server).filter(|_| server.scheme_str() == Some("https")) else {
+        let Some(proxy) = self.proxies.intercept(&server).filter(|_| server.scheme_str() == Some("https"))
+        else {
             return tcp.call(server).map(|socket| Ok(MaybeHttpsStream::Http(socket?))).boxed();
         };
         let tunnel = Tunnel::new(proxy.uri().clone(), HttpsConnector::from((tcp, self.tls.clone())));
@@ -136,10 +140,17 @@ impl Socket {
         // SAFETY: the structure is plain numbers, and the kernel writes at most `length` bytes of it.
         let info = unsafe {
             let (mut info, socket): (libc::tcp_info, _) = (std::mem::zeroed(), stream.inner().as_raw_fd());
-            let code = libc::getsockopt(socket, libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+            let code = libc::getsockopt(
+                socket,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                (&raw mut info).cast(),
+                &mut length,
+            );
             (code == 0).then_some(info)?
         };
-        Instant::now().checked_sub(Duration::from_millis(info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into()))
+        Instant::now()
+            .checked_sub(Duration::from_millis(info.tcpi_last_data_sent.max(info.tcpi_last_ack_recv).into()))
     }
 
     fn stream(&self) -> MutexGuard<'_, Stream> {
@@ -164,7 +175,11 @@ impl Write for Socket {
         Pin::new(&mut *self.stream()).poll_write(cx, bytes)
     }
 
-    fn poll_write_vectored(self: Pin<&mut Self>, cx: &mut Context<'_>, slices: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
         Pin::new(&mut *self.stream()).poll_write_vectored(cx, slices)
     }
 

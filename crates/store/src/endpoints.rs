@@ -191,7 +191,11 @@ impl<Server> Endpoints<Server> {
                 repeats.give_back(1);
             }
             match answer {
-                Err(error) if error.is_unavailable() && !is_last_word && (asked < attempts || !running.is_empty()) => {
+                Err(error)
+                    if error.is_unavailable()
+                        && !is_last_word
+                        && (asked < attempts || !running.is_empty()) =>
+                {
                     tracing::debug!(%error, "trying another server");
                     may_ask = asked < attempts || (overdue && !is_throttled);
                 }

@@ -10,7 +10,9 @@ use futures_util::future::OptionFuture;
 use hyper_util::client::proxy::matcher::Matcher;
 use md5::{Digest, Md5};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService,
+};
 use object_store::{ClientOptions, ObjectStore, PutOptions, PutPayload, RetryConfig};
 
 use crate::connections::Connections;
@@ -85,8 +87,10 @@ pub fn servers(place: &str, bucket: &str, settings: &Settings) -> Result<(Vec<Se
     };
     // It is unsigned and names no object, so a server refuses it without waiting for its peers.
     let greet = move |server: usize| {
-        let (request, connections) = (Request::head(&endpoints[server]).body(HttpRequestBody::empty()), connections.clone());
-        async move { _ = OptionFuture::from(request.ok().map(|request| connections.send(request))).await }.boxed()
+        let (request, connections) =
+            (Request::head(&endpoints[server]).body(HttpRequestBody::empty()), connections.clone());
+        async move { _ = OptionFuture::from(request.ok().map(|request| connections.send(request))).await }
+            .boxed()
     };
     Ok((builders.into_iter().map(server).collect::<Result<_>>()?, Arc::new(greet)))
 }

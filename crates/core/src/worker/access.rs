@@ -163,7 +163,8 @@ mod tests {
     /// Whether a worker ends up unanswered, if the store answers small objects outside `outage`, and a put fails in
     /// these seconds and is then on its way.
     fn is_blamed(outage: Range<u64>, failing: Range<u64>) -> bool {
-        let (mut access, put) = (Access::new(0), Request::Put { name: "a".into(), chunks: vec!["large".into()] });
+        let (mut access, put) =
+            (Access::new(0), Request::Put { name: "a".into(), chunks: vec!["large".into()] });
         for second in 0..100 {
             if failing.contains(&second) {
                 access.note_outcome(second * SECOND, &put, 0, false);

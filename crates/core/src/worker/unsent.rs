@@ -39,7 +39,11 @@ impl<Bundle: Default> Unsent<Bundle> {
 
     /// The bundle that takes so much more. An object is full when `full` bytes are charged for it.
     pub fn grow(&mut self, size: Size, full: u64) -> &mut Bundle {
-        if self.bundles.back().is_none_or(|(last, _)| last.reaches(Size { bytes: LEAST_BYTES, charged: full })) {
+        if self
+            .bundles
+            .back()
+            .is_none_or(|(last, _)| last.reaches(Size { bytes: LEAST_BYTES, charged: full }))
+        {
             self.bundles.push_back(Default::default());
         }
         let (last, bundle) = self.bundles.back_mut().expect("there is one");
@@ -51,7 +55,9 @@ impl<Bundle: Default> Unsent<Bundle> {
     /// The oldest bundles, until they reach either limit.
     pub fn take(&mut self, limit: Size) -> Vec<Bundle> {
         let (mut total, mut taken) = (Size::default(), vec![]);
-        while let Some((size, bundle)) = self.bundles.pop_front_if(|_| taken.is_empty() || !total.reaches(limit)) {
+        while let Some((size, bundle)) =
+            self.bundles.pop_front_if(|_| taken.is_empty() || !total.reaches(limit))
+        {
             total.add(size);
             taken.push(bundle);
         }

@@ -1,7 +1,7 @@
 //! Putting a run's output and checkpoint pieces in the store.
 //!
-//! They go oldest first, as the [`Window`] has room, and the leader hears of them in order. So it never sees a gap in a
-//! sink's output, and a part of a checkpoint comes after the output that its sinks wrote before their snapshots.
+//! They go oldest first, as the [`Window`] has room. The leader hears of output in order, so it never sees a gap in a
+//! sink's, and of a part of a checkpoint after all that was sent before it. Output never waits for a checkpoint's bytes.
 //! While one fails, no later one is put: it could not be saved, and might take the last room in the store.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -27,7 +27,7 @@ use super::states::{LargeStates, Split};
 use super::unsent::{Size, Unsent};
 use super::window::{self, Place, Window};
 use super::{Purpose, RunRequests};
-use crate::io::{Io, Reply, Request, Stored};
+use crate::io::{Io, LARGEST_GATHERED, Reply, Request, Stored};
 
 const LARGEST_OBJECT: u64 = 16 << 20;
 
@@ -43,6 +43,12 @@ struct Upload {
     is_durable: bool,
     /// Until it is durable, this has no place in the store.
     news: Option<News>,
+}
+
+impl Upload {
+    fn is_output(&self) -> bool {
+        matches!(self.news, Some(News::Output(..)))
+    }
 }
 
 /// A stretch of the sinks' output.
@@ -260,7 +266,13 @@ impl Uploads {
 
     /// What the leader may now be told.
     pub fn take_news(&mut self) -> impl Iterator<Item = News> {
-        let durable = std::iter::from_fn(|| self.in_order.pop_front_if(|upload| upload.is_durable));
+        let durable = std::iter::from_fn(|| {
+            let first_output = self.in_order.iter().position(Upload::is_output);
+            let is_durable =
+                |&index: &usize| self.in_order.get(index).is_some_and(|upload| upload.is_durable);
+            let index = [0].into_iter().chain(first_output).find(is_durable)?;
+            self.in_order.remove(index)
+        });
         durable.filter_map(|upload| upload.news).inspect(|news| {
             if let News::Part(part) = news {
                 self.kept.note_finished(part.number, &part.pieces);
@@ -290,23 +302,30 @@ impl Uploads {
         {
             open.follows.get_or_insert(self.output.len());
         }
-        while let Some(bytes) = self.window.room(io.now) {
-            let limit = Size { bytes, charged: self.object_bytes };
+        loop {
             let in_flight = || self.in_order.iter().filter(|upload| !upload.is_durable);
-            let outputs = in_flight().filter(|upload| matches!(upload.news, Some(News::Output(..)))).count();
-            let in_flight = in_flight().count();
+            let (outputs, in_flight) =
+                (in_flight().filter(|upload| upload.is_output()).count(), in_flight().count());
+            let room = self.window.room(io.now);
+            let limit = Size { bytes: room.unwrap_or(window::LEAST_BYTES), charged: self.object_bytes };
             let is_full = |charged: u64| charged >= limit.charged || (is_pressed && in_flight == 0);
             let follows = self.open.as_ref().and_then(|open| open.follows);
-            let has_full_pieces =
-                self.open.as_ref().is_some_and(|open| !open.pieces.is_empty() && is_full(open.pieces.charged));
+            let has_full_pieces = self
+                .open
+                .as_ref()
+                .is_some_and(|open| !open.pieces.is_empty() && is_full(open.pieces.charged));
             let due = match in_flight {
-                _ if self.output.is_empty() => NEVER,
+                _ if self.output.is_empty() || (room.is_none() && outputs > 0) => NEVER,
                 _ if follows > Some(0) || is_full(self.output.charged) => io.now,
                 window::OBJECTS.. => NEVER,
                 _ if self.endings > 0 && outputs == 0 => io.now,
                 _ => self.pacing.due(outputs),
             };
-            if (follows == Some(0) || has_full_pieces) && (self.was_output_last || io.now < due) {
+            if room.is_some()
+                && (follows == Some(0) || has_full_pieces)
+                && (self.was_output_last || io.now < due)
+            {
+                let limit = Size { bytes: limit.bytes.max(LARGEST_GATHERED), ..limit };
                 self.send_checkpoint(io, run, limit, requests);
             } else if io.now >= due {
                 self.send_output(io, run, limit, requests);
@@ -314,7 +333,6 @@ impl Uploads {
                 return due;
             }
         }
-        NEVER
     }
 
     fn send_output(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {

@@ -90,7 +90,8 @@ mod tests {
     /// Sends an endless backlog through a link whose bytes a second, and then the time to answer, are `store(second)`.
     /// Returns each object's time of answer, bytes and time taken.
     fn drain(seconds: u64, store: impl Fn(u64) -> (u64, Time)) -> Vec<(Time, u64, Time)> {
-        let (mut window, mut sending, mut answering, mut stored) = (Window::default(), vec![], vec![], vec![]);
+        let (mut window, mut sending, mut answering, mut stored) =
+            (Window::default(), vec![], vec![], vec![]);
         for now in (0..seconds * SECOND).step_by(MILLISECOND as usize) {
             while let Some(bytes) = window.room(now).map(|bytes| bytes.min(16 << 20)) {
                 sending.push((bytes, window.enter(now, bytes)));
@@ -118,7 +119,10 @@ mod tests {
             let bytes: u64 = stored.iter().map(|&(_, bytes, _)| bytes).sum();
             let longest = stored.iter().map(|&(.., taken)| taken).max().unwrap();
             // Objects that share a link evenly end together, and it is idle while they wait for a slow answer.
-            assert!(bytes > if latency < SECOND { 85 } else { 45 } * rate, "{bytes} bytes in 100 s at {rate}");
+            assert!(
+                bytes > if latency < SECOND { 85 } else { 45 } * rate,
+                "{bytes} bytes in 100 s at {rate}"
+            );
             assert!(longest < 4 * (SECOND + latency), "{longest} ns at {rate}");
         }
     }

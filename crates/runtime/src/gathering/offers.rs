@@ -90,7 +90,11 @@ impl Offers {
 }
 
 /// A timeout that starts anew with each sign of motion.
-async fn unless_still_for<T>(limit: Duration, mut signs: watch::Receiver<()>, call: impl Future<Output = T>) -> Option<T> {
+async fn unless_still_for<T>(
+    limit: Duration,
+    mut signs: watch::Receiver<()>,
+    call: impl Future<Output = T>,
+) -> Option<T> {
     let mut call = pin!(call);
     loop {
         tokio::select! { biased;

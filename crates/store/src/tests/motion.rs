@@ -24,7 +24,8 @@ async fn begin_put() -> (TcpListener, JoinHandle<Result<String>>, TcpStream) {
     socket.set_recv_buffer_size(16 << 10).and(socket.bind("127.0.0.1:0".parse().unwrap())).unwrap();
     let server = socket.listen(8).unwrap();
     let url = format!("http://{}", server.local_addr().unwrap());
-    let settings = [("AWS_ENDPOINT_URL", &*url), ("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")];
+    let settings =
+        [("AWS_ENDPOINT_URL", &*url), ("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")];
     let settings = Settings(settings.into_iter().map(|(name, value)| (name.into(), value.into())).collect());
     let objects = Objects::open(&Location::parse("s3://bucket/store").unwrap(), &settings).unwrap();
     let put = tokio::spawn(async move { objects.put_unique("a", vec![noise(BYTES)], ReadBack::Later).await });
@@ -66,7 +67,8 @@ async fn a_put_that_stands_still_is_overtaken_and_sends_no_more() {
 async fn only_https_goes_through_a_proxy() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let connections = Connections::new(None, Matcher::builder().all(format!("http://a:b@{address}")).build_lossy());
+    let connections =
+        Connections::new(None, Matcher::builder().all(format!("http://a:b@{address}")).build_lossy());
     let tunnel = format!("CONNECT {address} ");
     for (scheme, start) in [("http", "HEAD / "), ("https", &*tunnel)] {
         let request = http::Request::head(format!("{scheme}://{address}")).body(HttpRequestBody::empty());

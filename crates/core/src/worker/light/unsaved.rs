@@ -69,7 +69,12 @@ impl Unsaved {
                 Run::Whole(buffer) => Bytes::from_owner(buffer.clone()).slice(skipped..),
             }
         });
-        sink.stretches.push_back(Stretch { from, to: output.to, chunks: chunks.collect(), charge: charge.into() });
+        sink.stretches.push_back(Stretch {
+            from,
+            to: output.to,
+            chunks: chunks.collect(),
+            charge: charge.into(),
+        });
     }
 
     pub fn note_saved(&mut self, sink: ProcessId, saved: SinkPosition) {
@@ -92,7 +97,8 @@ impl Unsaved {
         if sink.stretches.front().is_none_or(|first| first.from > sink.saved.bytes) {
             return false;
         }
-        let needed = Vec::from_iter(sink.stretches.iter().take_while(|stretch| stretch.to.bytes <= written.bytes));
+        let needed =
+            Vec::from_iter(sink.stretches.iter().take_while(|stretch| stretch.to.bytes <= written.bytes));
         assert_eq!(needed.last().map(|last| last.to), Some(written), "output precedes its snapshot");
         // The next run can cut its objects only between items.
         for item in needed.chunk_by(|one, next| one.from / LEAST_BYTES == next.from / LEAST_BYTES) {
