@@ -19,9 +19,9 @@ That night, 15 s of outage, one run each, on a lightly optimised build and a bus
 | --- | --- | --- | --- |
 | window alone (short of CPU) | 2.3; 1.5 | 0 s; 1.4 s | 73%; 67% |
 | with motion | 2.1; 1.5; 1.5 behind a router's queue | 0.4 s; 8.4 s; 1.3 s | 96%; 97%; not measured |
-FINAL
+| as chosen | 1.7 | 0.6 s | 97% |
 
-On `known/short_outage_swamps_a_store_with_room`, d23b0ef saved next to nothing in 60 s. Now no sink stands still for over 2.7 s, and 96 to 98% of all bytes sent are saved (12 runs).
+On `known/short_outage_swamps_a_store_with_room`, d23b0ef saved next to nothing in 60 s. Now no sink stands still for much over 3 s, and about 97% of all bytes sent are saved.
 
 Ten minutes without S3 were tried three times on three antennas: on d23b0ef with output that fitted in memory, and twice with output that did not, with MinIO killed and cut off.
 None had a gap or a failure. `kahn watch` counted the disks' time down throughout. `kahn status` failed, since etcd's address and the cluster's key are in the bucket.
