@@ -15,5 +15,5 @@ Readers clip both to a finished job's end. If no survey gave that end, the stop'
 
 **Wrong guess.** That the zeros would begin where the loss does. In one run the loss was 2.00 to 24.20 s and the zeros 2.40 to 22.84 s: the checkpoint held four tokens, and the holders count a moment after their return as in doubt.
 
-**Earlier logs.** What format 6 had withheld is shown as one `lost` event. Its records made events as they were applied, and no longer do. So if a chapter was closed after such a record
-and before the next snapshot, an event at that chapter's end can be shown twice or not at all. Being exact would have kept all of the deleted code.
+**Earlier logs.** What format 6 had withheld is shown as one `lost` event. Its records withheld and made events as they were applied. dda2533f dropped that, and was wrong to: a chapter is closed by a count of events,
+so each event that format 6 had withheld showed another twice, and each that it had made could hide one. The records hold no other way to find a chapter's end. So their replay is back, in `given_up.rs`, and only what wrote them stays deleted.

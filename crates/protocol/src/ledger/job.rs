@@ -1,5 +1,6 @@
 //! One job as the log has it, and how each change alters that.
 
+pub(super) mod given_up;
 pub(super) mod losses;
 
 use std::collections::BTreeMap;
@@ -115,8 +116,8 @@ pub struct Job {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub lost: Stretches,
     /// See [`Job::withheld_loss`].
-    #[serde(default, skip_serializing_if = "losses::GivenUp::is_empty")]
-    pub given_up: losses::GivenUp,
+    #[serde(default, skip_serializing_if = "given_up::GivenUp::is_empty")]
+    pub given_up: given_up::GivenUp,
     /// See [`JobChange::AntennasBegun`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub antenna_token_bytes: Option<u64>,
@@ -373,7 +374,7 @@ impl Job {
                 }
             }
             JobChange::InputUsed(..) => {}
-            JobChange::GivenUp(change) => self.given_up.apply(change),
+            JobChange::GivenUp(change) => self.change_given_up(change, time),
             JobChange::AntennasBegun(token_bytes) => self.antenna_token_bytes = Some(*token_bytes),
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
@@ -439,9 +440,7 @@ impl Job {
                 recent.earlier.splice(..0, recent.previous.replace(extent.clone()));
                 recent.earlier.truncate(Chapter::MOST_EARLIER);
                 recent.first_output += recent.outputs.drain(..*outputs).len() as u64;
-                // Format 6 made events of its own for input that was given up.
-                recent.events.drain(..recent.events.len().min(*events));
-                recent.first_event += *events as u64;
+                recent.first_event += recent.events.drain(..*events).len() as u64;
             }
             _ => {}
         }
@@ -477,6 +476,7 @@ impl Job {
     }
 
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
+        self.place_given_up_before(change, time);
         match change {
             RunChange::Running { workers, origin, memory } => {
                 self.most_memory = self.most_memory.max(*memory);

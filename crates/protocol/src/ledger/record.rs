@@ -11,7 +11,8 @@ use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
 use serde::{Deserialize, Serialize};
 
-pub use super::job::losses::{GivenUpChange, Stretches, length, outside};
+pub use super::job::given_up::GivenUpChange;
+pub use super::job::losses::{Stretches, length, outside};
 use super::{Archive, Event, RunId, WorkerId};
 use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;

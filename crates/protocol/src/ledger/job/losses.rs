@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::Job;
 use crate::ledger::{Event, EventKind, JobState};
 
@@ -24,39 +22,11 @@ pub fn length<'a>(ranges: impl IntoIterator<Item = &'a [u64; 2]>) -> u64 {
     ranges.into_iter().map(|[from, to]| to - from).sum()
 }
 
-fn add(stretches: &mut Stretches, more: &Stretches) {
+pub(super) fn add(stretches: &mut Stretches, more: &Stretches) {
     for (source, more) in more {
         let all = stretches.entry(source.clone()).or_default();
         for range in more {
             all.extend(outside(&[*range], all));
-        }
-    }
-}
-
-/// In format 6: the input that was given up, and that no event had placed yet.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct GivenUp {
-    unread: Stretches,
-    read: Stretches,
-}
-
-/// In format 6: what happened to that.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "only the stretches count now")]
-pub enum GivenUpChange {
-    Withhold(Stretches, serde_json::Value),
-    Read(String, u64),
-    PlaceAll,
-}
-
-impl GivenUp {
-    pub(super) fn is_empty(&self) -> bool {
-        *self == Self::default()
-    }
-
-    pub(super) fn apply(&mut self, change: &GivenUpChange) {
-        if let GivenUpChange::Withhold(stretches, _) = change {
-            add(&mut self.unread, stretches);
         }
     }
 }
@@ -81,18 +51,11 @@ impl Job {
         (lost_bytes > 0).then(|| EventKind::Lost { sources, lost_bytes, ranges, cause: cause.into() })
     }
 
-    /// The `lost` event that format 6 left out.
-    pub fn withheld_loss(&self) -> Option<EventKind> {
-        let mut stretches = self.given_up.unread.clone();
-        add(&mut stretches, &self.given_up.read);
-        self.newly_lost(&stretches, "its disks were given up before the upgrade")
-    }
-
     pub(super) fn note_losses(&mut self, event: &Event) {
         if let EventKind::Lost { ranges, .. } = &event.kind {
             add(&mut self.lost, ranges);
         }
-        self.recent.events.push(event.clone());
+        self.recent.events.extend(self.given_up.withhold_from(event.clone()));
     }
 
     /// Once it has finished: the offset beyond which it has read no antenna, if that is known.
@@ -130,7 +93,7 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
-    use crate::ledger::{Extent, JobOptions, StopPosition, Stopping};
+    use crate::ledger::{Extent, JobChange, JobOptions, StopPosition, Stopping};
 
     fn job() -> Job {
         let network = Extent::whole(String::new(), &[]);
@@ -185,5 +148,30 @@ mod tests {
             job.apply(&serde_json::from_value(json!({"GivenUp": change})).unwrap(), 0.0);
         }
         assert_eq!(placed(job.withheld_loss()), json!([[0, 9], [20, 30]]));
+    }
+
+    #[test]
+    fn a_chapter_that_format_6_closed_after_a_give_up_takes_just_its_own_events() {
+        let stored = |change| serde_json::from_value(json!({"GivenUp": change})).unwrap();
+        let gap = |[from, to]: [u64; 2]| {
+            let (sources, ranges, cause) = (vec!["a".into()], of(&[[from, to]]), String::new());
+            let kind = EventKind::Gap { sources, gap_bytes: to - from, ranges, dropped_packets: 0, cause };
+            JobChange::ReportGaps(Event { time: 0.0, kind }, BTreeMap::new())
+        };
+        // Format 6 had fewer events than reports in the first case, and more in the second.
+        let cases = [(vec![gap([20, 25])], 1), (vec![gap([15, 25]), stored(json!("PlaceAll"))], 3)];
+        for (changes, events) in cases {
+            let mut job = job();
+            let give_up = stored(json!({"Withhold": [of(&[[20, 30]]), {"apart": [], "mends": 0}]}));
+            let extent = Extent::whole("/chapter".into(), &[]);
+            let close =
+                JobChange::CloseChapter { extent, first_output: 0, first_event: 0, outputs: 0, events };
+            for change in [gap([0, 5]), give_up].into_iter().chain(changes).chain([gap([40, 45]), close]) {
+                job.apply(&change, 0.0);
+            }
+            let left = Vec::from_iter(job.recent.events.iter().map(|event| placed(Some(event.kind.clone()))));
+            assert_eq!(left, [json!([[40, 45]])]);
+            assert_eq!(placed(job.withheld_loss()), json!([[20, 30]]));
+        }
     }
 }
