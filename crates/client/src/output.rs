@@ -126,7 +126,9 @@ impl Selection {
 
     fn reads_of(&self, saved: &SavedObject) -> Vec<Read> {
         let mut reads: Vec<Read> = Vec::new();
-        for (segment, range) in saved.ranges().filter(|(segment, _)| !self.part_of(segment).is_empty()) {
+        let ranges = saved.ranges().enumerate();
+        for (place, (segment, range)) in ranges.filter(|(_, (segment, _))| !self.part_of(segment).is_empty())
+        {
             let joins = |read: &Read| {
                 range.start - read.range.end <= LONGEST_GAP
                     && range.end - read.range.start <= LONGEST_JOINED_READ
@@ -136,17 +138,17 @@ impl Selection {
             }
             let read = reads.last_mut().expect("there is one by now");
             read.range.end = range.end;
-            read.segments.push((*segment, range));
+            read.segments.push((*segment, range, saved.copies.get(place, segment)));
         }
         reads
     }
 }
 
-/// One request to the store, and the segments in it with their places in the object.
+/// One request to the store at most, and the segments in it, with their places in the object and the log's copies.
 struct Read {
     object: String,
     range: Range<u64>,
-    segments: Vec<(Segment, Range<u64>)>,
+    segments: Vec<(Segment, Range<u64>, Option<Vec<u8>>)>,
 }
 
 impl Read {
@@ -158,7 +160,10 @@ impl Read {
     /// Returns each segment's bytes, or why they are damaged.
     async fn fetch(self, store: Store, patience: Patience) -> Result<Vec<(Segment, Result<Bytes, String>)>> {
         let Self { object, range: whole, segments } = self;
-        let fetched = patience.for_object().retry(|| store.get_range(&object, whole.clone())).await;
+        let fetched = match segments.iter().all(|(.., copy)| copy.is_some()) {
+            true => Ok(Bytes::new()),
+            false => patience.for_object().retry(|| store.get_range(&object, whole.clone())).await,
+        };
         let fetched = match fetched.with_context(|| format!("the object {object} cannot be read")) {
             Err(error) if is_damage(&error) => Err(format!("{error:#}")),
             fetched => Ok(fetched?),
@@ -166,12 +171,13 @@ impl Read {
         let verify = |segment: &Segment, range: Range<u64>| {
             let within = |offset: u64| (offset - whole.start) as usize;
             let bytes = fetched.clone()?.slice(within(range.start)..within(range.end));
-            let mut position = segment.from;
-            position.advance(&bytes);
             let corrupt = || format!("bytes {range:?} of the object {object} are corrupt");
-            (position == segment.to).then_some(bytes).ok_or_else(corrupt)
+            segment.is(&bytes).then_some(bytes).ok_or_else(corrupt)
         };
-        Ok(segments.into_iter().map(|(segment, range)| (segment, verify(&segment, range))).collect())
+        let checked = segments.into_iter().map(|(segment, range, copy)| {
+            (segment, copy.map_or_else(|| verify(&segment, range), |copy| Ok(copy.into())))
+        });
+        Ok(checked.collect())
     }
 }
 
@@ -237,10 +243,10 @@ impl Client {
             {
                 match read {
                     Ok(read)
-                        if read.segments.iter().all(|(segment, _)| progress.is_damaged(segment.sink)) => {}
+                        if read.segments.iter().all(|(segment, ..)| progress.is_damaged(segment.sink)) => {}
                     Ok(read) => {
                         let selected =
-                            read.segments.iter().map(|(segment, _)| selection.part_of(segment).len() as u64);
+                            read.segments.iter().map(|(segment, ..)| selection.part_of(segment).len() as u64);
                         unasked = unasked.saturating_sub(selected.sum());
                         let length = read.memory();
                         bytes_ahead += length;

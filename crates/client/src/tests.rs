@@ -43,6 +43,14 @@ async fn commit(leader: &mut Client, change: JobChange) -> Result<()> {
 
 /// Saves one object, with a segment for each of the first sinks, and returns its name.
 async fn save(leader: &mut Client, parts: &[&str]) -> Result<String> {
+    save_with(leader, parts, |_| Copies::default()).await
+}
+
+async fn save_with(
+    leader: &mut Client,
+    parts: &[&str],
+    copy: impl Fn(&[Segment]) -> Copies,
+) -> Result<String> {
     let job = leader.job(JOB)?;
     let object = format!("{}/out/{}", job.submission.folder, leader.ledger().index);
     let segments = job.sinks.iter().zip(parts).map(|((&sink, saved), part)| {
@@ -50,7 +58,8 @@ async fn save(leader: &mut Client, parts: &[&str]) -> Result<String> {
         to.advance(part.as_bytes());
         Segment { sink, from: saved.position, to }
     });
-    let saved = SavedObject { object: object.clone(), start: 0, segments: segments.collect() };
+    let segments = Vec::from_iter(segments);
+    let saved = SavedObject { object: object.clone(), start: 0, copies: copy(&segments), segments };
     leader.store().put(&object, vec![parts.concat().into()]).await?;
     commit(leader, JobChange::InRun(0, RunChange::Save(saved))).await.map(|()| object)
 }
@@ -118,6 +127,34 @@ async fn every_range_is_read_across_chapters() -> Result<()> {
         client.read_output(job, &selection, &mut Cursor::default(), gather(&mut text)).await?;
         assert_eq!(text, "abcdefgh"[start.min(8) as usize..end.min(8) as usize]);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn short_segments_are_read_without_their_objects() -> Result<()> {
+    let ((_directory, mut client), long) = (with_job(2).await?, "x".repeat(61));
+    save(&mut client, &[&long, "old"]).await?;
+    for part in ["abc", &long, "d"] {
+        close_chapter(&mut client).await?;
+        let parts = [&long, part];
+        let object =
+            save_with(&mut client, &parts, |all| Copies::of(all, |place| parts[place].into())).await?;
+        if part != long {
+            client.store().delete(&object).await?;
+        }
+    }
+    let (job, whole) = (client.job(JOB)?, format!("oldabc{long}d"));
+    for start in 0..whole.len() {
+        let (selection, mut text) = (
+            Selection { bytes: start as u64..u64::MAX, ..Selection::named(job, &["out_1"])? },
+            String::new(),
+        );
+        client.read_output(job, &selection, &mut Cursor::default(), gather(&mut text)).await?;
+        assert_eq!(text, whole[start..]);
+    }
+    let error = client.read_output(job, &Selection::all(job), &mut Cursor::default(), |_, _| Ok(())).await;
+    let error = format!("{:#}", error.unwrap_err());
+    assert!(error.contains("`out_0`") && !error.contains("`out_1`"), "{error}");
     Ok(())
 }
 

@@ -81,7 +81,7 @@ async fn an_export_that_began_earlier_does_not_replace_an_archive() -> Result<()
 async fn a_restore_in_the_middle_of_a_run_makes_no_saved_object_a_stray() -> Result<()> {
     let (_store, mut client) = with_job(1).await?;
     let object = "jobs/job/output/0-0/1-5";
-    let saved = SavedObject { object: object.into(), start: 0, segments: vec![] };
+    let saved = SavedObject { object: object.into(), start: 0, segments: vec![], copies: Default::default() };
     commit(&mut client, JobChange::InRun(0, RunChange::Save(saved))).await?;
     client.commit(|_| Ok(Some(Change::Restore(1000)))).await?;
     save(&mut client, &["another worker's"]).await?;

@@ -45,6 +45,10 @@ impl Pack {
         charges.into_iter().for_each(|staged| self.charge(staged));
     }
 
+    pub fn to_vec(&self) -> Vec<u8> {
+        self.chunks.iter().flatten().chain(&self.joined).copied().collect()
+    }
+
     pub fn finish(mut self) -> (Vec<Bytes>, Vec<Staged>) {
         self.seal();
         (self.chunks, self.charges)

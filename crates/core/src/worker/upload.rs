@@ -14,7 +14,7 @@ use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, TokenSpan};
 use kahn_protocol::control::{News, Part};
 use kahn_protocol::ledger::{
-    Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
+    Copies, Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
 use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
@@ -354,21 +354,24 @@ impl Uploads {
         }
         (self.endings, self.was_output_last) = (self.endings - ended.len(), true);
         for (segment, pack) in Vec::from_iter(self.tails.iter().filter_map(|tail| sinks.remove(tail))) {
-            let output = SavedObject { object: String::new(), start: 0, segments: vec![segment] };
+            let output = SavedObject {
+                object: String::new(),
+                start: 0,
+                segments: vec![segment],
+                copies: Copies::default(),
+            };
             let name = output_object(&self.output_folder, self.worker, io.number());
             let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering: None };
             self.put(io, run, requests, pack, request, Some(News::Output(Some(output), vec![])));
         }
-        let (mut pack, mut segments) = (Pack::default(), vec![]);
-        for (segment, bytes) in sinks.into_values() {
-            segments.push(segment);
-            pack.append(bytes);
-        }
+        let (segments, packs): (Vec<_>, Vec<_>) = sinks.into_values().unzip();
+        let (mut pack, copies) = (Pack::default(), Copies::of(&segments, |place| packs[place].to_vec()));
+        packs.into_iter().for_each(|bytes| pack.append(bytes));
         if self.output.is_empty() {
             self.pacing.note_sent(io);
         }
         let output =
-            (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments });
+            (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments, copies });
         let news = News::Output(output, ended);
         let name = output_object(&self.output_folder, self.worker, io.number());
         let gathering = self.pacing.gather_output(self.output_folder.clone(), pack.len);

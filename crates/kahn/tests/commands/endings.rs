@@ -2,7 +2,18 @@
 
 use std::fs;
 
+use crate::scene::Scene;
 use crate::{DEADLOCK, RUN, UNEVEN, paced_scene, scene};
+
+fn counting(tokens: u64, size: u64) -> Scene {
+    scene(&format!(
+        r#"name = "job"
+        channels = [{{ from = "numbers", to = "out" }}]
+        [processes]
+        numbers = {{ kind = "count", start = 1234567890123, tokens = {tokens}, size = {size} }}
+        out = {{ kind = "sink" }}"#
+    ))
+}
 
 #[test]
 fn an_artificial_deadlock_is_broken_and_the_output_is_right() {
@@ -54,9 +65,10 @@ fn a_cancelled_job_exits_1_and_resumes() {
 
 #[test]
 fn corrupt_output_is_named_and_not_shown() {
-    let scene = scene(&UNEVEN.replace("100000", "5100"));
+    // The log has no copy of tokens this long.
+    let scene = counting(100, 64);
     scene.expect(0, RUN);
-    let saved = scene.expect(0, "cat uneven out").out;
+    let saved = scene.expect(0, "cat job out").out;
     // Gathered output may lie anywhere in an object, and a late gatherer leaves a second copy.
     let mut damaged = vec![];
     for file in walkdir::WalkDir::new(scene.path("kahn-store/objects")).into_iter().map(Result::unwrap) {
@@ -68,10 +80,23 @@ fn corrupt_output_is_named_and_not_shown() {
         }
     }
 
-    let said = scene.expect(1, "cat uneven out");
+    let said = scene.expect(1, "cat job out");
     said.complains_of(&["corrupt"]);
     assert!(damaged.iter().any(|name| said.error.contains(name)), "{damaged:?} not in: {}", said.error);
     assert!(said.out.is_empty());
-    scene.expect(1, "export uneven saved");
+    scene.expect(1, "export job saved");
     assert!(!scene.path("saved/out.bin").exists());
+}
+
+#[test]
+fn a_few_bytes_of_output_are_read_from_the_log() {
+    let scene = counting(3, 8);
+    scene.expect(0, RUN);
+    scene.expect(0, "export job before");
+    let job = std::fs::read_dir(scene.path("kahn-store/objects/jobs")).unwrap().next().unwrap().unwrap();
+    std::fs::remove_dir_all(job.path().join("output")).unwrap();
+    scene.expect(0, "export job after");
+    let [before, after] =
+        ["before/out.bin", "after/out.bin"].map(|it| std::fs::read(scene.path(it)).unwrap());
+    assert_eq!((after.len(), after), (24, before));
 }

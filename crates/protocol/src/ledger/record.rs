@@ -484,6 +484,9 @@ pub struct SavedObject {
     pub start: u64,
     /// At most one for each sink.
     pub segments: Vec<Segment>,
+    /// The bytes of the shortest, which the object holds as well.
+    #[serde(default)]
+    pub copies: super::Copies,
 }
 
 impl SavedObject {

@@ -184,10 +184,11 @@ impl Checker<'_> {
 
     fn check_output(&self, output: &SavedObject, objects: &Objects) {
         let object = objects.get(&output.object).expect("saved output is in the store");
-        for (segment, range) in output.ranges() {
+        for (place, (segment, range)) in output.ranges().enumerate() {
             let right = self.right.outputs[segment.sink as usize]
                 .get(segment.from.bytes as usize..segment.to.bytes as usize);
             let saved = &object[range.start as usize..range.end as usize];
+            assert!(output.copies.get(place, segment).is_none_or(|copy| copy == saved), "a copy is wrong");
             assert!(
                 right == Some(saved),
                 "sink {} saves wrong bytes from {}",
