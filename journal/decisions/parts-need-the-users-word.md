@@ -9,7 +9,16 @@
 | Accept only `--afresh` | A state that is still right, such as a sink's position, would have to be lost |
 | Compare each process's share: for each router that can pass it by, how many outputs do, and the first that does not. Accept `--afresh` or `--keep-state` | **Chosen.** The others were rejected on paper |
 
-Any user's stage with several outputs may be a router. An output straight into a built-in sink is taken for a tap, so adding one needs no word. A router whose new part is only such a sink is therefore missed,
-as is a new hash over the same parts.
+Any user's stage with several outputs may be a router. An output straight into a built-in sink is taken for a tap, so adding one needs no word.
+
+**Shares were not enough.** A second tester (a model) kept the parts and moved the keys. With another hash, in the router or before a `switch`, all 6 totals were wrong; with a new output straight to a sink, 2 of the 4 left were. Each mend exited 0.
+
+| also ask if | result |
+| --- | --- |
+| anything before a router has changed | Misses nothing, but refuses the commonest mend, a fix to a parser |
+| a router with a row of ports has changed | A Python list's ports each have a name of their own, so the graph shows no row |
+| a user's stage with several outputs of one type has changed, or a `switch`'s control stream has | **Chosen.** All three are refused, and mends of the counters or of an earlier stage are not. The others were rejected on paper |
+
+**Cost.** Any rebuild changes every Rust kind, so such a job then needs `--keep-state`. A hash that an earlier stage computes for a user's router is still not seen; the manual says to compute it in the router.
 
 A Python stage's saved state never equals its first one, even if it has no attributes. So its kind says when it is blank; otherwise every plain Python worker would need the word.

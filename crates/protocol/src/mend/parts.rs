@@ -20,6 +20,8 @@ struct Share {
     others: usize,
     /// The first that does not.
     first: usize,
+    /// Whether the mend may change which tokens go there.
+    is_chosen_anew: bool,
 }
 
 /// The processes that a channel's tokens can reach, before they come round to its writer again.
@@ -48,7 +50,8 @@ impl Difference<'_> {
     }
 
     pub(super) fn check_parts(&self, snapshots: &Snapshots) -> Result<()> {
-        let [old_shares, new_shares] = [self.old, self.new].map(|version| self.shares(version));
+        let old_shares = self.shares(self.old, |_| false);
+        let new_shares = self.shares(self.new, |router| self.chooses_anew(router));
         let mut doubted = BTreeSet::new();
         for &id in self.affected.difference(&self.afresh).filter(|id| !self.kept.contains(id)) {
             if let Some(old) = self.before[id as usize]
@@ -63,20 +66,41 @@ impl Difference<'_> {
         let names = Vec::from_iter(doubted).join(",");
         ensure!(
             names.is_empty(),
-            "a stream would be dealt to other parts than before, and no state moves with its keys; add `--afresh '{names}'` \
+            "a stream may be dealt to its parts otherwise than before, and no state moves with its keys; add `--afresh '{names}'` \
              to do without those states, or `--keep-state '{names}'` if they are still right"
         );
         Ok(())
     }
 
-    /// By process, in no order of routers, so that one may be renamed or replaced.
-    fn shares(&self, version: Version) -> BTreeMap<ProcessId, Vec<Share>> {
+    /// Whether the mend changes what picks a router's output: its own code, or a switch's control stream.
+    fn chooses_anew(&self, router: ProcessId) -> bool {
+        let (graph, process) = (self.new.graph, self.new.graph.process(router));
+        match self.is_users_code(self.new, router) {
+            true => self.changed.contains(&router),
+            false => {
+                process.kind == "switch" && self.affected.contains(&graph.channel(process.inputs[0]).writer)
+            }
+        }
+    }
+
+    /// By process, in no order of routers, so that one may be renamed.
+    fn shares(
+        &self,
+        version: Version,
+        chooses_anew: impl Fn(ProcessId) -> bool,
+    ) -> BTreeMap<ProcessId, Vec<Share>> {
         let (graph, mut shares) = (version.graph, BTreeMap::<_, Vec<_>>::new());
         for router in 0..graph.processes.len() as ProcessId {
             let (outputs, mut own) = (self.dealt_outputs(version, router), BTreeMap::new());
             for (first, &output) in outputs.iter().enumerate().filter(|_| outputs.len() > 1) {
+                // A token cannot change to an output of another type.
+                let is_alike = |&other: &ChannelId| {
+                    other != output && graph.channel(other).element == graph.channel(output).element
+                };
+                let is_chosen_anew = chooses_anew(router) && outputs.iter().any(is_alike);
                 for id in reached(graph, output) {
-                    own.entry(id).or_insert(Share { others: outputs.len(), first }).others -= 1;
+                    own.entry(id).or_insert(Share { others: outputs.len(), first, is_chosen_anew }).others -=
+                        1;
                 }
             }
             for (id, share) in own.into_iter().filter(|(_, share)| share.others > 0) {
