@@ -33,6 +33,8 @@ pub struct Client {
     pub(crate) quiet_since: Instant,
     /// When the leader last wrote, if that was since the first read.
     pub(crate) beat_seen_at: Option<Instant>,
+    /// See [`Self::offer_workers`].
+    pub(crate) offers_workers: bool,
     /// Why no leader can write to the log, if that is known.
     pub(crate) log_trouble: Option<String>,
     /// Ends when output may be handed over.
@@ -72,6 +74,7 @@ impl Client {
             read_at: None,
             quiet_since: Instant::now(),
             beat_seen_at: None,
+            offers_workers: false,
             log_trouble: None,
             noted: ready(()).boxed().shared(),
         };

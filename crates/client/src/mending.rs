@@ -88,6 +88,11 @@ impl Client {
         mended
     }
 
+    /// Promises to start workers for a job as it is, if a mend asks that to come to a stand.
+    pub fn offer_workers(&mut self) {
+        self.offers_workers = true;
+    }
+
     async fn graph(&self, job: &Job, registry: &Registry) -> Result<Graph> {
         if let Some(mut graph) = self.stored_graph(job).await? {
             // Earlier releases stored no types.
@@ -124,7 +129,8 @@ impl Client {
             for object in std::mem::take(&mut objects) {
                 self.put(object).await?;
             }
-            let can_run = !job.state.has_stopped() && self.leader().is_some();
+            let can_run =
+                !job.state.has_stopped() && (self.leader().is_some() || self.offers_workers && *has_asked);
             let is_ready = job.pause.as_ref().is_some_and(|pause| pause.is_ready);
             let is_moving = can_run && !is_ready && (*has_asked || job.state == JobState::Running);
             let carried =
@@ -165,7 +171,11 @@ impl Client {
                 }
                 Some(Err(_)) if !can_run && !job.state.has_stopped() && self.has_leader().await? => {}
                 // It runs once more, only to come to a stand.
-                Some(Err(_)) if job.state.has_stopped() && !*has_asked && self.has_leader().await? => {
+                Some(Err(_))
+                    if job.state.has_stopped()
+                        && !*has_asked
+                        && (self.offers_workers || self.has_leader().await?) =>
+                {
                     let resume = |now: &Job| {
                         ensure!(!now.lacks_archive(), "the list of the sinks of job `{name}` cannot be read");
                         let archive = now.archive.as_ref().map(|_| now.to_archive());
@@ -175,7 +185,7 @@ impl Client {
                     };
                     *has_asked = self.try_to_change_job(name, resume).await?;
                 }
-                Some(Err(why)) if !can_run => {
+                Some(Err(why)) if !can_run && (*has_asked || !self.offers_workers) => {
                     return Err(refuse(anyhow::anyhow!(
                         "{why:#}\nit must replay what it has saved to be mended, so start workers with its old build, and try again"
                     )));

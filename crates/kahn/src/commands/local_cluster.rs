@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
-use kahn_client::ledger::JobOptions;
+use kahn_client::ledger::{Job, JobOptions};
 use kahn_client::{Client, bad_input};
 use kahn_network::{ByteSize, Graph, Network};
 use kahn_process::Registry;
@@ -139,13 +139,37 @@ impl LocalCluster {
             }
             None => (None, flags),
         };
-        let job = match played {
-            Some(_) => self.switches.submit(&mut client, (network, graph), registry, Some(count)).await?,
-            None => self.switches.start(&mut client, (network, graph), registry, Some(count)).await?,
+        let start_workers = |job: &Job, allows_programs| {
+            let (memory, store) = (self.size.memory(), &self.store.location);
+            LocalWorkers::start(flags.clone(), threads, memory, store, &job.submission, allows_programs)
         };
+        // A mend may need a replay. Workers that came before it asks would take the old network further.
+        let can_replay = client.job(name).is_ok_and(|job| is_of_this_build(job, registry));
+        if can_replay {
+            client.offer_workers();
+        }
+        let (mut watcher, mut replayers) = (client.clone(), None);
+        let replay = async {
+            while watcher.poll(name).await?.pause.is_none() {}
+            let job = watcher.job(name)?;
+            let old_graph = job.submission.resolve(&watcher.network(job).await?, registry)?;
+            replayers =
+                Some(start_workers(job, allows_programs || self.allows_programs(&old_graph, registry)?)?);
+            std::future::pending().await
+        };
+        let submit = async {
+            match played {
+                Some(_) => self.switches.submit(&mut client, (network, graph), registry, Some(count)).await,
+                None => self.switches.start(&mut client, (network, graph), registry, Some(count)).await,
+            }
+        };
+        let job = tokio::select! {
+            job = submit => job,
+            error = replay, if can_replay => error,
+        }?;
         let was_resumed = job.origin.is_some();
         let (mut effort, mut seen) = ("already".to_string(), Seen::default());
-        if !job.state.has_stopped() {
+        if !job.state.has_stopped() || replayers.is_some() {
             let (processes, memory) = (graph.processes.len(), ByteSize(self.size.memory()));
             let verb = if was_resumed { "resuming" } else { "starting" };
             note(format!(
@@ -154,9 +178,7 @@ impl LocalCluster {
                 counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
-            let store = &self.store.location;
-            let mut workers =
-                LocalWorkers::start(flags, threads, memory.0, store, &job.submission, allows_programs)?;
+            let mut workers = replayers.map_or_else(|| start_workers(job, allows_programs), Ok)?;
             let folder = job.submission.folder.clone();
             #[cfg(feature = "radio")]
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {
@@ -207,6 +229,13 @@ fn summary(client: &Client, name: &str, effort: &str) -> Result<String> {
             "{heading}\n\n{}\n{saved} is saved in {store}\nto get it as files: kahn export {name} DIR --store {store}",
             sink_table(&status)
         ),
+    })
+}
+
+fn is_of_this_build(job: &Job, registry: &Registry) -> bool {
+    job.submission.kinds.iter().all(|(name, &version)| {
+        let code = job.submission.code.get(name).copied();
+        registry.get(name).is_some_and(|kind| (kind.version, kind.code()) == (version, code))
     })
 }
 

@@ -43,7 +43,8 @@ pub(super) fn awaited(scope: &Scope, since: Time) -> Option<Wait> {
     let is_new = job.most_workers == 0
         && !(job.state == JobState::Paused
             && job.workers.iter().any(|worker| members.link_of(worker.id).is_some()));
-    match job.options.workers {
+    // A replay for a mend does with any number, since the mend may state another.
+    match job.options.workers.filter(|_| job.pause.is_none()) {
         Some(wanted) if is_new => (up < wanted as usize).then_some(Wait::Wanted(wanted)),
         None if is_new => is_growing.then_some(Wait::Newcomers),
         // Spares must not take the places of workers that are on their way to a new leader.
