@@ -19,3 +19,6 @@
 
 **Costs.** One step in upgrades from 665b144 or earlier, and one flag in restores of jobs that write files. Such a job waits, and no longer fails, until the flag is given.
 A restored store that keeps its inode or its etcd's address still goes on with the files that it has begun.
+
+**Found by a tester (a model).** A store was also known by its etcd's URLs, and loopback is the same on every machine. So a backup that `init` had just called a copy added 8,000 bytes to the original's file.
+A copy's URLs now count only among copies. Dropping them would leave a copy in a bucket with no name for its own files. Copies that d23b0ef made always had other URLs, and keep their names.

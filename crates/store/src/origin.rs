@@ -44,6 +44,11 @@ impl Origin {
     pub fn is_copy(&self) -> bool {
         (self.is_derived || !self.inherited.is_empty()) && !self.is_restored
     }
+
+    /// Whether it is a copy whose etcd may have the original's URLs. Earlier releases made none such.
+    pub fn may_share_urls(&self) -> bool {
+        self.is_derived && !self.is_restored
+    }
 }
 
 /// A store whose origin is wanted.

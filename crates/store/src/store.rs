@@ -363,7 +363,9 @@ impl Store {
             self.is_restored() || if etcd.is_empty() { inode.is_none() } else { !self.is_copy() };
         let (own, inode) =
             (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
-        [location.clone()].into_iter().chain(own).chain(inode).chain(etcd.clone()).collect()
+        let prefix = if self.0.origin.get().is_some_and(Origin::may_share_urls) { "copy at " } else { "" };
+        let etcd = etcd.iter().map(|url| format!("{prefix}{url}"));
+        [location.clone()].into_iter().chain(own).chain(inode).chain(etcd).collect()
     }
 }
 
