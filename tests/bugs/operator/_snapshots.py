@@ -7,7 +7,7 @@ from _operators import Site, until
 
 def bytes_added_by_snapshot(is_beside):
     """The snapshot is mounted beside the original or in its place, and fed other input. In the second case the original
-    then comes back, and its job must stop at the first byte that differs."""
+    then comes back, and its job must fail at the first byte that differs."""
     with Site() as site:
         disk, elsewhere, file = site.dir / "disk", site.dir / "elsewhere", site.dir / "night.bin"
         disk.mkdir(), elsewhere.mkdir()
@@ -42,10 +42,8 @@ def bytes_added_by_snapshot(is_beside):
                 site.run("mount", "-o", "loop", "image", disk)
                 site.kahn(store, "feed", "night", "sky", "--offset", 8000, input=os.urandom(8000))
                 site.workers(store, 1, "--allow-programs")
-                cause = lambda: site.status(store, "night")["cause"] or ""
-                until(
-                    lambda: "from byte 8000 on it holds something else" in cause(), 60, "it sees other bytes"
-                )
+                done = site.kahn(store, "wait", "night", check=False, timeout=120)
+                assert done.returncode == 1 and "from byte 8000 on it holds something else" in done.said, done
                 assert file.read_bytes() == written
             return len(written) - 8000
         finally:

@@ -1,4 +1,4 @@
-"""A fed job has freed some input, and then the store loses the job's checkpoint. Right: the job names that cause, and keeps its
+"""A fed job has freed some input, and then the store loses the job's checkpoint. Right: the job waits with that cause, and keeps its
 output and its unread input. In the control nothing is lost, and it goes on."""
 
 import os
@@ -23,6 +23,7 @@ def trial(is_lost):
         site.workers(store, 1)
         is_settled = lambda status: status["state"] == "finished" or "checkpoint" in (status["cause"] or "")
         until(lambda: is_settled(site.status(store, "night")), 90, "it finishes, or names the cause", 0.5)
+        assert site.status(store, "night")["state"] != "failed"
         saved, source = (
             site.kahn(store, "cat", "night", "out").stdout,
             site.status(store, "night")["live_sources"]["sky"],

@@ -1,5 +1,5 @@
 """A file system's snapshot of a store is used in the original's place, where nothing can tell them apart. Right: its job goes on with the
-file. The original's, when that is back and has other bytes to write, says so and changes nothing."""
+file. The original's, when that is back and has other bytes to write, fails and changes nothing."""
 
 from _operators import verdict
 from _snapshots import bytes_added_by_snapshot

@@ -48,7 +48,9 @@ def trial(site, store, old, new, with_plain):
 with Site() as site:
     (site.dir / "server.log").write_bytes(TEXT)
     main = (source_of(RELEASE) / "examples/logs/src/main.rs").read_text()
-    old, new = binaries((main, RELEASE), main)
+    # The upgrade's one step: a sink with a `sync` needs a `start`.
+    start = "fn start(&mut self, _: &u64, _: Start) -> Result<()> { Ok(()) }"
+    old, new = binaries((main, RELEASE), main.replace("fn sync(", f"{start}\nfn sync("))
     assert not trial(site, "control", old, new, False)
     wrong = trial(site, "store", old, new, True)
 verdict(wrong, "both jobs went on with their own kinds")

@@ -1,4 +1,4 @@
-//! A user's sink, which waits for the log, behind a stated capacity and a source that is never short.
+//! A user's sink, which waits for the log, behind a source that is never short.
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;
@@ -12,7 +12,7 @@ use crate::kinds::OUTSIDE;
 use crate::scenario::{AMPLE_MEMORY, Workload};
 
 /// The capacity never grows, and the checker sees that it is not passed. With two machines, the channel goes between them.
-fn write((tokens, queued): (u64, u64), firing_time: Time, machines: u32, traps: &[Trap]) -> Tally {
+fn write((tokens, queued): (u64, Option<u64>), firing_time: Time, machines: u32, traps: &[Trap]) -> Tally {
     let mut network = Network::new("0");
     let processes =
         [("count", json!({ "id": [0, 0], "tokens": tokens })), ("outside", json!({ "id": [0, 1] }))];
@@ -21,7 +21,10 @@ fn write((tokens, queued): (u64, u64), firing_time: Time, machines: u32, traps: 
         let process = network.add_untyped(format!("p{id}"), kind, params);
         network.group(&(id % machines).to_string(), [process]);
     }
-    network.connect_named("p0", "p1").capacity(8 * queued);
+    let channel = network.connect_named("p0", "p1");
+    if let Some(queued) = queued {
+        channel.capacity(8 * queued);
+    }
     let options = JobOptions { workers: Some(machines), ..JobOptions::default() };
     let mut workload = Workload::with_even_pace(network, Default::default(), MICROSECOND, options);
     workload.paces[1].firing_time = firing_time;
@@ -31,11 +34,19 @@ fn write((tokens, queued): (u64, u64), firing_time: Time, machines: u32, traps: 
     tally
 }
 
+#[test]
+fn a_fast_sink_is_not_held_to_a_token_for_each_commit() {
+    for machines in [1, 2] {
+        let tally = write((20_000, None), MICROSECOND, machines, &[]);
+        assert!(tally.count("virtual seconds") < 10, "{tally}");
+    }
+}
+
 /// It still reads a queueful for every commit or two, each of which takes 5 ms or more.
 #[test]
 fn a_fast_sink_holds_its_writer_to_the_stated_capacity() {
     for (machines, queued) in [(1, 1), (1, 16), (1, 64), (2, 1), (2, 16), (2, 64)] {
-        let tally = write((600 * queued, queued), MICROSECOND, machines, &[]);
+        let tally = write((600 * queued, Some(queued)), MICROSECOND, machines, &[]);
         assert!(tally.count("virtual seconds") <= 8, "{queued} on {machines}:\n{tally}");
     }
 }
@@ -43,7 +54,7 @@ fn a_fast_sink_holds_its_writer_to_the_stated_capacity() {
 #[test]
 fn a_slow_sink_holds_its_writer_to_the_stated_capacity() {
     for machines in [1, 2] {
-        write((40, 1), 500 * MILLISECOND, machines, &[]);
+        write((40, Some(1)), 500 * MILLISECOND, machines, &[]);
     }
 }
 
@@ -51,7 +62,7 @@ fn a_slow_sink_holds_its_writer_to_the_stated_capacity() {
 fn an_outage_of_the_log_gives_a_sink_no_more_room() {
     for (machines, seconds) in [(1, 3), (1, 12), (2, 3), (2, 12)] {
         for (tokens, firing_time) in [(40, 500 * MILLISECOND), (2000, MICROSECOND)] {
-            write((tokens, 1), firing_time, machines, &[after(5, Fault::LogCutOff, seconds)]);
+            write((tokens, Some(1)), firing_time, machines, &[after(5, Fault::LogCutOff, seconds)]);
         }
     }
 }
