@@ -136,7 +136,7 @@ def test_many_stalls_are_one_line_and_a_process_says_what_it_waits_on(scene, pag
     scene.worker()
     page.goto(scene.watch())
     expect(page.locator("#episodes li")).to_have_text(
-        [re.compile(r"stall ×\d+the source `slow` has been quiet")]
+        [re.compile(r"stall ×\d+the source `slow` has sent no whole token")]
     )
 
     stage(page, "out_*").click()

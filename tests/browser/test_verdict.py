@@ -25,7 +25,7 @@ def test_a_stall_lasts_from_when_input_stops_until_it_returns(scene, page):
     scene.children.append(producer)
     expect_verdict(scene, page, "live", "healthy")
     producer.send_signal(signal.SIGSTOP)
-    expect_verdict(scene, page, "live", "stalled", r"for \d\d+ s, .*`dish` has been quiet$")
+    expect_verdict(scene, page, "live", "stalled", r"for \d\d+ s, .*`dish` has sent no whole token$")
     producer.send_signal(signal.SIGCONT)
     expect_verdict(scene, page, "live", "healthy")
 
@@ -113,11 +113,11 @@ def test_a_night_that_has_not_started_is_not_stalled(scene, page):
     # One event says what the sinks wait for, however many they are.
     events = scene.run("events", "observation").stdout.splitlines()
     (stall,) = [line for line in events if not line.startswith(" ")]
-    assert "stall: sink" in stall and "has been quiet" in stall
+    assert "stall: sink" in stall and "has sent no whole token" in stall
 
     # Once the night has begun, an antenna that has not is a stall.
     scene.feed("observation", "antenna_0")
-    expect_verdict(scene, page, "observation", "stalled", "`antenna_1` has been quiet")
+    expect_verdict(scene, page, "observation", "stalled", "`antenna_1` has sent no whole token")
 
 
 def test_holders_that_are_down_are_blamed_and_not_their_antenna(scene, page):
@@ -140,7 +140,8 @@ def test_a_source_that_trickles_is_not_called_quiet(scene, page):
     scene.worker()
     page.goto(scene.watch())
     expect_verdict(scene, page, "live", "stalled", r"`dish` has only \d+ of the 4096 bytes")
-    assert "quiet" not in scene.run("status", "live").stdout
+    assert "no whole token" not in scene.run("status", "live").stdout
+    assert "`dish` has sent no whole token" in scene.run("events", "live").stdout
 
 
 def test_a_disk_that_is_all_but_full_is_not_healthy(scene, page):

@@ -203,11 +203,11 @@ mod tests {
             history.add(&stall(
                 100.0,
                 sink,
-                &format!("the source `antenna_{sink}` has been quiet for 5.{sink} s"),
+                &format!("the source `antenna_{sink}` has sent no whole token for 5.{sink} s"),
             ));
         }
         history.add(&stall(101.0, 0, "process `solver_3` has not returned for 5.0 s"));
-        history.add(&stall(200.0, 0, "the source `antenna_0` has been quiet for 5.0 s"));
+        history.add(&stall(200.0, 0, "the source `antenna_0` has sent no whole token for 5.0 s"));
         assert_eq!(Vec::from_iter(history.episodes.iter().map(|episode| episode.count)), [1200, 1, 1]);
     }
 

@@ -165,9 +165,9 @@ impl Sample {
         self.alarms.as_ref()?.weight.as_ref()
     }
 
-    /// The true cause of a stall at a feed that has sent part of a token. Workers see only whole ones, and call it quiet.
+    /// The cause of a stall at a feed that has sent part of a token, with how much. Workers see only whole ones.
     pub fn trickle(&self, job: &Job, cause: &str) -> Option<String> {
-        let (source, _) = cause.split_once("the source `")?.1.split_once("` has been quiet")?;
+        let (source, _) = cause.split_once("the source `")?.1.split_once("` has sent no whole token")?;
         let (id, _) = job.submission.live_sources.iter().find(|(_, name)| name == source)?;
         let token = self.usage.as_ref().filter(|_| self.input_start.is_none())?.next_tokens.get(id)?;
         let sent = self.journal.as_ref()?.get(source)?.durable.checked_sub(token.start)?;
@@ -304,7 +304,7 @@ fn stall(job: &Job, status: &Status, now: &Sample) -> Option<Finding> {
         let (seconds, cause) = (stall.seconds, without_age(without_counts(stall.cause)));
         // Holders turn an antenna's silence into gaps, so its source is quiet only while they release nothing.
         match now.holders_down {
-            down @ 1.. if cause.ends_with(" has been quiet") => {
+            down @ 1.. if cause.ends_with(" has sent no whole token") => {
                 format!(
                     "for {seconds:.0} s, the journal has released no input, with {down} of its holders down"
                 )

@@ -67,7 +67,9 @@ impl Night {
         if rule.0 == "GET" {
             let stalls = scene.events("night", "stall");
             assert!(
-                stalls.iter().all(|stall| !stall["cause"].as_str().unwrap().contains("quiet")),
+                stalls
+                    .iter()
+                    .all(|stall| !stall["cause"].as_str().unwrap().contains("has sent no whole token")),
                 "{stalls:?}"
             );
         }

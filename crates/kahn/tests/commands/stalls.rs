@@ -90,7 +90,7 @@ fn a_queue_behind_a_quiet_source_grows_and_the_source_is_named() {
     let _run = scene.start(RUN);
     scene.await_saved("job", "all", ALL_BYTES - 1);
     assert_eq!(reasons_for_growth(&scene), ["starvation"]);
-    let stall = scene.await_stall("job", "the source `first` has been quiet");
+    let stall = scene.await_stall("job", "the source `first` has sent no whole token");
     assert_eq!(stall["chain"], json!(["some", "other", "first"]));
     assert_eq!(stall["waits"][1]["channel"], "first.0->other.0");
     assert_eq!(stall["waits"][1]["position"], 1);

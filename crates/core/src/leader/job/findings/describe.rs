@@ -100,7 +100,9 @@ impl Describer<'_> {
                         format!("`{name}` has been still for {seconds:.1} s, and waits for its thread")
                     }
                     Activity::Running => format!("`{name}` is running"),
-                    Activity::Quiet => format!("the source `{name}` has been quiet for {seconds:.1} s"),
+                    Activity::Quiet => {
+                        format!("the source `{name}` has sent no whole token for {seconds:.1} s")
+                    }
                     Activity::Saving => format!(
                         "`{name}` has waited {seconds:.1} s for the store, or for its state to be saved"
                     ),
