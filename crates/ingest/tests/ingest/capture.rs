@@ -3,6 +3,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
 use std::time::{Duration, SystemTime};
 
 use kahn_ingest::{Antenna, Antennas, Capture, Refused};
+use kahn_vdif::FrameHeader;
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -100,6 +101,46 @@ async fn killing_each_capture_in_turn_leaves_no_gap() {
     let (records, ()) = tokio::join!(site.send(&to, antennas(6), 3), faults);
     site.assert_journalled(&records).await;
     assert_eq!(site.gap_bytes().await, [0; 3]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "saved at a wrong time")]
+async fn a_restarted_capture_still_doubts_a_stepped_clock() {
+    const FRAME_BYTES: usize = 8000;
+    const FRAMES: u32 = 2 * RATE / FRAME_BYTES as u32;
+    let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
+    let first = site.capture(capture(a, None, 6));
+    let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let to = [relay.local_addr().unwrap()];
+    // After 2 s, station 0's clock steps back by a fifth of a second.
+    tokio::spawn(async move {
+        let (mut buffer, mut start) = (vec![0; 9000], None);
+        while let Ok(length) = relay.recv(&mut buffer).await {
+            let (mut header, mut packet) = (FrameHeader::parse(&buffer[..length]).unwrap(), Vec::new());
+            let start = *start.get_or_insert(header.second);
+            if header.station == 0 && header.second >= start + 2 {
+                let frame = (header.second - start) * FRAMES + header.number - FRAMES / 5;
+                (header.second, header.number) = (start + frame / FRAMES, frame % FRAMES);
+            }
+            header.encode(&mut packet);
+            packet.extend(&buffer[packet.len()..length]);
+            for address in [a, b] {
+                relay.send_to(&packet, address).await.unwrap();
+            }
+        }
+    });
+    let restart = async {
+        site.journal().read(JOB, "1", 3 * 2 * u64::from(RATE), 1, 1).await.unwrap();
+        first.abort();
+        site.capture(capture(b, None, 6)).await.unwrap();
+    };
+    let orderly = Antennas { repeat: 0.0, reorder: 0.0, ..antennas(6) };
+    let (records, ()) = tokio::join!(site.send(&to, orderly, 3), restart);
+    let saved = read_all(&site.journal(), "0", 0).await;
+    let frames = saved.chunks(FRAME_BYTES).zip(records[0].chunks(FRAME_BYTES)).enumerate();
+    let wrong = frames.filter(|(_, (saved, sent))| saved != sent && **saved != [0; FRAME_BYTES]);
+    let wrong = Vec::from_iter(wrong.map(|(number, _)| number));
+    assert!(wrong.is_empty(), "frames are saved at a wrong time: {wrong:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
