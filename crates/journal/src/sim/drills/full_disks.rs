@@ -9,8 +9,8 @@ const SECOND: u64 = 3360;
 
 impl Drill {
     /// The job's checkpoint is `lag` seconds behind what it has read. With none, it keeps all of the night.
-    fn with_disks(capacities: [u64; 3], lag: Option<u64>) -> Self {
-        let drill = Self::start_job(1, 3, &[0, 1, 2], lag.is_some());
+    fn with_disks<const MACHINES: usize>(capacities: [u64; MACHINES], lag: Option<u64>) -> Self {
+        let drill = Self::start_job(1, MACHINES, &[0, 1, 2], lag.is_some());
         drill.stop(&[0, 1, 2]);
         {
             let state = &mut *drill.sim.lock();
@@ -22,11 +22,8 @@ impl Drill {
     }
 
     fn assert_within_sizes(&self) {
-        let state = self.sim.lock();
-        assert!(
-            state.machines.iter().flat_map(|it| it.rooms.values()).min() >= Some(&0),
-            "it has passed its size"
-        );
+        let least = self.sim.lock().machines.iter().flat_map(|it| it.rooms.values()).min().copied();
+        assert!(least >= Some(0), "it has passed its size");
     }
 
     fn claim(&self, from: u64, to: u64, is_expendable: bool) {
@@ -62,6 +59,25 @@ async fn records_of_gaps_do_not_take_a_disk_past_its_size() {
     drill.assert_within_sizes();
     assert!(drill.job.lag() < Duration::from_secs(15));
     assert_eq!(drill.job.flaws(0, 0..14), 0);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has passed its size")]
+async fn records_of_gaps_do_not_take_the_smallest_of_unequal_disks_past_its_size() {
+    let drill = Drill::with_disks([20, 25, 30].map(|it| it * SECOND), None);
+    drill.at(100).await;
+    drill.job.check_sizes().unwrap();
+    drill.assert_within_sizes();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the full disk holds the job up")]
+async fn a_spare_replaces_a_holder_whose_disk_is_too_small() {
+    let drill = Drill::with_disks([LARGE_DISK, LARGE_DISK, 60_000, LARGE_DISK], None);
+    drill.at(100).await;
+    drill.job.check_gaps().unwrap();
+    let lag = drill.job.lag();
+    assert!(lag < Duration::from_secs(15), "the full disk holds the job up: it is {lag:?} behind");
 }
 
 #[tokio::test(start_paused = true)]
