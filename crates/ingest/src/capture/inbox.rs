@@ -5,10 +5,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
-use kahn_journal::assembler::{Assembler, Dropped, Moment, Rate};
+use kahn_journal::assembler::{Assembler, Dropped, Moment, Rate, Statement};
 
 use super::Capture;
 use crate::Complaints;
+use crate::catalog::Routes;
 use crate::losses::LossTally;
 use crate::packets::{self, Expected, Socket, moment};
 
@@ -20,7 +21,7 @@ pub struct Inbox(Arc<Mutex<Assembler>>);
 
 impl Inbox {
     /// Receives until the last clone is dropped.
-    pub fn listen(capture: &Capture, losses: LossTally) -> Result<Self> {
+    pub fn listen(capture: &Capture, routes: &Routes, losses: LossTally) -> Result<Self> {
         let mut socket = Socket::bind(capture.listen, &capture.senders)?;
         let (rate, stations) = (Rate(capture.sample_rate), capture.stations.len() as u64);
         if let Some(advice) = socket.advice(stations * rate.bytes(Duration::from_secs(1))) {
@@ -28,6 +29,9 @@ impl Inbox {
         }
         let numbers = capture.stations.keys().copied();
         let mut assembler = Assembler::new(rate, numbers, capture.lateness, capture.memory / stations);
+        for &station in capture.stations.keys() {
+            assembler.follow(station, Statement::default(), routes.get(&(capture.post(), station)).copied());
+        }
         if let Some(start) = capture.start {
             assembler.start_at(rate.bytes(Duration::from_secs(start)));
         }
@@ -108,8 +112,8 @@ impl Receiver {
         match self.overruns.vet(frame, sender, now).map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),
-            Ok(Err(why @ Dropped::Doubted { .. })) => self.lose(format!(
-                "{}. If its clock is right, restart this capture, which accepts a delay within `--lateness`",
+            Ok(Err(why @ Dropped::Doubted { station, .. })) => self.lose(format!(
+                "{}. If its clock is right, restart this capture with `--remeasure {station}`",
                 cause(&why)
             )),
             Ok(Err(why)) => self.lose(cause(&why)),

@@ -3,6 +3,7 @@
 mod inbox;
 mod peer;
 mod recorder;
+mod routes;
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -22,7 +23,7 @@ use crate::catalog::{Catalog, Entry, Origin};
 use crate::packets::HIGHEST_SAMPLE_RATE;
 use crate::{Journal, Refused};
 
-const LOOK_FOR_ORIGIN_EVERY: Duration = Duration::from_millis(50);
+const LOOK_AT_INBOX_EVERY: Duration = Duration::from_millis(50);
 
 /// How to turn VDIF packets into the journals of live sources, as 8+8-bit samples.
 ///
@@ -49,6 +50,8 @@ pub struct Capture {
     pub samples: Option<u64>,
     /// How long after its neighbours in time a frame may arrive.
     pub lateness: Duration,
+    /// The stations whose clocks are right, whatever delays an earlier capture has measured here.
+    pub remeasure: Vec<u16>,
     /// The most bytes to hold while they wait for the journal.
     pub memory: u64,
 }
@@ -58,7 +61,8 @@ impl Capture {
     pub async fn run(&self, journal: &Journal, folder: &str) -> Result<()> {
         self.check()?;
         let cannot_listen = || format!("cannot listen at {}", self.listen);
-        let inbox = Inbox::listen(self, journal.losses.clone()).with_context(cannot_listen)?;
+        let routes = journal.troubles.persist(|| self.recall_routes(journal, folder)).await?;
+        let inbox = Inbox::listen(self, &routes, journal.losses.clone()).with_context(cannot_listen)?;
         let credentials = journal.store.credentials();
         let peer = self.peer.map(|address| Peer::new(address, credentials.clone(), folder.into()));
         let answer = async {
@@ -94,6 +98,10 @@ impl Capture {
             !self.stations.is_empty() && !self.senders.is_empty(),
             refuse("it needs a station and a sender")
         );
+        ensure!(
+            self.remeasure.iter().all(|station| self.stations.contains_key(station)),
+            refuse("it can remeasure only its own stations")
+        );
         let rates = 1..=HIGHEST_SAMPLE_RATE;
         ensure!(rates.contains(&self.sample_rate), refuse("the sample rate must be from 1 Hz to 1 GHz"));
         ensure!(self.start <= Some(u32::MAX.into()), refuse("the start must be in Unix seconds"));
@@ -123,7 +131,10 @@ impl Capture {
             let (inbox, losses) = (inbox.clone(), journal.losses.clone());
             Recorder { inbox, losses, writer, streams, origin, end, lateness: self.lateness }.run().await
         };
-        try_join_all(lanes.into_iter().map(record)).await.map(drop)
+        tokio::select! {
+            outcome = try_join_all(lanes.into_iter().map(record)) => outcome.map(drop),
+            outcome = self.record_routes(journal, folder, inbox) => outcome,
+        }
     }
 
     /// The position of offset 0. It is committed once for the job, so all of its antennas line up.
@@ -143,7 +154,7 @@ impl Capture {
                 );
                 return Ok(unix_second * rate);
             }
-            sleep(LOOK_FOR_ORIGIN_EVERY).await;
+            sleep(LOOK_AT_INBOX_EVERY).await;
         }
     }
 }

@@ -24,6 +24,7 @@ fn capture(listen: SocketAddr, peer: Option<SocketAddr>, seconds: u64) -> Captur
         start: None,
         samples: Some(seconds * u64::from(RATE)),
         lateness: Duration::from_millis(500),
+        remeasure: Vec::new(),
         memory: 64 << 20,
     }
 }
@@ -104,21 +105,25 @@ async fn killing_each_capture_in_turn_leaves_no_gap() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "saved at a wrong time")]
-async fn a_restarted_capture_still_doubts_a_stepped_clock() {
+async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasured() {
     const FRAME_BYTES: usize = 8000;
     const FRAMES: u32 = 2 * RATE / FRAME_BYTES as u32;
     let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
-    let first = site.capture(capture(a, None, 6));
+    let five = |listen, remeasure| Capture {
+        stations: (0..5).map(|station| (station, station.to_string())).collect(),
+        remeasure,
+        ..capture(listen, None, 6)
+    };
+    let first = site.capture(five(a, vec![]));
     let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let to = [relay.local_addr().unwrap()];
-    // After 2 s, station 0's clock steps back by a fifth of a second.
+    // After 2 s, the clocks of stations 0 and 1 step back by a fifth of a second.
     tokio::spawn(async move {
         let (mut buffer, mut start) = (vec![0; 9000], None);
         while let Ok(length) = relay.recv(&mut buffer).await {
             let (mut header, mut packet) = (FrameHeader::parse(&buffer[..length]).unwrap(), Vec::new());
             let start = *start.get_or_insert(header.second);
-            if header.station == 0 && header.second >= start + 2 {
+            if header.station < 2 && header.second >= start + 2 {
                 let frame = (header.second - start) * FRAMES + header.number - FRAMES / 5;
                 (header.second, header.number) = (start + frame / FRAMES, frame % FRAMES);
             }
@@ -130,17 +135,22 @@ async fn a_restarted_capture_still_doubts_a_stepped_clock() {
         }
     });
     let restart = async {
-        site.journal().read(JOB, "1", 3 * 2 * u64::from(RATE), 1, 1).await.unwrap();
+        site.journal().read(JOB, "2", 3 * 2 * u64::from(RATE), 1, 1).await.unwrap();
         first.abort();
-        site.capture(capture(b, None, 6)).await.unwrap();
+        site.capture(five(b, vec![1])).await.unwrap();
     };
     let orderly = Antennas { repeat: 0.0, reorder: 0.0, ..antennas(6) };
-    let (records, ()) = tokio::join!(site.send(&to, orderly, 3), restart);
+    let (records, ()) = tokio::join!(site.send(&to, orderly, 5), restart);
     let saved = read_all(&site.journal(), "0", 0).await;
     let frames = saved.chunks(FRAME_BYTES).zip(records[0].chunks(FRAME_BYTES)).enumerate();
     let wrong = frames.filter(|(_, (saved, sent))| saved != sent && **saved != [0; FRAME_BYTES]);
     let wrong = Vec::from_iter(wrong.map(|(number, _)| number));
     assert!(wrong.is_empty(), "frames are saved at a wrong time: {wrong:?}");
+    let last = records[0].len() - FRAME_BYTES;
+    for (station, step) in [(1, FRAMES as usize / 5 * FRAME_BYTES), (2, 0), (3, 0), (4, 0)] {
+        let saved = read_all(&site.journal(), &station.to_string(), last - step).await;
+        assert!(saved[..FRAME_BYTES] == records[station][last..], "station {station} is not heard");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

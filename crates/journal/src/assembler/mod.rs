@@ -177,7 +177,7 @@ impl Assembler {
     }
 
     /// Judges a station afresh if the statement is new to it, by what was `measured` since that was made, if anything.
-    pub(crate) fn follow(
+    pub fn follow(
         &mut self,
         station: Station,
         Statement { id, delay }: Statement,
@@ -190,7 +190,8 @@ impl Assembler {
         }
     }
 
-    pub(crate) fn measurement(&self, station: Station) -> Option<Measurement> {
+    /// What is known of a route that [follows](Assembler::follow) a statement.
+    pub fn measurement(&self, station: Station) -> Option<Measurement> {
         let (statement, delay) = (*self.statements.get(&station)?, self.clock.delay(station)?);
         Some(Measurement { statement, rate: self.rate.0, delay })
     }

@@ -9,6 +9,7 @@ use jiff::Timestamp;
 use kahn_client::{Client, bad_input};
 use kahn_ingest::Journal;
 use kahn_network::{ByteSize, Network};
+use kahn_vdif::parse_station;
 
 use super::{LOOK_AT_JOB_EVERY, Streams, blame, check_source, parse_seconds, unless_removed};
 use crate::address;
@@ -48,6 +49,9 @@ pub struct Capture {
     /// How many seconds late a packet may be
     #[arg(long, value_name = "S", default_value = "0.3", value_parser = parse_seconds)]
     lateness: Duration,
+    /// Accept the delay with which these stations' packets come now, with commas between
+    #[arg(long, value_name = "STATIONS", value_delimiter = ',', value_parser = parse_station)]
+    remeasure: Vec<u16>,
     /// The most samples to hold while the journal cannot be written
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     memory: ByteSize,
@@ -74,6 +78,7 @@ impl Capture {
             start: choose_start(&network, self.start)?,
             samples: self.seconds.map(|seconds| self.streams.samples(seconds)),
             lateness: self.lateness,
+            remeasure: self.remeasure.clone(),
             memory: self.memory.0,
         };
         capture.stations.values().try_for_each(|source| check_source(job, source))?;
