@@ -53,21 +53,25 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Mending](decisions/mending.md): the same job gets a new network, from a checkpoint at which old and new tokens cannot mix.
 - [Endings](decisions/endings-count-with-a-checkpoint.md): behind a fork, a sink's end counts only with a checkpoint.
 - [Other parts](decisions/parts-need-the-users-word.md): a mend that deals a stream otherwise needs `--afresh` or `--keep-state`.
+- [`run --mend`](decisions/run-starts-workers-for-a-mend.md): it starts its workers once the mend asks for a replay.
 - [Old kinds](decisions/no-stand-ins-for-old-kinds.md): a job whose kinds have changed pauses. Replaces [the stand-ins](bugs/known/known-78-night-after-an-upgrade.md).
 
 ### The store and the log
 
 - [The log](decisions/store-and-log.md): an append creates a numbered record if it is absent, and trimming lets no paused writer in.
-- [Calls to the store](decisions/store-calls.md): output is gathered into few large puts, and a late put is overtaken under another key.
+- [Calls to the store](decisions/store-calls.md): output is gathered into few large puts, and a late put is overtaken under another key. **Partly replaced** by the next.
+- [The pace of puts](decisions/puts-follow-the-stores-progress.md): they go through a window, oldest first, and are repeated only once their bytes have stopped.
 - [When a put counts](decisions/put-then-mark-then-object.md): after the newest mark has been seen, and then the object.
 - [Held up by the store](decisions/held-up-by-the-store.md): every request gets an answer, so a long one is the store's doing.
 - [Calls to etcd](decisions/asking-etcd-only-for-news.md): lasting watches and one login for each process take the place of polling.
 - [A store's identity](decisions/store-identity.md): it covers the objects, the log and their place. **Partly replaced** by the next.
 - [Who a store is](decisions/only-init-says-who-a-store-is.md): only `kahn init` says, and never the first writer or a matching path.
 - [Confirming](decisions/what-was-not-checked-is-not-confirmed.md): no command says "done" of what it could not check.
+- [Small sinks](decisions/small-sinks-in-the-log.md): the log has the shortest segments of output too, so reading them takes no call for each.
 - [Stray output](decisions/stray-output.md): objects are filed by checkpoint, so two listings find those that a crash left.
 - [Freeing](decisions/freeing.md): a `tail` has objects of its own, and an export frees all sinks at once. **Amended** for nights by [what later products need](decisions/freeing-and-stated-positions.md).
 - [Deletions](decisions/deletions.md): kahn deletes only what is provably its own and can be had again, or what it was asked to.
+- [What `rm` costs](decisions/what-rm-costs.md): nearly all is MinIO's time for each key, so only fewer objects would make it quicker.
 
 ### Clients, files and Python
 
@@ -92,6 +96,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Live nights](decisions/live-nights.md): a map deals antennas to the least busy machines, and placement follows it.
 - [The antennas' clock](decisions/antennas-clock.md): a jump is believed once it has lasted as long as it is wide. For a single station, **replaced** by the next.
 - [Clocks and routes](decisions/clocks-and-routes.md): after a break in its timestamps, a station is believed only at a delay that it has had.
+- [A capture's routes](decisions/a-capture-records-its-routes.md): their delays are in the job's catalog, so a doubt outlasts a restart.
 - [Events about lost input](decisions/lost-and-gap-events.md): `gap` is what never came, and `lost` what is no longer held. Replaces [withheld gaps](bugs/holders/holders-given-up-gap-in-saved-samples.md).
 - [Full disks](decisions/full-disks.md): only what fits is sealed, and the rest waits while any listener keeps new samples.
 - [Side jobs](decisions/side-jobs.md): a job keeps only its own range, and an expendable one loses it before the night loses any.
