@@ -19,17 +19,13 @@ def trial(is_full):
             site.kill(*workers)
             if is_full:
                 site.run("dd", "if=/dev/zero", f"of={disk}/other", "bs=4k", check=False)
-            trace = [
-                "strace",
-                "-f",
-                "-o",
-                "/dev/null",
-                "-e",
-                "trace=unlinkat",
-                "-e",
-                "inject=unlinkat:signal=KILL:when=20",
-            ]
+            calls = "/^unlink"
+            trace = ["strace", "-f", "-o", "/dev/null", "-e", f"trace={calls}"]
+            trace += ["-e", f"inject={calls}:signal=KILL:when=20"]
+            output = lambda: len(list(store.glob("objects/jobs/*/output/*/*")))
+            before = output()
             assert site.run(*trace, KAHN, "rm", "--store", store, "night", check=False).returncode != 0
+            assert 0 < output() < before, "it was not killed among the output"
             jobs, cat = site.kahn(store, "jobs"), site.kahn(store, "cat", "night", "out", check=False)
             told = jobs.stdout.decode() + jobs.said
             print(f"full: {is_full}; cat exited {cat.returncode}; jobs says:\n{told}")
