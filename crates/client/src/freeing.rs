@@ -1,6 +1,8 @@
 //! Moving a job's output from the store to a directory, while the job goes on.
 //!
 //! Bytes are freed only once they are synced in their file. Objects are deleted only once the log says that.
+//!
+//! The design is explained in `journal/decisions/freeing.md`.
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -11,6 +11,8 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! The design is explained in `journal/decisions/client.md`.
 
 #![forbid(unsafe_code)]
 

@@ -5,6 +5,8 @@
 //! bounded whenever it can be. If that has run out of memory, the leader has the largest go first.
 //!
 //! The choice is made as a probe goes along, and stays small however many queues it passes.
+//!
+//! The design is explained in `journal/decisions/growth-policy.md`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

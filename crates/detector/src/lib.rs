@@ -12,6 +12,8 @@
 //! | `traces` | trace | lists the first waits of a chain, for a report |
 //!
 //! Messages between two shards must arrive, in order, for as long as the run lasts.
+//!
+//! The design is explained in `journal/decisions/detector.md`.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,6 @@
 //! The polyphase filter bank, in 16-bit fixed point. Each lane of a vector works on its own spectrum.
+//!
+//! The design is explained in `journal/decisions/channelizer-kernel.md`.
 
 use std::array::from_fn;
 use std::f64::consts::{PI, TAU};

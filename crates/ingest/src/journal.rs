@@ -1,4 +1,6 @@
 //! The handle to every job's journal in a store.
+//!
+//! The design is explained in `journal/decisions/live-journal.md`.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};

@@ -1,4 +1,6 @@
 //! The blocks that jobs keep.
+//!
+//! The design is explained in `journal/decisions/side-jobs.md`.
 
 use std::ops::Range;
 

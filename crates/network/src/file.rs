@@ -1,4 +1,6 @@
 //! Reading network files, and finding the line of a mistake.
+//!
+//! The design is explained in `journal/decisions/network-files.md`.
 
 use std::collections::HashMap;
 use std::fs::File;

@@ -1,4 +1,6 @@
 //! The trait that a stage implements.
+//!
+//! The design is explained in `journal/decisions/process-api.md`.
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -2,6 +2,8 @@
 //!
 //! A change takes effect at a position of the process, which is the same in every run. The process is then made afresh
 //! from its new parameters, and given its state. So its parameters follow from its position, and no checkpoint holds them.
+//!
+//! The design is explained in `journal/decisions/settings.md`.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,6 @@
 //! Tokens: byte strings with typed views.
+//!
+//! The design is explained in `journal/decisions/light-stages.md`.
 
 use std::fmt;
 use std::marker::PhantomData;

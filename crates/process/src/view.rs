@@ -1,4 +1,6 @@
 //! Showing a job's results on the web page while it runs.
+//!
+//! The design is explained in `journal/decisions/views.md`.
 
 use std::ops::Range;
 

@@ -1,4 +1,6 @@
 //! What an array's antennas sample.
+//!
+//! The design is explained in `journal/decisions/band.md`.
 
 use kahn_dsp::beamform::POWERS;
 use kahn_dsp::{CHANNEL_COUNTS, CHANNELS, SPECTRA};

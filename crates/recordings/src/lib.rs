@@ -15,6 +15,8 @@
 //! assert_eq!(read, written);
 //! # anyhow::Ok(())
 //! ```
+//!
+//! The design is explained in `journal/decisions/recordings.md`.
 
 #![forbid(unsafe_code)]
 

@@ -5,6 +5,8 @@
 //! - [`Suspicion`] says for how long to prefer others.
 //!
 //! None reads a clock, so they serve the state machines and the code that does I/O alike.
+//!
+//! The design is explained in `journal/decisions/retries.md`.
 
 #![forbid(unsafe_code)]
 

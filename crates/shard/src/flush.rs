@@ -12,6 +12,8 @@
 //! In a loop nothing does, since the next token depends on this one, and the channel then stops waiting.
 //!
 //! To the rest of the protocol a held message is already on its way, over a slow network.
+//!
+//! The design is explained in `journal/decisions/flush.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -20,6 +20,8 @@
 //!
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
 //! and its own thread's work in `run` and `saving`.
+//!
+//! The design is explained in `journal/decisions/shard.md`.
 
 #![forbid(unsafe_code)]
 

@@ -5,6 +5,8 @@
 //!
 //! Tokens wait for their permit in the sink's queue, so it reads at most one queueful for each commit. A queue with no
 //! stated capacity widens for that. Behind a stated one, the sink has the log hurry.
+//!
+//! The design is explained in `journal/decisions/stated-capacity-before-a-users-sink.md`.
 
 use kahn_protocol::directive::{Notice, Permit};
 use kahn_protocol::time::{Clock, SECOND, Time};

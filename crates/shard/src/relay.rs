@@ -3,6 +3,8 @@
 //!
 //! A stage joins only while it waits on an empty queue. It is left as if it had woken, fired and blocked again, so
 //! neither a probe nor a checkpoint can tell the difference.
+//!
+//! The design is explained in `journal/decisions/relay.md`.
 
 use kahn_network::ProcessId;
 use kahn_process::engine::{Blocked, guarded};

@@ -3,6 +3,8 @@
 //! A seed chooses a network, some machines and a series of faults. The `world` drives the very nodes and
 //! shards that ship, and `check` watches all of them at once. A broken promise is a panic, as is any bug
 //! that the state machines notice themselves; [`simulate`] catches both.
+//!
+//! The design is explained in `journal/decisions/simulator.md`.
 
 #![forbid(unsafe_code)]
 

@@ -1,4 +1,6 @@
 //! Setting a store up, and changing where it is or what its key is.
+//!
+//! The design is explained in `journal/decisions/only-init-says-who-a-store-is.md`.
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -6,6 +6,8 @@
 //!
 //! A reader may see an append before that. It leaves an empty object `marks/COUNT-APPENDS`, with the version of etcd's key
 //! `appends`, which every append to any log puts. It changes nothing in etcd, so no copy of the store becomes too old.
+//!
+//! The design is explained in `journal/decisions/put-then-mark-then-object.md`.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};

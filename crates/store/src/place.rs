@@ -1,4 +1,6 @@
 //! What tells a store from a copy of it, since their contents are the same.
+//!
+//! The design is explained in `journal/decisions/store-identity.md`.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;

@@ -18,6 +18,8 @@
 //! # Ok(())
 //! # }
 //! ```
+//!
+//! The design is explained in `journal/decisions/transport.md`.
 
 mod address;
 mod challenge;

@@ -2,6 +2,8 @@
 //!
 //! The server is a client like any other, and changes nothing. It looks at the cluster only when it is asked
 //! for something, and at most once a second however many ask.
+//!
+//! The design is explained in `journal/decisions/watching.md`.
 
 #![forbid(unsafe_code)]
 

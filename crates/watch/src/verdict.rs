@@ -1,4 +1,6 @@
 //! The one verdict on a job, which the page, `kahn status` and the metrics all give.
+//!
+//! The design is explained in `journal/decisions/the-verdict-from-what-is-saved.md`.
 
 use std::collections::BTreeMap;
 use std::fmt;

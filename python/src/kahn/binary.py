@@ -1,4 +1,7 @@
-"""Starts `kahn` commands, and turns their failures into exceptions."""
+"""Starts `kahn` commands, and turns their failures into exceptions.
+
+The design is explained in `journal/decisions/python.md`.
+"""
 
 import io
 import json

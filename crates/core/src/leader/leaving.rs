@@ -1,4 +1,6 @@
 //! Whether the jobs could go on without a worker, which a client asks before it drains one.
+//!
+//! The design is explained in `journal/decisions/draining.md`.
 
 use std::net::SocketAddr;
 

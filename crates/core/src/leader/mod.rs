@@ -2,6 +2,8 @@
 //!
 //! Tokens and probes never pass through it. All that it knows is in the log or in the workers' reports, so any
 //! worker can replace it and adopt its runs.
+//!
+//! The design is explained in `journal/decisions/leader.md`.
 
 mod answers;
 mod arrivals;

@@ -2,6 +2,8 @@
 //!
 //! Their contents decide where chunks end, so bytes that have only shifted count as unchanged. They go beside a run's
 //! other uploads, a few objects at a time, and hold none of those up.
+//!
+//! The design is explained in `journal/decisions/large-states.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

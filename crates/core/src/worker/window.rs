@@ -2,6 +2,8 @@
 //!
 //! Puts that share a link all end late, so more than keeps the store busy only delays the oldest. The window aims at
 //! what the store takes in about a second: each object that is stored corrects it, and it at most doubles in a round trip.
+//!
+//! The design is explained in `journal/decisions/puts-follow-the-stores-progress.md`.
 
 use kahn_protocol::limits::STORE_OVERDUE;
 use kahn_protocol::time::Time;

@@ -1,4 +1,6 @@
 //! When a full queue that is on no cycle must grow, because a sink waits on its writer.
+//!
+//! The design is explained in `journal/decisions/starvation.md`.
 
 use kahn_network::ProcessId;
 use kahn_protocol::budget::Claim;

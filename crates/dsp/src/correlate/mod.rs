@@ -1,4 +1,6 @@
 //! The correlator of one frequency channel: every baseline, summed exactly in integers.
+//!
+//! The design is explained in `journal/decisions/correlator-kernel.md`.
 
 mod sums;
 

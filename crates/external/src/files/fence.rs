@@ -2,6 +2,8 @@
 //!
 //! A run notes a write in its label, and then looks for a fence. A mend puts the fence, and then reads the label. So one
 //! of them sees the other, even if the run had no label yet.
+//!
+//! The design is explained in `journal/decisions/output-outside-is-recorded.md`.
 
 use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind, Write};

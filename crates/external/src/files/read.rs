@@ -1,4 +1,6 @@
 //! Sources that read a file.
+//!
+//! The design is explained in `journal/decisions/inputs-are-checked-whole.md`.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read as _, Seek, SeekFrom, Take};

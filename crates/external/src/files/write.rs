@@ -1,4 +1,6 @@
 //! The sink that writes a file.
+//!
+//! The design is explained in `journal/decisions/replace-pins-its-file.md`.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, ErrorKind};

@@ -2,6 +2,8 @@
 //!
 //! The reads happen here, so a stage blocks as any other does. Each firing is a request to a Python process, whose
 //! reply says what the next firing reads.
+//!
+//! The design is explained in `journal/decisions/python-stages.md`.
 
 mod interpreter;
 mod program;

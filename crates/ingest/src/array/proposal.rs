@@ -2,6 +2,8 @@
 //!
 //! Work is counted in what it takes to listen to one antenna. The largest pieces are dealt first, each to the
 //! machine that it leaves least busy.
+//!
+//! The design is explained in `journal/decisions/live-nights.md`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

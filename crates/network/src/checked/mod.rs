@@ -1,4 +1,6 @@
 //! Checks for ordinary mistakes in users' kinds, made while they run.
+//!
+//! The design is explained in `journal/decisions/users-mistakes.md`.
 
 mod sample;
 

@@ -3,6 +3,8 @@
 //! Groups are dealt out first, and live antennas go to their listeners. The other processes are spread over the
 //! workers by cost and traffic, and each worker's are then spread over its threads in the same way. Last, whatever overfills a worker's
 //! memory is moved. The result depends only on the arguments.
+//!
+//! The design is explained in `journal/decisions/placement.md`.
 
 mod bins;
 mod cluster;

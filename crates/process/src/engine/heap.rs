@@ -3,6 +3,8 @@
 //! The program's allocator tells each thread's count of every block that it gives or takes back. A process's heap is
 //! the sum of the changes during calls of its code. Tokens and queues are left out, since one process allocates them
 //! and another frees them.
+//!
+//! The design is explained in `journal/decisions/heaps.md`.
 
 use std::cell::Cell;
 use std::sync::atomic::AtomicU64;

@@ -3,6 +3,8 @@
 //! Memory is *reserved* for the most that a process or queue can take, which keeps the resident size under the cap.
 //! But much is never touched, and a token that two queues share is reserved twice. So a backlog that a sink needs may
 //! also *overdraw* the budget, by as much as the worker is measured to have unused.
+//!
+//! The design is explained in `journal/decisions/memory.md`.
 
 mod account;
 mod disk;

@@ -2,6 +2,8 @@
 //!
 //! Output is filed by run and by the last checkpoint that its worker knew of. A checkpoint commits after all
 //! the output sent before it began, so only two folders can hold strays, and no night's worth need be listed.
+//!
+//! The design is explained in `journal/decisions/stray-output.md`.
 
 use std::collections::BTreeMap;
 

@@ -5,6 +5,8 @@
 //!
 //! `difference` compares the networks, `streams` their channels, and `parts` how those are dealt out. `pieces` makes the
 //! new checkpoint, and `storing` its objects.
+//!
+//! The design is explained in `journal/decisions/mending.md`.
 
 mod difference;
 mod outside;

@@ -2,6 +2,8 @@
 //!
 //! Nothing moves state from one part to another, so totals by key would be split. But a state may just as well be a
 //! count of what its part has seen. Only the user can tell.
+//!
+//! The design is explained in `journal/decisions/parts-need-the-users-word.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

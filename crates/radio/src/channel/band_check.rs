@@ -1,5 +1,7 @@
 //! Hindsight over the whole band. One channel's fit may be too noisy to show that a gain has jumped, but all channels
 //! together show it at once.
+//!
+//! The design is explained in `journal/decisions/gains-are-flagged-at-a-fixed-tolerance.md`.
 
 use bytemuck::{Pod, Zeroable};
 use kahn_process::prelude::*;

@@ -1,3 +1,5 @@
+//! The design is explained in `journal/decisions/gain-solver.md`.
+
 use std::borrow::Cow;
 use std::collections::VecDeque;
 

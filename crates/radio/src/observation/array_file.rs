@@ -1,4 +1,6 @@
 //! The TOML file that describes an observatory's own array.
+//!
+//! The design is explained in `journal/decisions/array-file.md`.
 
 use std::path::{Path, PathBuf};
 

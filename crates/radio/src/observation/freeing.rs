@@ -1,4 +1,6 @@
 //! How much of an observation's output can be freed, so that the rest still makes products.
+//!
+//! The design is explained in `journal/decisions/freeing-and-stated-positions.md`.
 
 use kahn_dsp::beamform::POWERS;
 use num_complex::Complex32;

@@ -1,4 +1,6 @@
 //! Joins the stages into the observation's network. No channel states a capacity.
+//!
+//! The design is explained in `journal/decisions/observation-graph.md`.
 
 use kahn_kinds::{Deal, Fork, Gather, Merge, Sink};
 use kahn_network::{Network, Outlet, ProcessHandle};

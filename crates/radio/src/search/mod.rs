@@ -3,6 +3,8 @@
 //! Each beam's powers become deviations from a [`baseline`]. The [`dedisperser`] sums them along every trial sweep,
 //! and boxcar [`filter`]s note where those sums are high. The [`verifier`] goes back to the deviations to tell pulses
 //! from interference and from each other's side lobes. One [`sifter`] joins the beams and decides what to dump.
+//!
+//! The design is explained in `journal/decisions/pulse-search.md`.
 
 pub mod baseline;
 pub mod beam;

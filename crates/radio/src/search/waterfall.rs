@@ -1,4 +1,6 @@
 //! A few seconds of one beam's deviations, in which boxcars are measured, fitted and erased.
+//!
+//! The design is explained in `journal/decisions/doubtful-pulses.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;

@@ -1,4 +1,6 @@
 //! The array and what it looks at, and the simulated sky that generators give it.
+//!
+//! The design is explained in `journal/decisions/the-seeded-sky-is-frozen.md`.
 
 mod draws;
 mod geometry;

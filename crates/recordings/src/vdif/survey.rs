@@ -1,4 +1,6 @@
 //! What all of a file's headers say: where each thread's frames are, or why the file cannot be played.
+//!
+//! The design is explained in `journal/decisions/vdif-timestamps.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

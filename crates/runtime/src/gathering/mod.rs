@@ -2,6 +2,8 @@
 //!
 //! A worker offers its bytes to the *gatherer* that its request names, and is told where they went. Nothing depends
 //! on the gatherer: if it fails, or its put stands still, the worker puts the bytes itself.
+//!
+//! The design is explained in `journal/decisions/store-calls.md`.
 
 mod gatherer;
 mod offers;

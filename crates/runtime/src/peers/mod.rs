@@ -3,6 +3,8 @@
 //! A worker sends on whichever connection it has to the other, and opens one if there is none. If both open
 //! one at once there are two, which does no harm. A task opens it, and from then on the lanes read and write it
 //! themselves. Credit bounds what waits here, so a receiver always drains its socket.
+//!
+//! The design is explained in `journal/decisions/peer-connections.md`.
 
 mod connection;
 mod frames;

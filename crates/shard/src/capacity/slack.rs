@@ -6,6 +6,8 @@
 //!
 //! A channel between shards is also held back by its window. The writer widens that, and the reader's share follows
 //! if the reader is waiting for input. Until it has, the window is widened no further.
+//!
+//! The design is explained in `journal/decisions/slack.md`.
 
 use kahn_protocol::time::{SECOND, Time};
 

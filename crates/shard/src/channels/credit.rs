@@ -1,4 +1,6 @@
 //! The reader's end of a channel between shards: it takes tokens, and gives credit for more.
+//!
+//! The design is explained in `journal/decisions/credit.md`.
 
 use anyhow::Result;
 use kahn_process::engine::{Batch, Queue};

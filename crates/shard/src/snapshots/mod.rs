@@ -7,6 +7,8 @@
 //!
 //! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, and `older`
 //! the way around large backlogs.
+//!
+//! The design is explained in `journal/decisions/checkpoints.md`.
 
 mod allowance;
 mod homes;

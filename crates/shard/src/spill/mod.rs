@@ -11,6 +11,8 @@
 //!
 //! `queue` is one queue's part, `sizes` the memory that it works with, `route` what the shard does about it, and
 //! `restored` a backlog's way back from a checkpoint.
+//!
+//! The design is explained in `journal/decisions/spilling.md`.
 
 mod queue;
 mod restored;

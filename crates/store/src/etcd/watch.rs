@@ -1,4 +1,6 @@
 //! Hearing of new keys without asking.
+//!
+//! The design is explained in `journal/decisions/asking-etcd-only-for-news.md`.
 
 use prost::Message;
 use tokio::sync::watch::{Receiver, Sender, channel};

@@ -1,4 +1,6 @@
 //! The linearizable log.
+//!
+//! The design is explained in `journal/decisions/store-and-log.md`.
 
 mod copies;
 mod directory;

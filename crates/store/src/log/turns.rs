@@ -3,6 +3,8 @@
 //! A writer must read the newest record and append before anybody else does. A busy leader appends back to
 //! back, so one that is further away, or on the same slow disk, seldom or never wins. A writer that keeps losing
 //! therefore leaves a request, and whoever appends next takes it and pauses. No record depends on this.
+//!
+//! The design is explained in `journal/decisions/distant-clients.md`.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

@@ -2,6 +2,8 @@
 
 That order differs from one run of a script to the next. What the script has made from it comes with the stage's code, and
 what the stage has made from it lies in the state. So a state notes the orders that it has used, and a mend keeps those.
+
+The design is explained in `journal/decisions/script-sets.md`.
 """
 
 import collections

@@ -2,6 +2,8 @@
 
 Their values are saved like any others. A restore then gives the state the constants' own in place of the copies, or
 fails. After a mend, the attributes that they lie in must be exactly as they were.
+
+The design is explained in `journal/decisions/python-restores-share-or-fail.md`.
 """
 
 import array

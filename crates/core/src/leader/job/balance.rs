@@ -2,6 +2,8 @@
 //!
 //! A move is a rollback. It is made once the imbalance has cost as much as the move will: never more than twice as
 //! bad as knowing how long the imbalance would last.
+//!
+//! The design is explained in `journal/decisions/balancing.md`.
 
 use kahn_network::Graph;
 use kahn_protocol::checkpoint::PieceEntry;

@@ -3,6 +3,8 @@
 //! Nothing in the log may depend on a source's tokens beyond its end. Output is safe once this run has
 //! replayed it. An ended sink or a checkpoint is never replayed, so each is committed only after a survey,
 //! together with how far the sources, and the processes that have settings, had then come.
+//!
+//! The design is explained in `journal/decisions/stop.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

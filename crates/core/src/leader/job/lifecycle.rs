@@ -1,4 +1,6 @@
 //! Why a job is not running, and for how long it has not been: its state and events in the log.
+//!
+//! The design is explained in `journal/decisions/recovery.md`.
 
 use std::collections::BTreeSet;
 use std::fmt;

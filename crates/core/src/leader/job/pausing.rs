@@ -3,6 +3,8 @@
 //! Once nothing is being replayed, no reader is ahead of its writer. Every process is then frozen, so the next checkpoint
 //! keeps that, and has each sink at just what it has saved. A user asks for this, or a process has failed: then another
 //! run takes it up to the failing firing, while the workers still have its code. One that hangs is treated alike.
+//!
+//! The design is explained in `journal/decisions/waits-for-a-rescue-and-the-store.md`.
 
 mod dooms;
 

@@ -1,4 +1,6 @@
 //! What a run waits for the store to do, and whether that keeps it from saving.
+//!
+//! The design is explained in `journal/decisions/held-up-by-the-store.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

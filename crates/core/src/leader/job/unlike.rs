@@ -1,4 +1,6 @@
 //! Telling the user why workers that are up cannot take a job, such as for another version of a package or of a kind.
+//!
+//! The design is explained in `journal/decisions/no-stand-ins-for-old-kinds.md`.
 
 use std::collections::BTreeMap;
 

@@ -6,6 +6,8 @@
 //! | `taking` | one run's part of the checkpoint under way |
 //! | `unsaved` | one run's output, until it is known to be saved |
 //! | `restoring` | the parts that a new run has yet to read |
+//!
+//! The design is explained in `journal/decisions/light-checkpoints.md`.
 
 mod parts;
 mod restoring;

@@ -1,4 +1,6 @@
 //! `feed`: journalling standard input, or what a program writes.
+//!
+//! The design is explained in `journal/decisions/feed-command.md`.
 
 use std::ffi::OsString;
 use std::ops::Range;

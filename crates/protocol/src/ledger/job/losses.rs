@@ -1,4 +1,6 @@
 //! What a job's antennas have lost, and which of that is the job's own.
+//!
+//! The design is explained in `journal/decisions/lost-and-gap-events.md`.
 
 use std::collections::BTreeMap;
 
