@@ -28,13 +28,17 @@ use rustls::{ClientConfig, RootCertStore};
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::time::Instant;
+use tower::timeout::Timeout;
+use tower::util::BoxCloneSyncService;
 use tower::{BoxError, Service, ServiceExt};
 
 use crate::http;
 use crate::motion::Motion;
 
+type Connector = BoxCloneSyncService<Uri, MaybeHttpsStream<MaybeHttpsStream<Socket>>, BoxError>;
+
 #[derive(Clone, Debug)]
-pub struct Connections(Client<HttpsConnector<Dialer>, HttpRequestBody>);
+pub struct Connections(Client<Connector, HttpRequestBody>);
 
 impl Connections {
     pub fn new(tls: Option<ClientConfig>, proxies: Matcher) -> Self {
@@ -48,7 +52,9 @@ impl Connections {
         let dialer = Dialer { tcp, tls: tls.clone(), proxies: proxies.into() };
         let mut client = Client::builder(TokioExecutor::new());
         client.pool_timer(TokioTimer::new()).pool_max_idle_per_host(4);
-        Self(client.build(HttpsConnector::from((dialer, tls))))
+        // The limit covers the look-up, a proxy and the handshake too.
+        let connector = Timeout::new(HttpsConnector::from((dialer, tls)), http::CONNECT_TIMEOUT);
+        Self(client.build(Connector::new(connector)))
     }
 
     /// A put reports its [`Motion`], and stops when it is dropped.
