@@ -25,6 +25,7 @@ pub async fn remove(mut client: Client, name: &str) -> Result<()> {
     loop {
         match tokio::time::timeout(REDRAW_INTERVAL, &mut removal).await {
             Ok(outcome) => return outcome,
+            Err(_) if store.removed_objects() == 0 => line.set_message("deleting"),
             Err(_) => line.set_message(format!("deleted {}", counted(store.removed_objects(), "object"))),
         }
     }

@@ -9,7 +9,6 @@ use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
 use percent_encoding::percent_decode_str;
-use walkdir::WalkDir;
 
 use super::Objects;
 use super::errors::{convert, is_throttling};
@@ -28,7 +27,8 @@ const BULK_DELETES_AT_ONCE: usize = 4;
 const DELETES_AT_ONCE: usize = 32;
 
 impl Store {
-    /// How many objects [`Store::remove_folder`] has deleted so far, through this handle and its clones.
+    /// How many objects [`Store::remove_folder`] has deleted from a bucket, through this handle and its clones.
+    /// A directory's are not counted: deleting them one by one would follow a link put in a folder's place.
     pub fn removed_objects(&self) -> u64 {
         self.0.objects.removed.load(Relaxed)
     }
@@ -45,16 +45,8 @@ impl Objects {
         let (path, place) = self.locate(folder)?;
         let (path, place) = (&path, &place);
         if let Some(directory) = self.local_path(path) {
-            let (_held, removed) = (self.hold().await?, self.removed.clone());
-            let remove = move || {
-                // The walk is for the count. What it fails to delete is tried again, and reported, after it.
-                for entry in
-                    WalkDir::new(&directory).follow_root_links(false).min_depth(1).into_iter().flatten()
-                {
-                    removed.fetch_add(std::fs::remove_file(entry.path()).is_ok().into(), Relaxed);
-                }
-                optional(std::fs::remove_dir_all(&directory).at(&directory)).map(drop)
-            };
+            let _held = self.hold().await?;
+            let remove = move || optional(std::fs::remove_dir_all(&directory).at(&directory)).map(drop);
             return tokio::task::spawn_blocking(remove)
                 .await
                 .map_err(|error| Error::unavailable(place, error))?;
