@@ -41,6 +41,9 @@ NEED_LOOP_DEVICES = {
 # These keep the machine or its disk busy. The others mostly wait for the clock, so a few of them run at once.
 ALONE = {"four_minio_on_disks", "wide_deadlocks_end_in_time", "wide_job_survives_faults"}
 CORES_EACH = 1.5
+# The cores of those that wait until the others have ended. etcd_and_s3 times many jobs that start together,
+# beside three etcd members and MinIO, so it needs idle cores. It need not have them all.
+APART = dict.fromkeys(ALONE, math.inf) | {"etcd_and_s3": 8}
 # The others take about a minute.
 SECONDS = {"released_samples_survive_random_faults": 180, "damage_is_never_data": 160}
 
@@ -70,9 +73,9 @@ def check(name):
 def planned(name):
     plan = Plan(
         partial(check, name),
-        math.inf if name in ALONE else CORES_EACH,
+        APART.get(name, CORES_EACH),
         SECONDS.get(name, 60),
-        is_apart=name in ALONE,
+        is_apart=name in APART,
     )
     return pytest.param(name, marks=pytest.mark.program(plan=plan))
 
