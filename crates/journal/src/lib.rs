@@ -40,7 +40,7 @@ pub use kept::{Claim, Kept};
 pub use listener::{Heard, LINGER, Listener};
 pub use message::{Drops, Gaps, HolderStatus, Reply, Request, StationStatus};
 pub use reader::{NoCopy, Reader};
-pub use world::{Cluster, Notice, Place, World};
+pub use world::{Cluster, Notice, Place, Sign, World};
 
 /// An antenna's number in its packets.
 pub type Station = u16;

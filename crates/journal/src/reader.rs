@@ -146,7 +146,13 @@ impl Reader {
         let (epoch, is_final, mut failure) = (history[index].id, index + 1 < history.len(), None);
         let mut fenced = 0;
         for keeper in keepers {
-            match ask(cluster, keeper, Request::Read { station, epoch, block, is_final }).await {
+            let reply = tokio::select! {
+                biased;
+                reply = ask(cluster, keeper, Request::Read { station, epoch, block, is_final }) => reply,
+                // This may be the silent one that the others are replacing.
+                () = self.await_end(cluster, epoch), if fenced > 0 => return Ok(None),
+            };
+            match reply {
                 Ok(Reply::Block { content, released }) => {
                     self.learn(released);
                     if Some(keeper) != self.here {
@@ -194,6 +200,16 @@ impl Reader {
             self.known().refresh_at = Instant::now();
         }
         has_ended
+    }
+
+    async fn await_end(&self, cluster: &impl Cluster, epoch: u64) {
+        let mut backoff = Backoff::default();
+        loop {
+            tokio::time::sleep(backoff.pause()).await;
+            if self.ends(cluster, epoch).await {
+                return;
+            }
+        }
     }
 
     fn learn(&self, released: Block) {

@@ -1,6 +1,8 @@
 //! All that the protocol asks of the outside.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -42,16 +44,25 @@ pub struct Place {
     pub length: u32,
 }
 
+/// A listener's word that it is alive, though an owner has stopped asking it.
+#[derive(Clone, Debug, Default)]
+pub struct Sign {
+    /// How many it has left.
+    pub count: u64,
+    /// For each station: from the end of the last block that it has heard, to the first that it may still hear.
+    pub silences: BTreeMap<Station, Range<Block>>,
+}
+
 /// What a holder needs besides.
 pub trait World: Cluster {
     /// The blocks before this one are released, as the jobs' logs show.
     fn mark(&self, station: Station) -> impl Future<Output = Result<Block>> + Send;
 
     /// Adds to this machine's signs of life in the log.
-    fn sign(&self) -> impl Future<Output = Result<()>> + Send;
+    fn sign(&self, silences: BTreeMap<Station, Range<Block>>) -> impl Future<Output = Result<()>> + Send;
 
-    /// How many signs of life the machines at an address have left.
-    fn signs(&self, of: SocketAddr) -> impl Future<Output = Result<u64>> + Send;
+    /// The last sign of life that a machine at an address has left.
+    fn last_sign(&self, of: SocketAddr) -> impl Future<Output = Result<Sign>> + Send;
 
     /// Whether an address does, which needs only the machine's kernel to run. The call may never return.
     fn takes_connections(&self, at: SocketAddr) -> impl Future<Output = bool> + Send;
@@ -92,6 +103,8 @@ pub enum Notice {
     Changed(Box<Epoch>),
     /// Nothing can be released, for this reason.
     Stalled(String),
+    /// This listener is not waited for any more, since disks are about to fill.
+    GaveUp(SocketAddr),
 }
 
 /// Tells a station's holders that the log has changed within their epoch.

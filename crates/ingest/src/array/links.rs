@@ -1,7 +1,8 @@
 //! The way to the holders, and to the stations' logs.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 use super::history::{Amendment, History};
 use super::service::Machine;
 use crate::journal::Opened;
+use crate::lane::unless_absent;
 use crate::packets::moment;
 use crate::replica::{Replica, State};
 use crate::wire;
@@ -34,15 +36,15 @@ pub struct Links {
     signs: Opened<Replica<Signs>>,
 }
 
-/// How often a listener that no owner asked has said that it is alive.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Signs(pub u64);
+/// A [`Sign`](kahn_journal::Sign) as it is stored. Older ones end after their count.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Signs(pub u64, #[serde(deserialize_with = "unless_absent")] pub BTreeMap<Station, Range<Block>>);
 
 impl State for Signs {
-    type Change = u64;
+    type Change = Self;
 
-    fn apply(&mut self, count: u64) {
-        self.0 = count;
+    fn apply(&mut self, sign: Self) {
+        *self = sign;
     }
 }
 
@@ -113,5 +115,16 @@ impl Cluster for Links {
 
     fn date(&self) -> Block {
         blocks(moment().date)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::replica::{decode, encode};
+
+    #[test]
+    fn a_sign_that_is_only_a_count_is_read() {
+        let super::Signs(count, silences) = decode(&encode(&300u64)).unwrap();
+        assert_eq!((count, silences.len()), (300, 0));
     }
 }

@@ -12,9 +12,7 @@ use super::{Holder, Label, State, space};
 use crate::block::{FAR, blocks};
 use crate::message::{Drafts, Hello, Listing, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
-use crate::{
-    BLOCK_TIME, Block, Content, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, World,
-};
+use crate::{Block, Content, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, World};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// An owner that gets no news sooner goes on with the blocks that others have whole.
@@ -306,8 +304,7 @@ impl<W: World> Holder<W> {
         HolderStatus {
             capacity_bytes: capacity - space::reserve(capacity),
             kept_bytes: state.space.kept_bytes(capacity, &state.plan.kept),
-            bytes_per_second: state.stations_held() * state.block_bytes() * 1000
-                / BLOCK_TIME.as_millis() as u64,
+            bytes_per_second: state.bytes_per_second(capacity),
             stations: state.shelves.iter().map(|(&station, shelf)| (station, status(shelf))).collect(),
         }
     }

@@ -324,7 +324,7 @@ fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, dat
         None if is_awaited => {
             hearing.resumes_after(start).map_or((start, None), |it| (it, Some(Doubt::Frames)))
         }
-        None if hearing.expected(history).is_some() => (start, None),
+        None if hearing.expected(history, start).is_some() => (start, None),
         None => (hearing.silent_until(), None),
     };
     let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };

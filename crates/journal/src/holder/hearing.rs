@@ -1,12 +1,13 @@
 //! What the listeners have heard of a station, and what may be called a gap.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use futures_util::future::join_all;
 
-use super::Holder;
 use super::vote::is_mistimed;
+use super::{Holder, WINDOW};
 use crate::assembler::Choice;
 use crate::block::{FAR, blocks, common};
 use crate::message::Drafts;
@@ -14,7 +15,7 @@ use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Doubt, Epoch, LINGER, Reply, Request, Station, World};
 
 /// A hole of fewer blocks is loss on the way, and no silence.
-const BRIEF: u64 = 10;
+pub const BRIEF: u64 = 10;
 
 /// One machine's answer.
 pub struct Voice {
@@ -31,6 +32,8 @@ pub struct Hearing {
     pub absent: Vec<SocketAddr>,
     /// Those of them, and the former listeners that did not answer, that are not lost.
     alive: Vec<SocketAddr>,
+    /// The blocks of which each of those that did not answer can have nothing.
+    alibis: BTreeMap<SocketAddr, Vec<Range<Block>>>,
     /// Whether the absent are most of the listeners.
     pub is_outnumbered: bool,
     /// How far other antennas have come, which counts only if no listener knows the time.
@@ -48,6 +51,7 @@ impl Hearing {
             voices,
             absent: Vec::new(),
             alive: Vec::new(),
+            alibis: BTreeMap::new(),
             is_outnumbered: false,
             borrowed_time: None,
             started: 0,
@@ -120,10 +124,12 @@ impl Hearing {
             .is_none_or(|gaps| !gaps.is_empty())
     }
 
-    /// The end of the blocks of which nobody who answered has or will have anything.
+    /// The end of the blocks of which nobody who answered has or will have anything, or of an alibi before that.
     pub fn silent_until(&self) -> Block {
         let listed = self.drafted().chain((self.outvoted > 0).then_some(self.outvoted));
-        listed.fold(self.over(), Block::min).max(self.from)
+        let end =
+            |all: &Vec<Range<Block>>| all.iter().filter(|it| it.contains(&self.from)).map(|it| it.end).max();
+        listed.chain(self.alibis.values().filter_map(end)).fold(self.over(), Block::min).max(self.from)
     }
 
     /// The first block after this one of which something was heard.
@@ -132,13 +138,21 @@ impl Hearing {
         self.drafted().filter(|&later| later > block).min().filter(is_past)
     }
 
-    /// A listener that is out of reach but not lost. No block of the last of these epochs gets a gap without it.
-    pub fn expected(&self, history: &[Epoch]) -> Option<SocketAddr> {
+    fn may_have(&self, listener: &SocketAddr, block: Block) -> bool {
+        !self.alibis.get(listener).into_iter().flatten().any(|alibi| alibi.contains(&block))
+    }
+
+    /// A listener that is out of reach but not lost, and without which a block of the last of these epochs gets no gap.
+    pub fn expected(&self, history: &[Epoch], block: Block) -> Option<SocketAddr> {
         let is_given_up = |listener: &SocketAddr| {
             let since = absence(history, listener);
             since.iter().chain(history.last()).any(|epoch| epoch.gives_up)
         };
-        self.alive.iter().copied().find(|listener| !is_given_up(listener) && !planted(Bug::Vigil))
+        self.alive
+            .iter()
+            .copied()
+            .filter(|it| self.may_have(it, block))
+            .find(|listener| !is_given_up(listener) && !planted(Bug::Vigil))
     }
 
     /// A listener without which a block must not get a gap, even if it is lost. The block is of the last epoch in
@@ -155,7 +169,7 @@ impl Hearing {
         if is_brief && !was_unattended || planted(Bug::CutOff) {
             return None;
         }
-        self.absent.iter().copied().find(|listener| {
+        self.absent.iter().copied().filter(|it| self.may_have(it, block)).find(|listener| {
             let since = absence(history, listener);
             let Some(lost) = since.first() else { return !history[history.len() - 1].gives_up };
             let began_then =
@@ -196,7 +210,7 @@ impl Hearing {
 }
 
 /// The last epochs, if they were all begun without a listener.
-fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
+pub fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
     let last_with = history.iter().rposition(|epoch| !epoch.absent.contains(listener));
     &history[last_with.map_or(0, |index| index + 1)..]
 }
@@ -251,7 +265,13 @@ impl<W: World> Holder<W> {
         hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
         hearing.borrowed_time = self.lock().borrowed_time;
         hearing.absent = missed.iter().copied().filter(|it| listeners.contains(it)).collect();
-        missed.retain(|it| (listeners.contains(it) || former.contains(it)) && !self.is_lost(*it));
+        missed.retain(|it| listeners.contains(it) || former.contains(it));
+        if (from..hearing.over().min(from + WINDOW)).any(|block| hearing.lacks_some(block)) {
+            let alibis =
+                join_all(missed.iter().map(|&it| self.alibis((station, it), history, hearing))).await;
+            hearing.alibis = missed.iter().copied().zip(alibis).collect();
+        }
+        missed.retain(|&it| !self.is_lost(it));
         hearing.alive = missed;
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();
     }

@@ -1,10 +1,12 @@
 //! A machine's part in the journal.
 
+mod alibi;
 mod answers;
 mod aside;
 mod borrowing;
 mod change;
 mod dating;
+mod deadline;
 mod duty;
 mod gaps;
 mod hearing;
@@ -68,6 +70,7 @@ struct State {
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
+    vacancies: BTreeMap<SocketAddr, alibi::Vacancy>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
     /// When its listener last said [`Heard::Astray`].
@@ -102,6 +105,7 @@ pub struct Holder<W> {
     started: Instant,
     state: Mutex<State>,
     census: tokio::sync::Mutex<reach::Census>,
+    can_wait_until: tokio::sync::Mutex<Option<Instant>>,
     wants_sync: Notify,
     has_new_station: Notify,
 }
@@ -123,6 +127,7 @@ impl<W: World> Holder<W> {
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
+            vacancies: BTreeMap::new(),
             borrowed_time: None,
             astray_at: None,
             date_checked_at: None,
@@ -131,9 +136,18 @@ impl<W: World> Holder<W> {
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
         let (me, started) =
             (Member { address, process: world.random(), disk: Some(world.disk()) }, Instant::now());
-        let (census, wants_sync, has_new_station) = Default::default();
-        let holder =
-            Self { world, me, memory, started, state: state.into(), census, wants_sync, has_new_station };
+        let (census, can_wait_until, wants_sync, has_new_station) = Default::default();
+        let holder = Self {
+            world,
+            me,
+            memory,
+            started,
+            state: state.into(),
+            census,
+            can_wait_until,
+            wants_sync,
+            has_new_station,
+        };
         holder.follow(plan);
         holder
     }
@@ -248,7 +262,12 @@ impl<W: World> Holder<W> {
             self.keep_writing(),
             serve,
             self.watch_for_hold_ups(),
-            futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
+            futures_util::future::join4(
+                self.probe_the_silent(),
+                self.watch_vacancies(),
+                self.keep_vigil(),
+                self.show_life(),
+            ),
             futures_util::future::join(self.borrow_time(), self.check_date()),
         )
         .await

@@ -112,6 +112,9 @@ impl<W: World> Owner<'_, W> {
                     return Err(Ending::Change(None));
                 }
                 Round::Awaits { listener, may_pass, .. } => {
+                    if since.elapsed() > DOUBT_AFTER && self.is_awaited(released) {
+                        self.holder.give_up_if_due(self.station, self.epoch, listener).await;
+                    }
                     let advice = match may_pass {
                         true if since.elapsed() < DOUBT_AFTER => {
                             "if it is dead, the others go on in a moment"
@@ -177,15 +180,16 @@ impl<W: World> Owner<'_, W> {
         } else {
             limit = first_broken;
         }
-        let expected = hearing.expected(history);
+        let expected = |block| hearing.expected(history, block);
         let is_open = |&block: &Block| {
             hearing.whole(block).is_none()
                 && (block >= hearing.over()
-                    || hearing.lacks_some(block) && expected.or(hearing.awaited(history, block)).is_some())
+                    || hearing.lacks_some(block)
+                        && expected(block).or(hearing.awaited(history, block)).is_some())
         };
         let until = (from..limit).find(is_open).unwrap_or(limit);
         if until == from {
-            let awaited = hearing.awaited(history, from);
+            let (awaited, expected) = (hearing.awaited(history, from), expected(from));
             let listener = awaited.or(expected).filter(|_| from < hearing.over());
             // Each lost packet would otherwise need an epoch of its own.
             let resumes = awaited.is_some() && hearing.resumes_after(from).is_some();
@@ -235,7 +239,7 @@ impl<W: World> Owner<'_, W> {
     }
 
     /// Whether a job has read all that lies before a block, and waits.
-    fn is_awaited(&self, block: Block) -> bool {
+    pub fn is_awaited(&self, block: Block) -> bool {
         (block..self.until.unwrap_or(Block::MAX)).contains(&self.holder.lock().shelf(self.station).awaited)
     }
 

@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Holder;
+use super::alibi::is_refusal;
 use crate::message::Hello;
 use crate::world::{SILENCE, announce, ask};
 use crate::{Epoch, Reply, Request, Station, World};
@@ -18,7 +19,7 @@ const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A silent machine is no longer probed once nobody has asked after it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
-const CENSUS_AT_ONCE: usize = 64;
+pub const CENSUS_AT_ONCE: usize = 64;
 const SHORTEST_CENSUS_REST: Duration = Duration::from_secs(1);
 const CENSUS_REST_PER_MACHINE: Duration = Duration::from_millis(25);
 
@@ -73,6 +74,8 @@ impl<W: World> Holder<W> {
         }
         if reply.is_err() && asked.elapsed() >= SILENCE {
             self.lock().silent.insert(to, Instant::now());
+        } else if is_refusal(&reply) {
+            self.note_refusal(to);
         }
         reply
     }

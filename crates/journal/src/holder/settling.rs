@@ -84,6 +84,10 @@ impl<W: World> Holder<W> {
             match owner.round(history, end).await {
                 Ok(Round::Sealed { until, .. }) => end = until,
                 Ok(Round::Silent { until }) if end == piece.start => (first_sealed, end) = (until, until),
+                Ok(Round::Awaits { listener, .. }) if end == piece.start && owner.is_awaited(end) => {
+                    self.give_up_if_due(station, &history[history.len() - 1], listener).await;
+                    break;
+                }
                 _ => break,
             }
         }

@@ -13,7 +13,7 @@ use super::shelf::Entry;
 use super::{Holder, Label, State, WINDOW};
 use crate::message::Room;
 use crate::planted::{Bug, planted};
-use crate::{Block, Claim, Digest, Kept, Notice, Place, Station, World};
+use crate::{Block, Claim, Digest, Kept, Notice, Place, Station, World, blocks};
 
 /// Room is made this often while nothing is written.
 const IDLE_WAIT: Duration = Duration::from_millis(600);
@@ -126,6 +126,12 @@ impl State {
         } else {
             Room::None
         }
+    }
+
+    /// How much of the capacity a second of its stations uses up. Each block has a version and a seal.
+    pub fn bytes_per_second(&self, capacity: u64) -> u64 {
+        let count = self.stations_held() * blocks(Duration::from_secs(1));
+        self.space.share(capacity, count * (self.block_bytes() + 2 * ENTRY_BYTES), 2 * count)
     }
 
     pub fn stations_held(&self) -> u64 {

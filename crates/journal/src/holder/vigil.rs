@@ -5,7 +5,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use futures_util::future::{OptionFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Holder;
@@ -13,11 +13,11 @@ use crate::{Request, World};
 
 /// A listener is lost once it has shown no life for this long.
 pub const LOST_AFTER: Duration = Duration::from_secs(4);
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+pub const LOOK_EVERY: Duration = Duration::from_millis(500);
 const KNOCK_PATIENCE: Duration = Duration::from_millis(400);
 /// An owner that is at work asks more often than this.
 const UNASKED_AFTER: Duration = Duration::from_millis(1500);
-const FORGET_AFTER: Duration = Duration::from_secs(30);
+pub const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 /// What is known of a listener that has failed to answer.
 pub struct Vigil {
@@ -47,13 +47,12 @@ impl<W: World> Holder<W> {
 
     async fn look_for_life(&self, listener: SocketAddr) {
         let began = Instant::now();
-        let (signs, is_there) = join(self.world.signs(listener), self.knock(listener)).await;
+        let (sign, is_there) = join(self.world.last_sign(listener), self.knock(listener)).await;
         let mut state = self.lock();
         let was_held_up = state.was_held_up_since(began);
         let Some(vigil) = state.vigils.get_mut(&listener) else { return };
         // While the log is down, nobody can leave a sign.
-        let may_have_signed =
-            signs.map_or(true, |signs| vigil.signs.replace(signs).is_none_or(|known| known != signs));
+        let may_have_signed = sign.map_or(true, |sign| vigil.signs.replace(sign.count) != Some(sign.count));
         if is_there || may_have_signed {
             (vigil.alive_at, vigil.is_lost) = (Instant::now(), false);
         } else if began >= vigil.alive_at + LOST_AFTER && !was_held_up {
@@ -71,7 +70,7 @@ impl<W: World> Holder<W> {
 
     pub(super) async fn show_life(&self) {
         loop {
-            let is_unasked = {
+            let silences = {
                 let state = self.lock();
                 let is_unasked = |shelf: &super::Shelf| {
                     (shelf.over.is_some() || !shelf.history.is_empty())
@@ -80,10 +79,14 @@ impl<W: World> Holder<W> {
                 let listens = |station| {
                     state.plan.listeners.get(station).is_some_and(|all| all.contains(&self.me.address))
                 };
-                state.shelves.iter().any(|(station, shelf)| is_unasked(shelf) && listens(station))
+                let shelves = || state.shelves.iter().filter(|(station, _)| listens(*station));
+                let silence =
+                    |shelf: &super::Shelf| shelf.heard_before(shelf.heard())..shelf.over.unwrap_or(0);
+                let silences = || shelves().map(|(&station, shelf)| (station, silence(shelf))).collect();
+                shelves().any(|(_, shelf)| is_unasked(shelf)).then(silences)
             };
             // The log's troubles are told by those who need it for more.
-            let sign = async { _ = is_unasked && self.world.sign().await.is_ok() };
+            let sign = OptionFuture::from(silences.map(|silences| self.world.sign(silences)));
             join(sign, sleep(LOOK_EVERY)).await;
         }
     }

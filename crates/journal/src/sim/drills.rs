@@ -1,6 +1,7 @@
 //! Set faults, among listeners that miss nothing unless they are told to. No frame is excused here.
 
 mod full_disks;
+mod lost_listeners;
 
 use std::time::Duration;
 
@@ -659,6 +660,7 @@ async fn a_plain_kill_is_no_reason_to_give_up() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.at(5).await;
     drill.leave_frames_to(2);
+    drill.at(6).await;
     drill.stop(&[2]);
     drill.at(20).await;
     let stalls = drill.sim.lock().stalls.clone();

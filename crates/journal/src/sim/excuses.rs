@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::world::{State, machine_at};
+use super::world::{State, address, machine_at};
 use crate::epoch::epoch_of;
 use crate::{Block, Epoch, Member, Request, Station};
 
@@ -44,6 +44,26 @@ impl State {
         {
             self.decisions.without_room.extend(records.iter().map(|it| (*station, it.block)));
         }
+    }
+
+    /// Whether a block was decided without a machine, after the holders had given its absence up as a disk filled.
+    pub fn was_given_up(
+        &self,
+        machine: usize,
+        (station, block): (Station, Block),
+        decided_at: Instant,
+    ) -> bool {
+        let history = &self.logs[&station];
+        let epochs = history[..epoch_of(history, block).map_or(0, |index| index + 1)].iter().rev();
+        let is_short =
+            |it: usize, at| self.room(it, ROUND_TIME, at) < self.machines[it].capacity as i64 / 2 + BRIM;
+        let was_due = |&(of, _, at): &(Station, usize, Instant)| {
+            of == station
+                && at <= decided_at
+                && self.listeners.values().any(|all| all.iter().any(|&it| is_short(it, at)))
+        };
+        epochs.take_while(|it| it.absent.contains(&address(machine))).any(|it| it.gives_up)
+            && self.given_up.iter().any(was_due)
     }
 
     /// Whether a machine showed no life for [`LOST_BLOCKS`] on end, in a spell that touches these blocks.

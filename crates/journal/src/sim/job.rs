@@ -153,7 +153,11 @@ impl Job {
     /// The operator steps in only where the docs say that the job waits for that.
     pub async fn catch_up_without_the_destroyed(&self) -> Result<(), Broken> {
         let Err(stuck) = self.catch_up().await else { return Ok(()) };
-        let is_behind = |&(_, block): &(Station, Block)| block + 100 < self.sim.lock().date();
+        let is_behind = |&(station, block): &(Station, Block)| {
+            let state = self.sim.lock();
+            // With a full disk, a silence is released only in steps of 100 blocks.
+            block + 100 + 100 * u64::from(state.lacks_room(station)) < state.date()
+        };
         let read = self.sim.lock().read;
         for (station, block) in (0..).zip(read).filter(is_behind).chain([stuck.place()]) {
             if !self.sim.lock().needs_the_operator(station, block) {
@@ -342,7 +346,9 @@ impl Job {
                     let has_it = |draft: &&Drafted| draft.had(at, decided_at);
                     let was_drafted =
                         state.drafted.get(&(key, block)).into_iter().flatten().filter(has_it).any(|it| {
-                            it.is_a_holders(&state.logs[&key], block) || !is_done_without(it.machine)
+                            it.is_a_holders(&state.logs[&key], block)
+                                || !is_done_without(it.machine)
+                                    && !state.was_given_up(it.machine, (key, block), decided_at)
                         });
                     match samples.get(at as usize..at as usize + 8).unwrap_or(&[0; 8]) {
                         [0, 0, 0, 0, 0, 0, 0, 0]

@@ -169,6 +169,7 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         silence: silent_from..silent_from + 160,
         ahead: [Some(Duration::ZERO); STATIONS],
         stalls: Default::default(),
+        given_up: Vec::new(),
         supplied_bytes: 0,
     })));
     (0..count).for_each(|machine| sim.start(machine));

@@ -1,6 +1,7 @@
 //! Machines, their disks, the network and the log.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -20,7 +21,7 @@ use crate::holder::ENTRY_BYTES;
 use crate::message::Purpose;
 use crate::planted::{Bug, PLANTED, planted};
 use crate::{
-    Block, Claim, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request,
+    Block, Claim, Cluster, Drops, Epoch, Holder, Label, Listener, Notice, Place, Plan, Reply, Request, Sign,
     Station, World,
 };
 
@@ -72,7 +73,7 @@ pub struct Machine {
     pub dropped_draft: bool,
     /// Until when it takes connections, though it is cut off from all. That is how a paused one looks.
     pub paused_until: Option<Instant>,
-    pub signs: u64,
+    pub sign: Sign,
     /// The blocks in whose time it was down, or cut off from the log.
     pub lifeless: BTreeSet<Block>,
 }
@@ -133,6 +134,8 @@ pub struct State {
     pub closed: BTreeMap<(usize, Station), Block>,
     /// Why holders have said that nothing is released.
     pub stalls: BTreeSet<String>,
+    /// Which listeners of which stations the holders have given up by themselves, and when.
+    pub given_up: Vec<(Station, usize, Instant)>,
     /// The samples that have been sent along with seals.
     pub supplied_bytes: u64,
 }
@@ -291,7 +294,10 @@ impl Sim {
             life.tasks.push(answer.abort_handle());
             answer
         });
-        let reply = async { answer.context("refused")?.await.ok().context("closed") }.await;
+        let reply = async {
+            answer.ok_or(io::Error::from(io::ErrorKind::ConnectionRefused))?.await.ok().context("closed")
+        }
+        .await;
         if reply.is_err() && self.lock().machines[to].is_silent {
             sleep(Duration::from_secs(60)).await;
         } else if is_decisive {
@@ -374,18 +380,19 @@ impl World for Node {
         Ok(if planted(Bug::Mark) { 0 } else { self.sim.lock().marks[usize::from(station)] })
     }
 
-    async fn sign(&self) -> Result<()> {
+    async fn sign(&self, silences: BTreeMap<Station, Range<Block>>) -> Result<()> {
         self.sim.travel(self.index, APART).await;
-        self.sim.lock().machines[self.index].signs += 1;
+        let count = self.sim.lock().machines[self.index].sign.count + 1;
+        self.sim.lock().machines[self.index].sign = Sign { count, silences };
         self.sim.travel(APART, self.index).await;
         Ok(())
     }
 
-    async fn signs(&self, of: SocketAddr) -> Result<u64> {
+    async fn last_sign(&self, of: SocketAddr) -> Result<Sign> {
         self.sim.travel(self.index, APART).await;
-        let signs = self.sim.lock().machines[machine_at(of)].signs;
+        let sign = self.sim.lock().machines[machine_at(of)].sign.clone();
         self.sim.travel(APART, self.index).await;
-        Ok(signs)
+        Ok(sign)
     }
 
     async fn takes_connections(&self, at: SocketAddr) -> bool {
@@ -457,6 +464,7 @@ impl World for Node {
                 self.sim.lock().machines[self.index].dropped_draft = true
             }
             Notice::Stalled(why) => _ = self.sim.lock().stalls.insert(why),
+            Notice::GaveUp(it) => self.sim.lock().given_up.push((station, machine_at(it), Instant::now())),
             Notice::Changed(_) => {}
         }
     }

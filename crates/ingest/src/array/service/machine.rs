@@ -1,17 +1,22 @@
 //! The world as a real holder has it.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use kahn_disk::{Disk, Entry};
-use kahn_journal::{Block, Cluster, Drops, Epoch, Label, Notice, Place, Reply, Request, Station, World};
+use kahn_journal::{
+    Block, Cluster, Drops, Epoch, Label, Notice, Place, Reply, Request, Sign, Station, World,
+};
 use tokio::task::spawn_blocking;
 
 use super::news::News;
 use crate::array::Array;
 use crate::array::jobs::Jobs;
+use crate::array::links::Signs;
 use crate::replica::encode;
 
 pub struct Machine {
@@ -68,14 +73,21 @@ impl World for Machine {
         self.jobs.mark(&self.array, station).await
     }
 
-    async fn sign(&self) -> Result<()> {
-        self.array.0.links.signs_of(self.address).await?.change(|signs| Ok(Some(signs.0 + 1))).await
+    async fn sign(&self, silences: BTreeMap<Station, Range<Block>>) -> Result<()> {
+        self.array
+            .0
+            .links
+            .signs_of(self.address)
+            .await?
+            .change(|signs| Ok(Some(Signs(signs.0 + 1, silences.clone()))))
+            .await
     }
 
-    async fn signs(&self, of: SocketAddr) -> Result<u64> {
+    async fn last_sign(&self, of: SocketAddr) -> Result<Sign> {
         let log = self.array.0.links.signs_of(of).await?;
         log.refresh().await?;
-        Ok(log.view().state.0)
+        let Signs(count, silences) = log.view().state.clone();
+        Ok(Sign { count, silences })
     }
 
     async fn takes_connections(&self, at: SocketAddr) -> bool {

@@ -63,6 +63,10 @@ impl News {
                 complaints.make(&why);
                 return happened.stall = Some((count, why));
             }
+            Notice::GaveUp(listener) => format!(
+                "station {station} has given up {listener}, which is out of reach, since waiting would soon fill the \
+                 disks. Frames that only it heard are gaps"
+            ),
             Notice::DiskFull => {
                 format!("{me}'s disk is full of samples that jobs keep, so it drops new ones")
             }

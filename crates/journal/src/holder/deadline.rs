@@ -1,0 +1,64 @@
+//! Giving a listener up, once waiting for it is about to cost newer samples.
+//!
+//! A job that waits for one antenna frees no other's, so the disks that fill first may be any in the map.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use futures_util::{StreamExt, stream};
+use tokio::time::Instant;
+
+use super::Holder;
+use super::reach::CENSUS_AT_ONCE;
+use crate::world::announce;
+use crate::{BLOCK_TIME, Epoch, Notice, Reply, Request, Station, World};
+
+/// A job that goes on frees the disks only after two checkpoints, for which it needs about so many blocks' time.
+const BLOCKS_TO_FREE: u64 = 300;
+
+impl<W: World> Holder<W> {
+    /// Has this epoch do without the absent, if the disks are nearly full.
+    pub(super) async fn give_up_if_due(&self, station: Station, epoch: &Epoch, listener: SocketAddr) {
+        if self.can_wait().await {
+            return;
+        }
+        let give_up = |history: &mut Vec<Epoch>| {
+            history.iter_mut().filter(|it| it.id == epoch.id).for_each(|it| it.gives_up = true)
+        };
+        if let Ok(history) = self.world.amend(station, give_up).await {
+            self.world.notice(station, Notice::GaveUp(listener));
+            announce(&self.world, station, &history).await;
+        }
+    }
+
+    /// All of a machine's stations share an answer, which holds for half of the time that it found.
+    async fn can_wait(&self) -> bool {
+        let mut until = self.can_wait_until.lock().await;
+        if *until <= Some(Instant::now()) {
+            let spare = self.blocks_to_spare().await.unwrap_or(BLOCKS_TO_FREE);
+            if spare == 0 {
+                return false;
+            }
+            *until = Some(Instant::now() + BLOCK_TIME * (spare / 2).min(BLOCKS_TO_FREE) as u32);
+        }
+        true
+    }
+
+    /// How long jobs can stand still, and yet free room before some antenna has no listener that keeps it.
+    async fn blocks_to_spare(&self) -> Option<u64> {
+        let mut machines = self.lock().plan.machines.clone();
+        machines.retain(|&it| !self.is_silent(it));
+        let ask = |address| async move {
+            let Ok(Reply::Status(it)) = self.ask(address, Request::Status(0..0)).await else { return None };
+            let per_block = it.bytes_per_second * BLOCK_TIME.as_millis() as u64 / 1000;
+            let (all, kept) = (it.capacity_bytes.checked_div(per_block)?, it.kept_bytes / per_block);
+            Some((address, all.saturating_sub(kept + BLOCKS_TO_FREE.min(all / 3))))
+        };
+        let answers: Vec<_> =
+            stream::iter(machines).map(ask).buffer_unordered(CENSUS_AT_ONCE).collect().await;
+        let spare = BTreeMap::from_iter(answers.into_iter().flatten());
+        let longest =
+            |listeners: &Vec<SocketAddr>| listeners.iter().filter_map(|it| spare.get(it).copied()).max();
+        self.lock().plan.listeners.values().filter_map(longest).min()
+    }
+}

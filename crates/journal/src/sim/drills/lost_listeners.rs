@@ -1,0 +1,149 @@
+//! What a lost listener costs, beside a dead antenna or lost packets.
+
+use super::*;
+
+impl Drill {
+    /// Calls to a machine that is `destroyed` get no answer, and otherwise a refusal.
+    fn kill(&self, machines: &[usize], is_destroyed: bool) {
+        self.stop(machines);
+        machines.iter().for_each(|&it| self.sim.lock().machines[it].is_silent = is_destroyed);
+    }
+
+    async fn worst_lag(&self, seconds: u32) -> Duration {
+        let mut lag = Duration::ZERO;
+        for _ in 0..10 * seconds {
+            tokio::time::sleep(milliseconds(100)).await;
+            lag = lag.max(self.job.lag());
+        }
+        lag
+    }
+
+    /// Returns 5 s after the second antenna has died.
+    async fn with_a_dead_antenna(seed: u64) -> Self {
+        let drill = Self::new(seed, 6, &[0, 1, 2]);
+        drill.at(2).await;
+        drill.sim.lock().ahead[1] = None;
+        drill.at(7).await;
+        drill
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_antenna_adds_nothing_to_the_cost_of_a_failure() {
+    let faults: [fn(&Drill, usize); 5] = [
+        |drill, it| drill.pause(it, 999),
+        |drill, it| drill.cut(&[it], 999, false),
+        |drill, it| drill.kill(&[it], false),
+        |drill, it| drill.kill(&[it], true),
+        |drill, it| drill.kill(&[it, 1], true),
+    ];
+    for ((number, fault), listener) in faults.iter().enumerate().flat_map(|it| [(it, 0), (it, 2)]) {
+        let usual = {
+            let drill = Drill::new(1, 6, &[0, 1, 2]);
+            drill.at(7).await;
+            fault(&drill, listener);
+            drill.worst_lag(15).await
+        };
+        let drill = Drill::with_a_dead_antenna(1).await;
+        fault(&drill, listener);
+        let lag = drill.worst_lag(40).await;
+        assert!(lag < usual + milliseconds(500), "fault {number} of {listener}: {lag:?}, not {usual:?}");
+        assert_eq!(drill.job.flaws(0, 0..40), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_holder_costs_one_silence_whichever_it_is() {
+    for holder in 0..3 {
+        let drill = Drill::new(1, 6, &[0, 1, 2]);
+        drill.at(7).await;
+        drill.pause(holder, 999);
+        let lag = drill.worst_lag(15).await;
+        assert!(lag < milliseconds(4500), "{holder}: {lag:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_antenna_that_returns_to_a_cut_off_listener_alone_loses_nothing() {
+    for (listener, back_at) in [(0, 8), (0, 20), (2, 8), (2, 20)] {
+        let drill = Drill::with_a_dead_antenna(1).await;
+        drill.cut(&[listener], 50, false);
+        drill.at(back_at).await;
+        (0..3).for_each(|it| drill.sim.lock().machines[it].loss = f64::from(it != listener));
+        drill.sim.lock().ahead[1] = Some(Duration::ZERO);
+        drill.at(45).await;
+        drill.end_losses();
+        drill.at(52).await;
+        drill.assert_whole(back_at as usize + 1..52).await;
+        drill.job.check_gaps().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_listener_is_waited_for_again_once_the_antenna_is_back() {
+    let drill = Drill::with_a_dead_antenna(1).await;
+    drill.pause(2, 40);
+    drill.at(20).await;
+    drill.leave_frames_to(2);
+    drill.sim.lock().ahead[1] = Some(Duration::ZERO);
+    drill.at(42).await;
+    drill.assert_whole(21..42).await;
+    drill.job.check_gaps().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_listener_is_not_awaited_for_frames_that_came_after_its_end() {
+    for listener in 0..3 {
+        let drill = Drill::new(1, 6, &[0, 1, 2]);
+        drill.at(5).await;
+        drill.kill(&[listener], false);
+        tokio::time::sleep(milliseconds(200)).await;
+        drill.leave_frames_to(listener);
+        let lag = drill.worst_lag(10).await;
+        assert!(lag < milliseconds(1500) && drill.job.flaws(0, 5..9) > 0, "{listener}: {lag:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listener_that_keeps_being_killed_is_awaited_for_what_each_life_has_heard() {
+    for seed in 0..5 {
+        let (drill, mut random) = (Drill::new(seed, 6, &[0, 1, 2]), Rng::with_seed(seed));
+        drill.leave_frames_to(2);
+        drill.at(5).await;
+        for _ in 0..6 {
+            for up in [random.u64(100..800), 3000] {
+                drill.kill(&[2], false);
+                tokio::time::sleep(milliseconds(random.u64(..1200))).await;
+                drill.start(&[2]);
+                tokio::time::sleep(milliseconds(up)).await;
+            }
+        }
+        drill.job.catch_up().await.unwrap();
+        drill.job.check_gaps().unwrap();
+    }
+}
+
+/// The disks have room for 320 s of drafts. Behind a stretch in doubt those are sealed too, which leaves 200 s.
+#[tokio::test(start_paused = true)]
+async fn a_listener_is_given_up_only_just_before_the_wait_would_cost_newer_samples() {
+    for (back_at, was_alone, waits) in [(250, false, 250), (999, false, 270), (999, true, 160)] {
+        let drill = Drill::start_job(1, 5, &[0, 1, 2], true);
+        drill.stop(&[0, 1]);
+        drill.sim.lock().machines[..2].iter_mut().for_each(|it| it.capacity = 900_000);
+        drill.start(&[0, 1]);
+        drill.at(5).await;
+        drill.pause(2, back_at);
+        (0..2).for_each(|it| drill.sim.lock().machines[it].loss = if was_alone { 1.0 } else { 0.3 });
+        drill.at(8).await;
+        drill.end_losses();
+        drill.at(400).await;
+        let given_up = drill.sim.lock().given_up.clone();
+        assert_eq!(given_up.is_empty(), back_at == 250);
+        assert!(
+            given_up.iter().all(|&(_, listener, at)| listener == 2 && (at - drill.dusk).as_secs() > waits),
+            "{given_up:?}"
+        );
+        let whole_from = if given_up.is_empty() { 0 } else { 9 };
+        assert_eq!([0, 1].map(|station| drill.job.flaws(station, whole_from..398)), [0, 0], "{was_alone}");
+    }
+}
