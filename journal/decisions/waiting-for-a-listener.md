@@ -27,6 +27,8 @@ A listener is not awaited for blocks of which it can have nothing (`holder/alibi
 - The first give-up came too late, and the drill lost 4 s. A holder's rate of filling left out its records, and the index that counts as a full disk. `seconds_left` had the same error.
 - The 4 s that a frozen listener could cost after its replacement looked like this wait. The drills showed 6.0 s against 4.0 s with no frame missing: a reader that found one holder fenced
   went on to the frozen one, and waited a second silence there. It now watches the log meanwhile.
+- Seed 53 of the simulator then made a false gap. After a power cut a listener's disk came back at a spare's address, which the owner still had as silent, and did not ask.
+  A silent former holder is now asked too, for a block's time.
 
 ## What is left
 

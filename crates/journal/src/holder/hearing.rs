@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 use futures_util::future::join_all;
+use tokio::time::timeout;
 
 use super::vote::is_mistimed;
 use super::{Holder, WINDOW};
@@ -12,7 +13,7 @@ use crate::assembler::Choice;
 use crate::block::{FAR, blocks, common};
 use crate::message::Drafts;
 use crate::planted::{Bug, planted};
-use crate::{Block, Digest, Doubt, Epoch, LINGER, Reply, Request, Station, World};
+use crate::{BLOCK_TIME, Block, Digest, Doubt, Epoch, LINGER, Reply, Request, Station, World};
 
 /// A hole of fewer blocks is loss on the way, and no silence.
 pub const BRIEF: u64 = 10;
@@ -249,9 +250,15 @@ impl<W: World> Holder<W> {
             }
         }
         asked.retain(|_| !planted(Bug::AskHolders) && !planted(Bug::AskAll) && !planted(Bug::AllClocks));
-        let ask = |address| async move {
+        let ask = async |address| {
             let request = Request::Drafts { station, term: None, from, until: from };
-            (address, if self.is_silent(address) { None } else { self.ask(address, request).await.ok() })
+            let reply = match self.is_silent(address) {
+                false => self.ask(address, request).await.ok(),
+                true if listeners.contains(&address) => None,
+                // No gap waits for a former holder, which may have come back since it was last probed.
+                true => timeout(BLOCK_TIME, self.ask(address, request)).await.ok().and_then(Result::ok),
+            };
+            (address, reply)
         };
         for (address, reply) in join_all(asked.into_iter().map(ask)).await {
             match (reply, hearing.voices.iter_mut().find(|voice| voice.address == address)) {
