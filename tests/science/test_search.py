@@ -216,18 +216,7 @@ def test_steps_that_vary_across_the_band_are_no_pulses(kahn, tmp_path):
     assert observe(kahn, tmp_path, 11 * len(steps), voltages).pulses.tolist() == []
 
 
-@pytest.mark.parametrize(
-    "share",
-    [
-        0,
-        pytest.param(
-            0.4,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a known issue: steps between blocks hide them"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("share", [0, 0.4])
 def test_bright_pulses_are_found_while_a_small_array_loses_frames(kahn, tmp_path, share):
     """All antennas but the first lose a frame in this share of their blocks."""
     random, bursts = np.random.default_rng(0), [pulse(2 + 2 * n, 200, 0.15, 25) for n in range(6)]
@@ -240,6 +229,22 @@ def test_bright_pulses_are_found_while_a_small_array_loses_frames(kahn, tmp_path
 
     night = observe(kahn, tmp_path, 140, voltages)
     assert [bool(matches(night.pulses, burst).any()) for burst in bursts] == [True] * len(bursts)
+
+
+def test_a_pulse_that_fills_one_block_is_no_step(kahn, tmp_path):
+    """Its sweep is only ten values."""
+    band = Band(5e6, 800e6)
+    time = 12.5 * band.block_seconds - band.delay(100, band.channels[0]) / 2
+    bursts = [pulse(time, 100, band.block_seconds, 50, band)]
+    assert reported(hear(kahn, tmp_path, bursts, 1.2, band=band), bursts, band) > 40
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: steps under 4% hide them")
+def test_faint_pulses_are_found_among_small_steps(kahn, tmp_path):
+    random, bursts = np.random.default_rng(0), [pulse(1 + 1.4 * n, 100, 0.05, 15) for n in range(6)]
+    levels = 1 + 0.03 * (np.random.default_rng(1).random(90) < 0.3)
+    night = observe(kahn, tmp_path, 90, lambda n: [sky(random, bursts, n, BAND, floor=1) * levels[n] ** 0.5])
+    assert all(matches(night.pulses, burst).any() for burst in bursts)
 
 
 def test_a_wide_pulse_is_doubtful_unless_it_shows_within_blocks_and_is_dumped_either_way(kahn, tmp_path):

@@ -49,17 +49,33 @@ class Boxcar(NamedTuple):
         return cls(start, width, round(candidate["measure"] * values_per_measure(band)[0]))
 
 
+def _same_band_level(band: Band, values: int) -> float:
+    return 1 + 0.015 * math.sqrt(256 * BLOCK_VALUES / (band.channels * band.polarisations * values))
+
+
+def _steps(power: NDArray[np.float64], band: Band) -> NDArray[np.int64]:
+    """How many steps a beam's `[block][value][channel]` has taken by the start of each block."""
+
+    def across_edges(values: int) -> Any:
+        after, before = power[1:, :values].mean(axis=1), power[:-1, -values:].mean(axis=1)
+        return np.ma.filled(np.ma.median(np.ma.masked_equal(after, 0) / before, axis=1), 1)
+
+    jump, sudden, change = map(across_edges, (8, 2, BLOCK_VALUES))
+    is_clear = np.maximum(jump, 1 / jump) > _same_band_level(band, 8)
+    return np.append(0, np.cumsum(is_clear & (abs(sudden - change) < abs(sudden - 1))))
+
+
 def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.float64]:
     """`[channel][value]`, in standard deviations, of a beam's `[value][channel]`."""
     power = beam.astype(np.float64).reshape(-1, BLOCK_VALUES, band.channels)
     means, result = np.ma.masked_equal(power.mean(axis=1), 0), np.zeros_like(power)
     length, same = _window(band), 0.025 / np.sqrt(band.polarisations)
-    step = 1 + 0.015 * np.sqrt(256 / band.channels / band.polarisations)
+    step, steps = _same_band_level(band, BLOCK_VALUES), _steps(power, band)
     for block, own in enumerate(means):
         first = max(min(block - length // 2, len(means) - length), 0)
         window = means[first : first + length]
         levels = np.ma.median(window / own, axis=1)
-        usual = np.ma.median(levels)
+        usual = np.ma.median(levels[steps[first : first + length] == steps[block]])
         factors = np.ma.filled((usual if usual <= step else 1) / levels, 1)
         window = window * np.where(abs(np.log(factors)) > np.log(step), factors, 1)[:, None]
         subbands = window.reshape(len(window), -1, 16)

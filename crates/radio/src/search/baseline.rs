@@ -1,5 +1,6 @@
 use std::array::from_fn;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
 use kahn_process::prelude::*;
@@ -16,6 +17,9 @@ const SAME_LEVEL: f32 = 0.025;
 
 /// The same for the whole band's levels, whose deviation is 0.35% in 256 channels.
 const SAME_BAND_LEVEL: f64 = 0.015;
+
+/// How many values on each side of a block's edge show that the level jumps there, and that it does so at once.
+const EDGES: [usize; 2] = [8, 2];
 
 /// A channel that is this far under its baseline has lost antennas.
 const DIP: f32 = 0.85;
@@ -42,13 +46,41 @@ pub const DEVIATIONS: Out<i16> = Out::new(0, "deviations");
 pub struct Window {
     /// Each channel's mean in the latest blocks, or 0 where it has no weight.
     means: VecDeque<Token<f32>>,
-    /// The powers of those among them whose later neighbours are still to come.
+    /// For each of those blocks, how many steps the beam had taken by its start.
+    steps: VecDeque<u32>,
+    /// Each channel's mean at the end of the last block, over each of [`EDGES`].
+    ends: [Token<f32>; 2],
+    /// The powers of the blocks whose later neighbours are still to come.
     waiting: VecDeque<Token<f32>>,
+}
+
+impl Window {
+    /// Adds a block, and keeps the means of the latest `length`.
+    ///
+    /// Gaps, flags and gains change the whole band just at a block's edge, which a pulse takes its sweep to do. So a
+    /// change between two blocks is a step if most of it comes there.
+    fn push(&mut self, band: Band, powers: Token<f32>, length: usize) {
+        let means = channel_means(&powers, 0..POWERS);
+        let change = self.means.back().and_then(|last| band_level(&means, last)).unwrap_or(1.0);
+        let [jump, sudden] =
+            from_fn(|n| band_level(&channel_means(&powers, 0..EDGES[n]), &self.ends[n]).unwrap_or(1.0));
+        let is_step = jump.max(1.0 / jump) > same_band_level(band, EDGES[0])
+            && (sudden - change).abs() < (sudden - 1.0).abs();
+        self.steps.push_back(self.steps.back().map_or(0, |steps| steps.wrapping_add(is_step.into())));
+        self.means.push_back(means);
+        self.ends = EDGES.map(|values| channel_means(&powers, POWERS - values..POWERS));
+        self.waiting.push_back(powers);
+        if self.means.len() > length {
+            self.means.pop_front();
+            self.steps.pop_front();
+        }
+    }
 }
 
 impl Kind for Baseline {
     const NAME: &str = "baseline";
     const KEEPS_TIME: bool = true;
+    const VERSION: u32 = 2;
     type State = Window;
     /// `None` once the input has ended.
     type Input = Option<Token<f32>>;
@@ -80,7 +112,6 @@ impl Kind for Baseline {
     }
 
     fn fire(&mut self, window: &mut Window, powers: Self::Input, writes: &mut Writes) -> Result<()> {
-        let Window { means, waiting } = window;
         let ready = match powers {
             Some(powers) => {
                 ensure!(
@@ -88,19 +119,15 @@ impl Kind for Baseline {
                     "a block of a beam has {} values",
                     block_values(self.band)
                 );
-                let mut channels = powers.chunks(POWERS).map(|row| row.iter().sum::<f32>() / POWERS as f32);
-                means.push_back(Token::repeat_with(self.band.channels, || {
-                    channels.next().unwrap_or_default()
-                }));
-                waiting.push_back(powers);
-                means.drain(..means.len().saturating_sub(2 * self.reach + 1));
-                if means.len() > 2 * self.reach { waiting.len() - self.reach } else { 0 }
+                window.push(self.band, powers, 2 * self.reach + 1);
+                if window.means.len() > 2 * self.reach { window.waiting.len() - self.reach } else { 0 }
             }
             None => 1,
         };
+        let Window { means, steps, waiting, .. } = window;
         for _ in 0..ready {
             let own = means.len() - waiting.len();
-            let levelled = levelled(self.band, means, &means[own]);
+            let levelled = levelled(self.band, means, steps, own);
             let subbands = (0..self.band.channels).step_by(SUBBAND_CHANNELS);
             let mut baseline: Vec<_> =
                 subbands.flat_map(|first| subband_baseline(self.band, &levelled, own, first)).collect();
@@ -119,19 +146,36 @@ impl Kind for Baseline {
     }
 }
 
-/// The means, with every block at the band's usual level.
+/// Each channel's mean over some of a block's times.
+fn channel_means(powers: &[f32], times: Range<usize>) -> Token<f32> {
+    let mut means =
+        powers.chunks(POWERS).map(|row| row[times.clone()].iter().sum::<f32>() / times.len() as f32);
+    Token::repeat_with(powers.len() / POWERS, || means.next().unwrap_or_default())
+}
+
+/// The median ratio of the channels that have weight in both.
+fn band_level(means: &[f32], units: &[f32]) -> Option<f32> {
+    let both = means.iter().zip(units).filter(|&(&mean, &unit)| mean > 0.0 && unit > 0.0);
+    median(&mut both.map(|(mean, unit)| mean / unit).collect::<Vec<_>>())
+}
+
+/// The greatest ratio that noise gives two of the band's levels, each over this many values.
+fn same_band_level(band: Band, values: usize) -> f32 {
+    let noise = ((256 * POWERS) as f64 / (band.channels * band.polarisations * values) as f64).sqrt();
+    (1.0 + SAME_BAND_LEVEL * noise) as f32
+}
+
+/// The means, with every block at the level that is usual for the band between the steps on either side of block `own`.
 ///
 /// Flags and gains make steps, and next to a step a plain median is the most extreme value of its side: an error
 /// that adds up over the channels like a pulse. So steps are followed in the levels of many channels, which have
 /// less noise: first the band's, and then, as a step may vary across the band, each subband's.
-fn levelled(band: Band, window: &VecDeque<Token<f32>>, own: &[f32]) -> Vec<Vec<f32>> {
-    let same = (1.0 + SAME_BAND_LEVEL * (256.0 / (band.channels * band.polarisations) as f64).sqrt()) as f32;
-    let level = |means: &Token<f32>| {
-        let both = means.iter().zip(own).filter(|&(&mean, &own)| mean > 0.0 && own > 0.0);
-        median(&mut both.map(|(mean, own)| mean / own).collect::<Vec<_>>())
-    };
-    let levels: Vec<_> = window.iter().map(level).collect();
-    let usual = median(&mut levels.iter().flatten().copied().collect::<Vec<_>>());
+fn levelled(band: Band, window: &VecDeque<Token<f32>>, steps: &VecDeque<u32>, own: usize) -> Vec<Vec<f32>> {
+    let same = same_band_level(band, POWERS);
+    let levels: Vec<_> = window.iter().map(|means| band_level(means, &window[own])).collect();
+    let between =
+        levels.iter().zip(steps).filter_map(|(level, &taken)| level.filter(|_| taken == steps[own]));
+    let usual = median(&mut between.collect::<Vec<_>>());
     // A block under the usual level holds no pulse, so its own level is the right one.
     let usual = usual.filter(|&usual| usual <= same).unwrap_or(1.0);
     let scaled = |(means, level): (&Token<f32>, Option<f32>)| {
