@@ -86,7 +86,6 @@ impl Status {
             && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await
         {
             let views = Views::of(&network, registry);
-            let alarms = alarms(&client, name, views.as_ref().filter(|_| is_running)).await?;
             let timetable = views.as_deref().map(Views::timetable);
             now.timetable = timetable.clone();
             if is_running && now.needs_trend(client.job(name)?) {
@@ -99,6 +98,8 @@ impl Status {
                 let is_same = client.job(name)?.submission.network.object == object;
                 before = before.filter(|_| is_same);
             }
+            // Last, so that they are of the output that the status lists.
+            let alarms = alarms(&client, name, views.as_ref().filter(|_| is_running)).await?;
             (now.alarms, now.timetable) = (alarms, timetable);
         }
         let confirmed = client.store().mark_sight().await;
