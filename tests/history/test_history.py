@@ -42,8 +42,8 @@ NEED_LOOP_DEVICES = {
 ALONE = {"four_minio_on_disks", "wide_deadlocks_end_in_time", "wide_job_survives_faults"}
 CORES_EACH = 1.5
 # The cores of those that wait until the others have ended. etcd_and_s3 times many jobs that start together,
-# beside three etcd members and MinIO, so it needs idle cores. It need not have them all.
-APART = dict.fromkeys(ALONE, math.inf) | {"etcd_and_s3": 8}
+# beside three etcd members and MinIO, and the other times ten commands in a row. They need idle cores, but not all.
+APART = dict.fromkeys(ALONE, math.inf) | {"etcd_and_s3": 8, "a_job_that_needs_every_worker_resumes": 8}
 # The others take about a minute.
 SECONDS = {"released_samples_survive_random_faults": 180, "damage_is_never_data": 160}
 
