@@ -6,8 +6,6 @@ from pathlib import Path
 from subprocess import check_output
 from urllib.parse import unquote, urlsplit
 
-import pytest
-
 REPOSITORY = Path(__file__).resolve().parents[2]
 FENCED = re.compile(r"^ *```.*?^ *```", re.DOTALL | re.MULTILINE)
 LINK = re.compile(r"\]\(([^)\s]+)[^)]*\)|^\[[^\]]+\]: +(\S+)", re.MULTILINE)
@@ -55,13 +53,8 @@ def test_only_dead_links_are_called_dead(tmp_path):
     assert dead_links(page) == ["gone.md", "page.md#comment", "lost.md"]
 
 
-@pytest.mark.xfail(reason="it links to docs/memory.md's section on a sink's intake, which is gone")
-def test_every_link_of_the_changelog_leads_somewhere():
-    assert not dead_links(REPOSITORY / "CHANGELOG.md")
-
-
 def test_every_link_leads_somewhere():
-    pages = files_with("]", "*.md", ":!CHANGELOG.md")
+    pages = files_with("]", "*.md")
     dead = [f"{page}: {link}" for page in pages for link in dead_links(page)]
     assert not dead, "\n".join(dead)
 
