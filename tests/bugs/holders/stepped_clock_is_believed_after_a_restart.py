@@ -19,7 +19,10 @@ with Cluster(3) as cluster:
 
     def save_seconds(more):
         end = int(time.time()) - start + more
-        assert comes_true(lambda: cluster.saved_seconds("night") >= end, 60)
+        assert comes_true(lambda: cluster.saved_seconds("night") >= end, 60), (
+            cluster.status("night"),
+            cluster.events("night")[-5:],
+        )
         return end
 
     until(start + STEP_AT)
