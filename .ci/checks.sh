@@ -37,9 +37,12 @@ has_passed() {
 
 conclude() {
     wait
+    local name status=0
+    for name in $(basename --suffix=.log "$logs"/*.log); do
+        grep -Eq "^(passed|FAILED) $name " "$logs/summary" || echo "FAILED $name gave no result" >>"$logs/summary"
+    done
     printf '\n== %d s: summary\n' "$SECONDS"
     cat "$logs/summary"
-    local name status=0
     for name in $(awk '$1 == "FAILED" { print $2 }' "$logs/summary"); do
         status=1
         printf '\n== failed: %s (all of it is in %s)\n' "$name" "$logs/$name.log"
