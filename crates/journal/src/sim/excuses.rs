@@ -57,10 +57,16 @@ impl State {
         let epochs = history[..epoch_of(history, block).map_or(0, |index| index + 1)].iter().rev();
         let is_short =
             |it: usize, at| self.room(it, ROUND_TIME, at) < self.machines[it].capacity as i64 / 2 + BRIM;
+        let is_left_out = |of: &Station, it: usize| {
+            self.logs[of].iter().any(|epoch| epoch.gives_up && epoch.absent.contains(&address(it)))
+        };
         let was_due = |&(of, _, at): &(Station, usize, Instant)| {
             of == station
                 && at <= decided_at
-                && self.listeners.values().any(|all| all.iter().any(|&it| is_short(it, at)))
+                && self
+                    .listeners
+                    .iter()
+                    .any(|(of, all)| all.iter().all(|&it| is_short(it, at) || is_left_out(of, it)))
         };
         epochs.take_while(|it| it.absent.contains(&address(machine))).any(|it| it.gives_up)
             && self.given_up.iter().any(was_due)
