@@ -43,17 +43,8 @@ comes within 30 ms of a delay that the station has had. The delay is measured at
 A clock that is wrong at first hearing, within the lateness; a step that a change of delay hides at the same moment; and an antenna that returns from a silence a little behind,
 and is set right within the lateness and 0.5 s, which is also how a stall with lost packets looks.
 
-## Bursts
-
-A burst's first frame has waited, so after a step forward it came when it was due, and the others followed it: a wrong time for good. On a route whose frames come unevenly,
-a run now waits until its lead has gained no more than 30 ms in 30 ms, or it falls due, and is then judged by its quickest frame. A burst that is lost as its route
-gets quicker gives the same packets as a step, and is doubted.
-
-| tried | result |
-| --- | --- |
-| hold every run until it gains under 7.5 ms in 30 ms | catches bursts at twice the sky's pace too. But a sender that catches up is held for a second: seed 5 of `senders_that_stall…` lost 3 frames, as the held station lost its vote (it now keeps it), and seed 35 lost 42 |
-| hold every run until it gains under 30 ms in 30 ms | the simulator's seed 13 was `Stuck`, as with the first. The cause was not found |
-| **the same, on uneven routes only** | chosen. It misses bursts at up to twice the sky's pace (an expected failure), and a restarted listener's first burst |
+A sender's bursts are such a change of delay. With bursts of 0.1 s, a step forward of 0.1 s was saved at a wrong time for good, as by d23b0ef. Catching it would take holding
+every run for a burst's length before it is judged, which was not built: `a_step_forward_by_no_more_than_a_senders_burst_is_a_gap` is an expected failure.
 
 ## What a trial from outside found
 

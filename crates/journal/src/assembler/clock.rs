@@ -4,7 +4,7 @@
 //! wide. A clock fault then costs about its own length. The machine's date can confirm what the packets say, but
 //! never sets the time.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -73,7 +73,6 @@ impl Timeline {
         if self.stations.contains_key(&station) {
             self.heard_bytes -= self.proof();
             self.stations.remove(&station);
-            self.heard_at = self.stations.values().map(|pace| pace.last.1).max().unwrap_or_default();
             self.waiting.retain(|it| it.frame.station != station);
             self.waiting_bytes = self.waiting.iter().map(|it| it.frame.cost()).sum();
         }
@@ -83,8 +82,7 @@ impl Timeline {
     fn hear(&mut self, arrival @ Arrival { frame, at, .. }: &Arrival) {
         self.stations.entry(frame.station).or_insert_with(|| Pace::new(arrival)).hear(arrival);
         self.first.0 = self.first.0.min(frame.position);
-        (self.heard_at, self.heard_bytes) =
-            (self.heard_at.max(*at), self.heard_bytes + frame.samples.len() as u64);
+        (self.heard_at, self.heard_bytes) = (*at, self.heard_bytes + frame.samples.len() as u64);
     }
 
     fn heard_since(&self, since: Duration) -> impl Iterator<Item = u64> {
@@ -156,7 +154,7 @@ impl Clock {
     /// Adds to what is [judged](Clock::judged). If this frame is in doubt, it returns by how many bytes it is late.
     pub fn hear(&mut self, arrival: Arrival) -> Option<i64> {
         let (station, sender, before) = (arrival.frame.station, arrival.sender, self.judged.kept.len());
-        let Some(terms) = &self.terms else {
+        let Some((believed, terms)) = self.believed.as_mut().zip(self.terms.as_ref()) else {
             self.hear_rival(arrival);
             return None;
         };
@@ -164,38 +162,18 @@ impl Clock {
         let had_run = route.has_run_of(sender);
         if let Some(arrival) = route.hear(arrival, terms, &mut self.judged) {
             let offset = route.doubts(terms).find(|it| it.0 == sender).map(|it| it.2);
-            self.advance(before);
             self.hear_rival(arrival);
             return offset;
         }
         if had_run {
             self.rivals.retain_mut(|rival| rival.forget(station));
         }
-        self.advance(before);
-        None
-    }
-
-    /// Tells the time by the frames that were kept, from this one on.
-    fn advance(&mut self, from: usize) {
-        let Some(believed) = &mut self.believed else { return };
-        for arrival @ Arrival { frame, .. } in &self.judged.kept[from..] {
-            if believed.stations.get(&frame.station).is_none_or(|pace| pace.last.0 < frame.end()) {
+        for arrival in &self.judged.kept[before..] {
+            if believed.stations.get(&station).is_none_or(|pace| pace.last.0 < arrival.frame.end()) {
                 believed.hear(arrival);
             }
         }
-    }
-
-    /// [Settles](Route::settle) every route.
-    fn settle(&mut self, overdue: u64) {
-        let Some(terms) = &self.terms else { return };
-        let before = self.judged.kept.len();
-        self.routes
-            .values_mut()
-            .for_each(|it| it.settle(self.reviewed.now, overdue, terms, &mut self.judged));
-        for Arrival { frame, .. } in &self.judged.kept[before..] {
-            self.rivals.retain_mut(|rival| rival.forget(frame.station));
-        }
-        self.advance(before);
+        None
     }
 
     /// Measures a station's delay again, if a sender that is not the antenna has had a part in it.
@@ -285,7 +263,6 @@ impl Clock {
     /// ends, if that is known.
     pub fn review(&mut self, moment: Moment, reached: Option<u64>) -> bool {
         let since = std::mem::replace(&mut self.reviewed, moment).now;
-        self.settle(self.overdue(moment.now).unwrap_or(0));
         let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
         best.into_iter().for_each(|index| self.believe(index));
@@ -309,13 +286,12 @@ impl Clock {
 
     /// Judges all frames that wait by a rival's time.
     fn believe(&mut self, rival: usize) {
-        let of_rivals = self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting));
-        let mut frames = Vec::from_iter(self.routes.values_mut().flat_map(Route::restart).chain(of_rivals));
-        let mut seen = BTreeSet::new();
-        frames.retain(|it| seen.insert((it.at, it.sender, it.frame.station, it.frame.position)));
+        let mut frames =
+            Vec::from_iter(self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting)));
         frames.sort_by_key(|it| it.at);
         let mut timeline = std::mem::take(&mut self.rivals).swap_remove(rival);
         timeline.stations.values_mut().for_each(|pace| pace.typical = pace.quickest);
+        self.routes.values_mut().for_each(|route| *route = Route::new(route.delay));
         self.first.get_or_insert(timeline.first.0);
         self.terms = Some(self.terms_of(&timeline));
         self.believed = Some(Timeline { waiting_bytes: 0, ..timeline });
@@ -346,10 +322,7 @@ impl Clock {
                     && !rival.stations.contains_key(station)
                     && !self.stands(now)
             };
-            let is_for = |(station, pace): &(&Station, &Pace)| {
-                pace.last.1 + RECENT >= now || self.routes.get(station).is_some_and(Route::has_timely_run)
-            };
-            return voices(rival) > believed.stations.iter().filter(is_for).count().max(of_date)
+            return voices(rival) > voices(believed).max(of_date)
                 && voices(rival) >= believed.stations.iter().filter(is_against).count() + of_date
                 && (rival.proof() >= jump || outlasts);
         }
@@ -383,10 +356,6 @@ impl Clock {
     pub fn time(&self, now: Duration) -> Option<u64> {
         let now = now.min(self.reviewed.now).saturating_sub(COAST_AFTER);
         self.running(now.min(self.believed.as_ref()?.heard_at + COAST_FOR))
-    }
-
-    pub fn overdue(&self, now: Duration) -> Option<u64> {
-        Some(self.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
     }
 
     pub fn is_confirmed(&self, Moment { now, date }: Moment) -> bool {

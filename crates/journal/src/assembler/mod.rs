@@ -285,7 +285,7 @@ impl Assembler {
 
     /// Frames below this position should have come by now. It is unknown until the antennas' time is.
     pub fn overdue(&self, now: Duration) -> Option<u64> {
-        self.clock.overdue(now)
+        Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.clock.lateness)))
     }
 
     /// Whether two antennas agree on the time, or one and the machine's date.

@@ -2,7 +2,7 @@
 //!
 //! An arrival shows only the clock's error less the route's delay. But a clock that steps breaks the sequence of
 //! timestamps, and a route that changes does not. So frames are kept while they follow each other, and after a break
-//! only once the quickest of them comes when it is due. In a burst that is the last, so they wait until they stop gaining.
+//! only once they come when they are due.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Arrival;
 use super::pace::Pace;
 use super::senders::MOST_SENDERS;
-use super::{Arrival, JITTER};
 
 /// Samples are noise, so this many bytes tell a repeat from another frame for the same time.
 const TELLING_BYTES: usize = 64;
@@ -52,13 +52,6 @@ pub struct Terms {
     pub memory: u64,
 }
 
-impl Terms {
-    /// Leads that differ by no more than this are the same.
-    fn tremor(&self) -> i64 {
-        self.jitter / 4
-    }
-}
-
 /// The frames that have been judged.
 #[derive(Default)]
 pub struct Judged {
@@ -78,26 +71,12 @@ struct Run {
     has_lasted: bool,
     /// Whether no later frame has been kept.
     is_latest: bool,
-    /// The position of a frame that came when it was due, unless the run has proved early since.
-    timely: Option<u64>,
-    /// Its lead when that last grew by more than the jitter, and when that was.
-    gained: (i64, Duration),
 }
 
 impl Run {
     fn new(arrival: &Arrival) -> Self {
         let (pace, waiting) = (Pace::new(arrival), BTreeMap::new());
-        let gained = (arrival.lead, arrival.at);
-        Self {
-            pace,
-            waiting,
-            gained,
-            timely: None,
-            cost: 0,
-            has_stepped: false,
-            has_lasted: false,
-            is_latest: true,
-        }
+        Self { pace, waiting, cost: 0, has_stepped: false, has_lasted: false, is_latest: true }
     }
 
     fn start(&self) -> u64 {
@@ -120,11 +99,7 @@ impl Run {
             || self.agrees_with(arrival) == Some(false)
     }
 
-    fn add(&mut self, arrival: Arrival, is_timely: bool, terms: &Terms) {
-        if self.timely.is_none() || arrival.lead > self.gained.0 + terms.jitter {
-            self.gained = (arrival.lead, arrival.at);
-        }
-        self.timely = self.timely.or(is_timely.then_some(arrival.frame.position));
+    fn add(&mut self, arrival: Arrival) {
         self.pace.hear(&arrival);
         (self.is_latest, self.cost) = (true, self.cost + arrival.frame.cost());
         self.cost -= self.waiting.insert(arrival.frame.position, arrival).map_or(0, |it| it.frame.cost());
@@ -206,9 +181,8 @@ impl Route {
         if offset.abs() <= terms.jitter { 0 } else { offset }
     }
 
-    /// Gives the frame back too, if it has to wait and none of its run has come when it was due.
+    /// Gives the frame back too, if it has to wait.
     pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) -> Option<Arrival> {
-        self.settle(arrival.at, 0, terms, judged);
         let (position, end) = (arrival.frame.position, self.kept.as_ref().map(|(pace, _)| pace.last.0));
         let is_behind = Some(position) < end;
         let note = is_behind.then(|| self.notes.binary_search_by_key(&position, |it| it.0).ok()).flatten();
@@ -238,10 +212,7 @@ impl Route {
             is_reached && (!is_timely || it.pace.last.0 == position)
                 || follows && !is_early && it.start() == arrival.frame.end()
         });
-        // Just after a break, it may be the first of a burst whose last is early.
-        let is_uneven = self.kept.as_ref().is_some_and(|(it, _)| it.quickest - it.typical > terms.tremor());
-        let may_be_ahead = is_uneven && !is_behind && !is_early && self.unmeasured == 0;
-        if is_timely && !may_be_ahead || follows || has_overtaken {
+        if is_timely || follows || has_overtaken {
             let ended = run.take_if(|_| has_overtaken || is_timely && !is_behind && !is_early);
             self.runs.extend(run.map(|it| (arrival.sender, it)));
             let twins = self.runs.extract_if(.., |_, it| it.agrees_with(&arrival) == Some(true));
@@ -260,10 +231,7 @@ impl Route {
             .for_each(|it| it.doubt(judged));
         let mut run = run.unwrap_or_else(|| Run::new(&arrival));
         run.has_stepped |= is_behind;
-        run.add(arrival.clone(), is_timely, terms);
-        if self.runs.len() == MOST_SENDERS {
-            self.settle(arrival.at, u64::MAX, terms, judged);
-        }
+        run.add(arrival.clone());
         if self.runs.len() == MOST_SENDERS {
             self.runs.pop_last().into_iter().for_each(|(_, it)| it.doubt(judged));
         }
@@ -272,29 +240,8 @@ impl Route {
             Duration::ZERO,
             judged,
         );
-        let is_in_doubt = run.timely.is_none();
         self.runs.insert(arrival.sender, run);
-        is_in_doubt.then_some(arrival)
-    }
-
-    /// Keeps the runs that came when they were due and have not become early, once they have stopped gaining.
-    /// One that begins below `overdue` cannot wait for that.
-    pub fn settle(&mut self, now: Duration, overdue: u64, terms: &Terms, judged: &mut Judged) {
-        let is_ripe = |it: &Run| it.timely.is_some() && (it.gained.1 + JITTER <= now || it.start() < overdue);
-        for (sender, mut run) in Vec::from_iter(self.runs.extract_if(.., |_, it| is_ripe(it))) {
-            match run.timely.take().filter(|_| self.offset(run.pace.quickest, 0, terms) >= 0) {
-                Some(position) => {
-                    run.vouched_by(position, terms, judged).for_each(|it| self.keep(it, terms, judged))
-                }
-                None => _ = self.runs.insert(sender, run),
-            }
-        }
-    }
-
-    /// Forgets all but the delay, and returns the frames that waited with nothing against them.
-    pub fn restart(&mut self) -> impl Iterator<Item = Arrival> + use<> {
-        let runs = std::mem::replace(self, Self::new(self.delay)).runs;
-        runs.into_values().filter(Run::is_sound).flat_map(|it| it.waiting.into_values())
+        Some(arrival)
     }
 
     fn keep(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
@@ -321,7 +268,7 @@ impl Route {
         if let (Some(delay), Some((pace, _))) = (&mut self.delay, &self.kept) {
             let latest = terms.time - pace.quickest;
             // The time is made of the delays, and would wander if they followed every tremor.
-            if pace.last.1 >= since && (latest - delay.latest).abs() > terms.tremor() {
+            if pace.last.1 >= since && (latest - delay.latest).abs() > terms.jitter / 4 {
                 // A delay also falls while most other routes get slower, and this one was no quicker for that.
                 let gain = self.lead.replace(pace.quickest).map_or(0, |before| pace.quickest - before);
                 let is_quicker = 2 * gain > (delay.latest - latest).abs();
@@ -331,11 +278,6 @@ impl Route {
         }
         self.runs.values_mut().for_each(|it| it.shed(u64::MAX, now.saturating_sub(terms.patience), judged));
         self.runs.retain(|_, it| it.is_latest || !it.waiting.is_empty());
-    }
-
-    /// Whether frames that came when they were due wait to be [settled](Route::settle).
-    pub fn has_timely_run(&self) -> bool {
-        self.runs.values().any(|it| it.timely.is_some())
     }
 
     pub fn has_run_of(&self, sender: SocketAddr) -> bool {
