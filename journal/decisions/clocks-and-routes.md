@@ -44,7 +44,14 @@ A clock that is wrong at first hearing, within the lateness; a step that a chang
 and is set right within the lateness and 0.5 s, which is also how a stall with lost packets looks.
 
 A sender's bursts are such a change of delay. With bursts of 0.1 s, a step forward of 0.1 s was saved at a wrong time for good, as by d23b0ef. Catching it would take holding
-every run for a burst's length before it is judged, which was not built: `a_step_forward_by_no_more_than_a_senders_burst_is_a_gap` is an expected failure.
+every run for a burst's length before it is judged. `a_step_forward_by_no_more_than_a_senders_burst_is_a_gap` is an expected failure.
+A program could tell, since a burst's last frame comes early after a step, and on time after a loss. Three tries failed:
+
+| tried | result |
+| --- | --- |
+| hold every run until it gains under 7.5 ms in 30 ms, and judge it by its quickest frame | catches bursts at twice the sky's pace too. But a sender that catches up is held for a second: seed 5 of `senders_that_stall…` lost 3 frames, and seed 35 lost 42 |
+| hold every run until it gains under 30 ms in 30 ms | the simulator's seeds 13, 53 and 298 were `Stuck`. The cause was not found |
+| the same, on uneven routes only (39070519) | catches the first case, and 42 nights with bursts or jitter lose only their lost packets. It misses 50 ms bursts at five times the sky's pace, longer ones at twice, and a restarted listener's first burst |
 
 ## What a trial from outside found
 
