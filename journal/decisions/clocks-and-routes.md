@@ -53,6 +53,14 @@ A program could tell, since a burst's last frame comes early after a step, and o
 | hold every run until it gains under 30 ms in 30 ms | the simulator's seeds 13, 53 and 298 were `Stuck`. The cause was not found |
 | the same, on uneven routes only (39070519) | catches the first case, and 42 nights with bursts or jitter lose only their lost packets. It misses 50 ms bursts at five times the sky's pace, longer ones at twice, and a restarted listener's first burst |
 
+## The check of the date fails open
+
+`is_date_right` is false both for a wrong date and for one that nobody has answered about. So after `DATE_CHECKED_WITHIN` a listener drafts a lone antenna
+that disagrees with a right date. `a_wrong_clock_is_not_believed_while_answers_about_the_date_are_late` is an expected failure, with answers held up for 5 s.
+Load can outlast the `PATIENCE` of `holder/dating.rs` too. That would explain one wrong answer of `long_pause_saves_a_mistimed_lone_antenna`, but that run was not traced.
+The proposed fix, not yet tried: a verdict of right, wrong or unknown, and holding the frames while it is unknown, in place of the timer.
+It must still keep an antenna when no other is sending, as `a_wrong_date_makes_no_gap_where_no_listener_hears_another` checks.
+
 ## What a trial from outside found
 
 Another model sent 14 schedules of 13 s to three workers, on this rule and on d23b0ef.

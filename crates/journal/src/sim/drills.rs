@@ -545,13 +545,30 @@ async fn disks_that_an_earlier_version_did_not_name_are_found_at_other_addresses
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_wrong_clock_is_noticed_where_no_listener_hears_another() {
+/// The second antenna's clock is a second ahead, and its listeners hear no other. Every date is right.
+fn with_a_mistimed_lone_antenna() -> Drill {
     let drill = Drill::new(1, 6, &[0, 1, 2]);
     drill.sim.lock().listeners.insert(1, vec![3, 4, 5]);
     drill.sim.lock().ahead[1] = Some(Duration::from_secs(1));
     drill.stop(&[0, 1, 2, 3, 4, 5]);
     drill.start(&[0, 1, 2, 3, 4, 5]);
+    drill
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "saved at a wrong time")]
+async fn a_wrong_clock_is_not_believed_while_answers_about_the_date_are_late() {
+    let drill = with_a_mistimed_lone_antenna();
+    drill.cut(&[3, 4, 5], 5, false);
+    drill.at(20).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(drill.job.flaws(1, 8..20), 12 * 50, "it was believed after the answers came");
+    assert_eq!(drill.job.flaws(1, 0..8), 8 * 50, "saved at a wrong time");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_clock_is_noticed_where_no_listener_hears_another() {
+    let drill = with_a_mistimed_lone_antenna();
     drill.at(20).await;
     drill.job.catch_up().await.unwrap();
     assert_eq!(drill.job.flaws(1, 0..20), 20 * 50, "it was believed");
