@@ -40,6 +40,8 @@ pub enum Directive {
     },
     /// Give up this light checkpoint.
     AbandonLight(u64),
+    /// Before the start: the job has turned out not to follow the clock, so keep no tokens and raise no floors.
+    KeepNothing,
     /// These processes are in a true deadlock, or can reach no sink that is still running.
     Stick(Vec<ProcessId>),
     /// Report how far the sources have come.

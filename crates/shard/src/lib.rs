@@ -265,6 +265,7 @@ impl Shard {
             Directive::AbandonLight(number) => {
                 self.with_snapshots(Home::Light, |snapshots, cx| snapshots.abandon(cx.now, number))
             }
+            Directive::KeepNothing => {}
             Directive::ReportLoad => self.outbox.notify(Notice::Load(load::measure(self))),
             Directive::Stick(ids) => {
                 let stuck = ids.iter().filter_map(|&id| Some((self.processes.find(id)?, Ending::Stuck)));

@@ -276,6 +276,7 @@ impl Planner<'_> {
             audit,
             grows_largest: self.grows_largest,
             is_live: !self.job.submission.live_sources.is_empty(),
+            keeps: self.workers.len() > 1 && !audit && self.job.may_follow_clock(),
         };
         let mut shards: BTreeMap<Slot, ShardPlan> =
             BTreeSet::from_iter(slots).into_iter().map(|&slot| (slot, empty(slot))).collect();

@@ -323,6 +323,12 @@ impl Job {
         self.submission.live_sources.is_empty() && self.mends == 0
     }
 
+    /// Whether it has a live source or a paced one, and so little speed to spare for a replay. Only its kinds know
+    /// whether they are paced, so it is taken to have one until it has first started.
+    pub fn may_follow_clock(&self) -> bool {
+        self.is_paced || !self.submission.live_sources.is_empty() || self.started_run == 0
+    }
+
     /// Whether it has given its last checkpoint up for the one before.
     pub fn has_fallen_back(&self) -> bool {
         self.spare_checkpoint.as_ref().map(id_of) > self.checkpoint.as_ref().map(id_of)

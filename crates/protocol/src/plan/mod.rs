@@ -85,6 +85,9 @@ pub struct ShardPlan {
     pub grows_largest: bool,
     /// Whether the job has live input, which only a checkpoint frees.
     pub is_live: bool,
+    /// Whether it keeps the tokens that it sends, and raises floors, unless it is told to
+    /// [keep nothing](crate::directive::Directive::KeepNothing).
+    pub keeps: bool,
 }
 
 /// One process.

@@ -156,6 +156,9 @@ impl Run {
     /// Has the workers go. Those that have been told so by an earlier leader know the job's age.
     pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
         let (now, job) = (scope.io.now, scope.job);
+        if !self.is_known_paced && job.submission.live_sources.is_empty() {
+            self.roster.direct(scope.io, &Directive::KeepNothing);
+        }
         self.branches = super::branches::of(placement.graph());
         if !self.branches.is_empty() {
             let mut by_worker = vec![vec![]; self.roster.layout.workers.len()];
