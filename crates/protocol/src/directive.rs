@@ -108,6 +108,8 @@ pub enum Notice {
     OutOfMemory,
     /// The shard has lost the tokens that it had on its worker's disk, for this reason. It has stopped.
     DiskLost(String),
+    /// A channel's reader needs tokens that its writer no longer keeps. The writer's shard has stopped.
+    TokensGone(ChannelId),
     /// A sink's replayed output differs from what it has saved.
     Diverged(ProcessId),
     /// Seconds into the run, this sink still has this many saved bytes to get again.

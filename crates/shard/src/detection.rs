@@ -130,10 +130,7 @@ fn blocked(process: &Process, channels: &Channels) -> Option<Blocked> {
     let (end, queue, is_write) =
         (&channels[index], channels.queue(index), process.wait == Wait::Write(index));
     let (evidence, other) = match is_write {
-        true => (
-            Evidence::Write { sent: queue.head(), next_weight: queue.first_weight().unwrap_or(0) },
-            end.reader,
-        ),
+        true => (channels.write_evidence(index), end.reader),
         false => (Evidence::Read { wanted: queue.wanted() }, end.writer),
     };
     Some(Blocked {

@@ -45,6 +45,8 @@ pub(crate) enum Urgency {
     Now,
     /// When the channel's wait is over.
     Soon,
+    /// With another message, or else after the channel's longest wait, even in an idle shard.
+    Later,
     /// Whenever another message goes the same way.
     Never,
 }
@@ -245,6 +247,7 @@ impl Flush {
         match urgency {
             Urgency::Now => self.hurry(queue),
             Urgency::Never => {}
+            Urgency::Later => self.set_due(index, now + self.senders[queue].longest_wait.min(LONGEST_WAIT)),
             Urgency::Soon => {
                 let longest_wait = sender.longest_wait.min(self.longest_wait);
                 sender.note_send(now, longest_wait);

@@ -69,7 +69,7 @@ use kahn_protocol::usage::Usage;
 use self::agenda::Agenda;
 use self::alarms::{Alarm, Alarms};
 use self::capacity::Capacity;
-use self::channels::Channels;
+use self::channels::{Channels, Far};
 use self::detection::Detection;
 use self::flush::Flush;
 use self::index::ProcessIndex;
@@ -150,8 +150,8 @@ impl Shard {
         entering: impl Fn(ProcessId),
     ) -> Self {
         let processes = Processes::new(&plan, run::QUANTUM);
-        let channels = Channels::new(&plan, registry);
         let budget = account.budget().clone();
+        let channels = Channels::new(&plan, registry, budget.clone());
         let mut shard = Shard {
             slot: plan.slot,
             phase: Phase::Restoring(Restore::new(Restored::new(&plan, &budget)).into()),
@@ -265,7 +265,7 @@ impl Shard {
             Directive::AbandonLight(number) => {
                 self.with_snapshots(Home::Light, |snapshots, cx| snapshots.abandon(cx.now, number))
             }
-            Directive::KeepNothing => {}
+            Directive::KeepNothing => self.channels.keep_nothing(),
             Directive::ReportLoad => self.outbox.notify(Notice::Load(load::measure(self))),
             Directive::Stick(ids) => {
                 let stuck = ids.iter().filter_map(|&id| Some((self.processes.find(id)?, Ending::Stuck)));
@@ -388,7 +388,12 @@ impl Shard {
             }
         }
         self.end_processes(over);
-        // Before any message of a checkpoint: a first credit may drop tokens that the writer would be saving.
+        // Before any message of a checkpoint: attaching may drop tokens that the writer would be saving.
+        for queue in self.channels.indexes() {
+            if matches!(self.channels[queue].far, Far::Writer(_)) && !self.channels[queue].closed {
+                self.channels.attach(queue, &mut self.outbox);
+            }
+        }
         self.channels.issue_credit(self.now, &mut self.outbox);
     }
 

@@ -43,7 +43,7 @@ impl Message {
 pub struct Credit {
     /// The reader has, or has had, every token below this index.
     pub received: u64,
-    /// The total weight that may be sent in this run.
+    /// The total weight that may be sent since the reader attached.
     pub weight_limit: u64,
     /// Tokens below this index may be sent whatever they weigh.
     pub token_limit: u64,
@@ -55,8 +55,19 @@ pub struct Credit {
     pub is_keeping_up: bool,
 }
 
+/// What a reader has had, which it tells each life of its writer first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Attach {
+    /// Every token below this index.
+    pub received: u64,
+    /// The reader's sum over them.
+    pub checksum: u64,
+    /// Whether they were all.
+    pub has_ended: bool,
+}
+
 /// Tokens in the code of their writer's kind.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Packed {
     pub(crate) kind: Cow<'static, str>,
     /// An index into the kind's codecs.
@@ -85,8 +96,12 @@ pub enum ChannelMessage {
     Packed(Box<Packed>),
     /// To the reader: this much weight may be in flight from now on.
     Window(u64),
-    /// To the writer, before the first credit: the reader's part of the checksum of what it is ahead by.
-    Resume(u64),
+    /// To the writer: where to send from, the first credit, and whether the run keeps tokens.
+    Attach(Box<(Attach, Credit)>, bool),
+    /// To the reader, before any token: add this to your sum, to make it the writer's.
+    Rebase(u64),
+    /// To the writer: no life of the reader will need a token below this index.
+    Release(u64),
     /// To the reader: the writer can give older snapshots.
     Rewindable,
     /// To such a writer: the reader has a backlog, or feeds one.

@@ -114,10 +114,6 @@ impl Restore {
             if let Some(written) = written.filter(|&written| written < queue.head()) {
                 queue.resume_at(written);
             }
-            if has_reader && written.is_some() {
-                let position = queue.head();
-                channels.replay_until(index, position);
-            }
         }
         capacity.start(channels, &self.spilled.sizes(), |index| {
             self.grown_shares.get(&index).copied().unwrap_or(0)

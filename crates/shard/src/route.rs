@@ -4,7 +4,7 @@ use kahn_process::engine::{Ending, prefetch};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::light::Home;
 
-use crate::channels::Far;
+use crate::channels::{Far, Gone};
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{ChannelMessage, Message};
 use crate::processes::Wait;
@@ -37,19 +37,29 @@ impl Shard {
                 Err(error) => self.fail(self.channels[queue].owner(), &error),
             },
             ChannelMessage::Window(window) => self.channels.take_window(queue, window),
-            ChannelMessage::Resume(checksum) => self.channels.restore_reader_checksum(queue, checksum),
+            ChannelMessage::Rebase(more) => self.channels.restore_reader_checksum(queue, more),
+            ChannelMessage::Release(below) => self.channels.take_release(queue, below),
+            ChannelMessage::Attach(attach, keeps) => {
+                // It may overtake the leader's order.
+                if !keeps {
+                    self.channels.keep_nothing();
+                }
+                match self.channels.take_attach(queue, attach.0, attach.1) {
+                    Ok(()) => self.note_credit(queue),
+                    Err(gone) => self.fail_to_send(queue, &gone.into()),
+                }
+            }
             ChannelMessage::End(ending) => {
                 self.channels.end(queue, ending);
                 self.note_tokens(queue);
             }
             ChannelMessage::Credit(credit) => {
                 self.channels.take_credit(queue, credit);
-                self.note_tokens(queue);
-                self.note_room(queue);
-                self.spur(self.channels[queue].owner());
+                self.note_credit(queue);
             }
             ChannelMessage::Want(tokens) => self.take_want(queue, tokens),
             ChannelMessage::Close => {
+                self.channels.take_close(queue);
                 let useless = self.close(queue);
                 self.end_processes(useless.into_iter().collect());
                 self.spur(self.channels[queue].owner());
@@ -64,12 +74,30 @@ impl Shard {
         }
     }
 
+    fn note_credit(&mut self, queue: QueueIndex) {
+        self.note_tokens(queue);
+        self.note_room(queue);
+        self.spur(self.channels[queue].owner());
+    }
+
+    #[cold]
+    fn fail_to_send(&mut self, queue: QueueIndex, error: &anyhow::Error) {
+        match error.is::<Gone>() {
+            true => self.halt(Notice::TokensGone(self.channels[queue].channel)),
+            false => self.fail(self.channels[queue].owner(), error),
+        }
+    }
+
     /// A queue has more tokens, or has ended.
     #[inline]
     pub(crate) fn note_tokens(&mut self, index: QueueIndex) {
-        if self.channels.has_diverged(index) {
-            let writer = self.channels[index].writer.expect("a replay is checked where it is written");
-            return self.halt(Notice::Diverged(self.processes[writer].id));
+        match self.channels.has_diverged(index, &mut self.outbox) {
+            Ok(false) => {}
+            Ok(true) => {
+                let writer = self.channels[index].writer.expect("a replay is checked where it is written");
+                return self.halt(Notice::Diverged(self.processes[writer].id));
+            }
+            Err(error) => return self.fail_to_send(index, &error),
         }
         if self.channels.is_due_to_close(index) {
             let useless = self.close(index);
@@ -116,7 +144,7 @@ impl Shard {
         let writer = self.channels[queue].owner();
         let has_sent = match self.channels.send_tokens(self.now, queue, &mut self.outbox) {
             Ok(has_sent) => has_sent,
-            Err(error) => return self.fail(writer, &error),
+            Err(error) => return self.fail_to_send(queue, &error),
         };
         self.save_tokens(queue);
         if has_sent && self.processes[writer].wait == Wait::Write(queue) {
@@ -265,6 +293,7 @@ impl Shard {
     fn close(&mut self, queue: QueueIndex) -> Option<(ProcessIndex, Ending)> {
         // Another shard's message may overtake the order that says which are guarded.
         let is_guarded = !matches!(self.phase, Phase::Running { .. })
+            || self.channels.keeps()
             || self.channels[queue].writer.is_some_and(|writer| self.processes[writer].is_guarded);
         if self.channels[queue].closed || is_guarded && self.channels.close_after_replay(queue) {
             return None;

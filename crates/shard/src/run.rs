@@ -148,6 +148,7 @@ impl Shard {
     fn start_processes(&mut self, mut restore: Restore, entering: impl Fn(ProcessId)) {
         let resumed = std::mem::take(&mut restore.resumed);
         let over = restore.finish(&mut self.channels, &mut self.capacity, &mut self.spills);
+        self.channels.begin(|writer| self.processes[writer].runs_users_code);
         for &(process, _) in &over {
             entering(self.processes[process].id);
             self.processes.discard(process);

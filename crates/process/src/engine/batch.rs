@@ -81,6 +81,12 @@ pub struct Batch {
     whole: LongTokens,
 }
 
+impl<'a> Extend<Run<'a>> for Batch {
+    fn extend<I: IntoIterator<Item = Run<'a>>>(&mut self, runs: I) {
+        runs.into_iter().for_each(|run| self.push(run));
+    }
+}
+
 impl Batch {
     /// Adds tokens at the end.
     pub fn push(&mut self, run: Run) {

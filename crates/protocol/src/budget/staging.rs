@@ -119,6 +119,12 @@ impl Budget {
         is_granted.then(|| Staged::new(account, bytes, Pool::Light))
     }
 
+    /// Charges more kept tokens, for a shard that has so many. They leave half as much again for floors, which must rise
+    /// before any is released.
+    pub fn stage_kept(self: &Arc<Self>, held: u64, more: u64) -> Option<Staged> {
+        (self.light() + more + (held + more) / 2 <= self.limit / 4).then(|| self.stage_light(more))?
+    }
+
     /// Charges bytes that a run fetches from a light checkpoint. They may have all the room, as they are given back
     /// before it starts, or if they are output, as soon as that is saved.
     pub fn stage_fetched_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {

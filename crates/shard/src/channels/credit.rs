@@ -3,7 +3,7 @@
 //! The design is explained in `journal/decisions/credit.md`.
 
 use anyhow::Result;
-use kahn_process::engine::{Batch, Queue};
+use kahn_process::engine::{Batch, Ending, Queue};
 use kahn_protocol::plan::Place;
 use kahn_protocol::time::Time;
 
@@ -17,6 +17,11 @@ use crate::outbox::Outbox;
 pub(crate) struct Inbound {
     pub writer: Place,
     pub(super) window: u64,
+    /// The window for which every life of the writer has memory.
+    first_window: u64,
+    pub(super) released: u64,
+    /// If it was closed while attached: the tokens and the ending that it had then had.
+    pub(super) had_at_close: Option<(u64, Option<Ending>)>,
     received_weight: u64,
     /// The latest credit, which may still be held.
     issued: Option<Credit>,
@@ -33,7 +38,29 @@ pub(super) fn always_admitted(queue: &Queue) -> u64 {
 
 impl Inbound {
     pub(super) fn new(writer: Place, window: u64) -> Self {
-        Self { writer, window, received_weight: 0, issued: None, sent: None }
+        let (first_window, had_at_close) = (window, None);
+        Self {
+            writer,
+            window,
+            first_window,
+            released: 0,
+            had_at_close,
+            received_weight: 0,
+            issued: None,
+            sent: None,
+        }
+    }
+
+    /// The credit from which a life of the writer counts.
+    pub(super) fn first_credit(&mut self, queue: &Queue, share: u64, takes_more: bool) -> Credit {
+        (self.window, self.received_weight, self.issued) = (self.first_window, 0, None);
+        let credit = if takes_more { self.credit(queue, share) } else { Credit::default() };
+        (self.issued, self.sent) = (Some(credit), Some(credit));
+        credit
+    }
+
+    pub(super) fn note_closing(&mut self, queue: &Queue) {
+        self.had_at_close = self.issued.map(|_| (queue.pushed(), queue.ending()));
     }
 
     /// The weight that the credit which it has issued may still bring.
@@ -66,7 +93,7 @@ impl Inbound {
     /// Half a window goes at once. Less is worth a write only if the writer may be waiting, and even then a
     /// reader with tokens in hand lets it add up: a credit for each token would get a write for each token.
     fn urgency(&self, credit: Credit, heaviest: u64) -> Option<Urgency> {
-        let Some(sent) = self.sent else { return Some(Urgency::Now) };
+        let sent = self.sent?;
         let (gained, window) =
             (credit.weight_limit - sent.weight_limit, self.window.min(credit.share).max(1));
         let may_be_waiting = sent.weight_limit < self.received_weight + heaviest;
@@ -117,9 +144,7 @@ impl Channels {
             }
             let credit = inbound.credit(queue, end.share);
             let Some(urgency) = inbound.urgency(credit, end.footprint.sizes.heaviest()) else { continue };
-            if inbound.issued.replace(credit).is_none() {
-                outbox.held.hold(index, inbound.writer, ChannelMessage::Resume(end.replay.read_before));
-            }
+            inbound.issued = Some(credit);
             match outbox.held.last_held(index) {
                 Some(ChannelMessage::Credit(held)) => *held = credit,
                 _ => outbox.held.hold(index, inbound.writer, ChannelMessage::Credit(credit)),

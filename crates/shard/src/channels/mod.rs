@@ -2,10 +2,12 @@
 //!
 //! A channel between shards has a queue at each end, and its capacity is the sum of their shares. The
 //! writer's queue holds what the reader has given no credit for. `credit` is the reader's end, and `sending` the
-//! writer's. `outside` has the queues to the store and from the journal.
+//! writer's. `attach` joins the two. `outside` has the queues to the store and from the journal.
 
+mod attach;
 mod consumed;
 mod credit;
+mod kept;
 mod outside;
 mod packing;
 mod permits;
@@ -13,20 +15,24 @@ mod replay;
 mod sending;
 
 use std::ops::Index;
+use std::sync::Arc;
 
 use index_vec::IndexVec;
 use kahn_network::ChannelId;
 use kahn_network::placement::Slot;
 use kahn_process::engine::{Ending, Queue};
 use kahn_process::{Registry, Token};
+use kahn_protocol::budget::Budget;
 use kahn_protocol::directive::Taken;
 use kahn_protocol::finding::Evidence;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, Place, ShardPlan};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::StageId;
 
+pub(crate) use self::attach::Gone;
 use self::consumed::InputSum;
 use self::credit::{Inbound, always_admitted};
+use self::kept::KeptMemory;
 use self::outside::{JournalEnd, SinkEnd};
 use self::packing::Codecs;
 use self::replay::Replay;
@@ -156,6 +162,8 @@ pub(crate) struct Channels {
     owed_credit: Vec<QueueIndex>,
     token_bytes: u64,
     codecs: Codecs,
+    keeps: bool,
+    kept_memory: KeptMemory,
     /// The outputs of the sinks that have an [`InputSum`].
     checked_sinks: Vec<QueueIndex>,
 }
@@ -170,7 +178,7 @@ impl Index<QueueIndex> for Channels {
 }
 
 impl Channels {
-    pub fn new(plan: &ShardPlan, registry: &Registry) -> Self {
+    pub fn new(plan: &ShardPlan, registry: &Registry, budget: Arc<Budget>) -> Self {
         let (codecs, mut checked_sinks) = (Codecs::new(registry), vec![]);
         let mut ends: IndexVec<QueueIndex, End> = plan.ends.iter().map(End::new).collect();
         for (index, process) in plan.processes.iter().enumerate() {
@@ -212,6 +220,8 @@ impl Channels {
             owed_credit: vec![],
             token_bytes: 0,
             codecs,
+            keeps: plan.keeps,
+            kept_memory: KeptMemory::new(budget),
             checked_sinks,
         }
     }
@@ -281,7 +291,9 @@ impl Channels {
     pub fn holds(&self, index: QueueIndex, evidence: Evidence) -> bool {
         let (end, queue) = (&self.ends[index], &self.queues[index]);
         match (evidence, &end.far) {
-            (Evidence::Read { wanted }, _) => queue.pushed() < wanted && queue.ending().is_none(),
+            (Evidence::Read { wanted }, _) => {
+                queue.pushed() < wanted && queue.ending().is_none() && !end.closed
+            }
             (Evidence::Write { sent, next_weight }, Far::Writer(inbound)) => {
                 !end.closed && queue.pushed() == sent && !inbound.admits(queue, end.share, next_weight)
             }
@@ -318,6 +330,12 @@ impl Channels {
     pub fn close(&mut self, index: QueueIndex, outbox: &mut Outbox) {
         if self.queues[index].head() < u64::MAX {
             self.ends[index].closed_at = self.queues[index].head().max(self.ends[index].closed_at);
+        }
+        self.sum_entered(index);
+        match &mut self.ends[index].far {
+            Far::Reader(_) => self.keep_rest(index),
+            Far::Writer(inbound) => inbound.note_closing(&self.queues[index]),
+            _ => {}
         }
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");

@@ -26,6 +26,15 @@ pub(super) struct Codecs {
 /// Scratch space is not in the budget, so no more than this is kept between tokens.
 const KEPT_SCRATCH_BYTES: usize = 64 << 10;
 
+impl Packed {
+    /// Adds the next tokens of its channel.
+    pub(super) fn append(&mut self, next: Packed) {
+        self.batch.extend(next.batch.runs());
+        self.lengths.extend(next.lengths);
+        self.checksum = self.checksum.wrapping_add(next.checksum);
+    }
+}
+
 impl Codecs {
     pub fn new(registry: &Registry) -> Self {
         let kinds = registry.iter().filter(|kind| !kind.codecs.is_empty());
@@ -37,10 +46,10 @@ impl Codecs {
         Some(CodecId { kind, index: codecs.iter().position(|codec| codec.outputs.contains(&output))? as u32 })
     }
 
-    /// Adds tokens, the first of which has this index, to a message.
-    pub fn pack(&mut self, id: CodecId, first: u64, batch: &Batch, packed: &mut Packed) -> Result<()> {
+    /// Packs tokens, the first of which has this index.
+    pub fn pack(&mut self, id: CodecId, first: u64, batch: &Batch) -> Result<Packed> {
         let (pack, scratch) = (self.by_kind[id.kind][id.index as usize].pack, &mut self.scratch);
-        (packed.codec, packed.kind) = (id.index, id.kind.into());
+        let mut packed = Packed { codec: id.index, kind: id.kind.into(), ..Packed::default() };
         let packing = guarded(|| {
             for (index, token) in (first..).zip(batch.tokens()) {
                 scratch.clear();
@@ -53,7 +62,7 @@ impl Codecs {
         });
         scratch.clear();
         scratch.shrink_to(KEPT_SCRATCH_BYTES);
-        packing.context("its codec cannot pack a token")
+        packing.map(|()| packed).context("its codec cannot pack a token")
     }
 
     /// The plain tokens, the first of which has this index.

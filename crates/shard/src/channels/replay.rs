@@ -1,58 +1,163 @@
 //! Checking what a restored writer writes again for a reader that is ahead.
 //!
-//! Those tokens are dropped, which is right only if they are the ones that the reader had. So a reader sums the
-//! checksums of what it reads past a marker, until its own snapshot, and a restored writer subtracts those of
-//! what it drops. Each saves its part. The two parts of a checkpoint always add up to the sum over the tokens
-//! from the writer's position to the reader's, and so to zero once the writer has caught up.
+//! The reader does not get those tokens again, which is right only if they are the ones that it had. So each end's
+//! snapshot has a sum of tokens' checksums, and the two sums differ by those of the tokens between their positions.
+//!
+//! - A *running* sum counts every token, so that this holds for any two snapshots, as floors need.
+//! - Other channels hash almost nothing. The writer's sum stands still, and the reader adds only what it reads past a
+//!   checkpoint's marker.
+//!
+//! Only the difference matters, so ends that have nothing to compare just agree on a sum. A reader's sum includes the
+//! tokens that its queue began with, since no writer starts from before those.
 
-use kahn_process::engine::Ending;
+use std::cell::Cell;
+use std::ops::Range;
+
+use anyhow::Result;
+use kahn_process::engine::{Batch, Ending, Queue, checksum};
 use kahn_protocol::light::Home;
 
+use super::sending::MESSAGE_WEIGHT;
 use super::{Channels, Far};
 use crate::index::QueueIndex;
+use crate::message::{Attach, ChannelMessage};
+use crate::outbox::Outbox;
 
-/// One queue's parts of the sum.
+/// The sum over the tokens below an index.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sum {
+    pub below: u64,
+    pub value: u64,
+}
+
+/// One queue's sums.
 #[derive(Default)]
 pub(super) struct Replay {
-    /// The reader's part in the checkpoint that was restored.
-    pub read_before: u64,
-    /// The writer's part, but for what the queue has dropped since.
-    written_before: u64,
-    /// The checkpoint was taken without the writer's part, so this replay cannot be checked.
+    pub is_running: bool,
+    /// The reader's sum at the start.
+    pub began: Sum,
+    /// The sum over what has entered the queue. It is brought up to date only when it is needed.
+    entered: Cell<Sum>,
+    /// The writer's snapshot had no sum, so it takes the reader's once it has caught up.
     is_unknown: bool,
     /// Where the writer was restored.
     from: u64,
-    /// The reader's position, until the writer has reached it.
-    until: Option<u64>,
+    /// What the reader has had, until the writer has written all that.
+    pub until: Option<Attach>,
     /// The reader has ended, and the queue is closed once that is reached.
-    is_closing: bool,
+    pub is_closing: bool,
+}
+
+/// The sum over a batch whose first token has this index.
+pub(super) fn sum_batch(first: u64, batch: &Batch) -> u64 {
+    (first..).zip(batch.tokens()).map(|(index, token)| checksum(index, token)).fold(0, u64::wrapping_add)
+}
+
+/// The tokens may lie beyond the queue's hole.
+fn sum_queued(queue: &Queue, Range { mut start, end }: Range<u64>) -> u64 {
+    let mut sum = 0u64;
+    while start < end {
+        let batch = queue.copy(start, end, 1, MESSAGE_WEIGHT);
+        assert!(!batch.is_empty(), "tokens are summed before they leave memory");
+        (sum, start) = (sum.wrapping_add(sum_batch(start, &batch)), start + batch.len());
+    }
+    sum
+}
+
+impl Replay {
+    /// Adds the tokens that are about to leave a writer's queue. `known` is their sum, if that costs nothing.
+    pub fn sum_leaving(&self, queue: &Queue, tokens: Range<u64>, known: impl FnOnce() -> u64) {
+        let Sum { below, value } = self.entered.get();
+        let more = if below == tokens.start { known() } else { sum_queued(queue, below..tokens.end) };
+        self.entered.set(Sum { below: below.max(tokens.end), value: value.wrapping_add(more) });
+    }
 }
 
 impl Channels {
-    /// The reader's part for a snapshot.
-    pub fn reader_checksum(&self, home: Home, index: QueueIndex) -> u64 {
-        self.ends[index].replay.read_before.wrapping_add(self.queues[index].read_checksum(home as usize))
+    /// Sets out from what has been restored. `is_doubted` says whether a local channel's replay from a floor is checked.
+    pub(super) fn begin_sums(&mut self, index: QueueIndex, is_doubted: bool) {
+        let (end, queue) = (&mut self.ends[index], &mut self.queues[index]);
+        let is_local = matches!(end.far, Far::Nothing);
+        let is_running = self.keeps && end.is_channel() && (is_doubted || !is_local);
+        let replay = &mut end.replay;
+        (replay.is_running, replay.from) = (is_running, queue.pushed());
+        replay.began.below = queue.head().max(queue.pushed());
+        replay.entered.get_mut().below = queue.pushed();
+        if end.writer.is_none() {
+            replay.entered.set(replay.began);
+        } else if is_local && (queue.pushed() + 1..u64::MAX).contains(&queue.head()) {
+            replay.until =
+                Some(Attach { received: queue.head(), checksum: replay.began.value, has_ended: false });
+        } else if is_local {
+            (replay.began.value, replay.is_unknown) = (replay.entered.get().value, false);
+        }
+        if is_running && end.reader.is_some() {
+            queue.sum_reads_from(0, replay.began.below);
+        }
     }
 
-    /// The writer's part for a snapshot. It is not known before the reader has said where it is.
+    pub(super) fn end_running_sum(&mut self, index: QueueIndex) {
+        if std::mem::take(&mut self.ends[index].replay.is_running) {
+            self.queues[index].sum_reads_from(0, u64::MAX);
+        }
+    }
+
+    /// Whether any two snapshots of a channel's ends can be compared. If not, only those of one checkpoint can.
+    #[allow(dead_code)]
+    pub fn has_running_sum(&self, index: QueueIndex) -> bool {
+        self.ends[index].replay.is_running
+    }
+
+    /// The reader's sum for a snapshot.
+    pub fn reader_checksum(&self, home: Home, index: QueueIndex) -> u64 {
+        let replay = &self.ends[index].replay;
+        let which = if replay.is_running { 0 } else { home as usize };
+        replay.began.value.wrapping_add(self.queues[index].read_checksum(which))
+    }
+
+    /// The writer's sum for a snapshot, which is stored negated.
     pub fn writer_checksum(&self, index: QueueIndex) -> Option<u64> {
         let end = &self.ends[index];
         if let Some(sink) = end.sink() {
             // Its output has no reader, so that port has room for the checksum of its input.
             return sink.input_sum.as_ref().map(|input| input.consumed(self.queues()).checksum);
         }
-        let is_open = !matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none());
-        let sum = end.replay.written_before.wrapping_sub(self.queues[index].dropped_checksum());
-        (is_open && !end.replay.is_unknown).then_some(sum)
+        let is_agreed = end.replay.is_running || !self.awaits_reader(index);
+        (is_agreed && !end.replay.is_unknown).then(|| self.sum_entered(index).wrapping_neg())
     }
 
-    /// Sums what the reader reads from this index on, in place of any earlier sum.
+    /// The sum over all that entered a queue before it was closed. Call it before tokens leave for the disk.
+    pub fn sum_entered(&self, index: QueueIndex) -> u64 {
+        let (end, queue) = (&self.ends[index], &self.queues[index]);
+        let replay = &end.replay;
+        if end.reader.is_some() && replay.until.is_some() {
+            return replay.entered.get().value.wrapping_add(queue.dropped_checksum());
+        } else if replay.is_running && !end.closed {
+            let mut sum = replay.entered.get();
+            if sum.below < queue.head() {
+                sum = Sum { below: queue.head(), value: self.reader_checksum(Home::Durable, index) };
+            }
+            let value = sum.value.wrapping_add(sum_queued(queue, sum.below..queue.pushed()));
+            replay.entered.set(Sum { below: queue.pushed(), value });
+        }
+        replay.entered.get().value
+    }
+
+    /// Sums what the reader reads from this index on, in place of any earlier sum that is not a running one.
     pub fn sum_reads_from(&mut self, home: Home, index: QueueIndex, first: u64) {
-        self.queues[index].sum_reads_from(home as usize, first);
+        if !self.ends[index].replay.is_running {
+            self.queues[index].sum_reads_from(home as usize, first);
+        }
     }
 
-    pub fn restore_reader_checksum(&mut self, index: QueueIndex, sum: u64) {
-        self.ends[index].replay.read_before = sum;
+    /// Also takes [`ChannelMessage::Rebase`].
+    pub fn restore_reader_checksum(&mut self, index: QueueIndex, more: u64) {
+        let replay = &mut self.ends[index].replay;
+        replay.began.value = replay.began.value.wrapping_add(more);
+        if self.ends[index].writer.is_none() {
+            let entered = self.ends[index].replay.entered.get_mut();
+            entered.value = entered.value.wrapping_add(more);
+        }
     }
 
     pub fn restore_closed_at(&mut self, index: QueueIndex, tokens: u64) {
@@ -64,17 +169,8 @@ impl Channels {
             return self.restore_input_sum(index, sum);
         }
         let replay = &mut self.ends[index].replay;
-        (replay.from, replay.written_before, replay.is_unknown) = (position, sum.unwrap_or(0), sum.is_none());
-    }
-
-    /// Drops the tokens that the reader has had, now and when they are written.
-    pub fn replay_until(&mut self, index: QueueIndex, position: u64) {
-        let (replay, queue) = (&mut self.ends[index].replay, &mut self.queues[index]);
-        if position > queue.head() {
-            replay.written_before = replay.written_before.wrapping_sub(queue.checksum(replay.from..position));
-            queue.drop_below(position);
-        }
-        replay.until = Some(position);
+        replay.entered.set(Sum { below: position, value: sum.unwrap_or(0).wrapping_neg() });
+        replay.is_unknown = sum.is_none();
     }
 
     /// The tokens that a queue's writer has yet to write again for its reader, or 1 until it has learnt how many.
@@ -85,19 +181,13 @@ impl Channels {
         } else if self.awaits_reader(index) {
             1
         } else {
-            queue.head().saturating_sub(queue.pushed())
+            end.replay.until.map_or(0, |until| until.received.saturating_sub(queue.pushed()).max(1))
         }
     }
 
-    /// Whether a queue's writer has yet to learn where its reader, in another shard, stands.
-    pub fn awaits_reader(&self, index: QueueIndex) -> bool {
-        let end = &self.ends[index];
-        !end.closed && matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
-    }
-
-    /// Whether a queue's writer has yet to write again tokens that its reader is known to have had.
+    /// Whether a queue's writer has yet to write again tokens, or an ending, that its reader is known to have had.
     pub fn is_being_checked(&self, index: QueueIndex) -> bool {
-        self.ends[index].replay.until.is_some_and(|until| until < u64::MAX) && self.reader_ahead_by(index) > 0
+        self.ends[index].replay.until.is_some() && self.reader_ahead_by(index) > 0
     }
 
     /// Leaves a queue whose reader has ended open, while its replay is being checked. Returns whether it is.
@@ -112,24 +202,48 @@ impl Channels {
         self.ends[index].replay.is_closing && !self.close_after_replay(index)
     }
 
-    /// Whether the writer has been found to write other tokens than the reader had.
+    /// Passes over what a writer has written again. Returns whether that is other than the reader had.
     #[inline]
-    pub fn has_diverged(&mut self, index: QueueIndex) -> bool {
-        self.ends[index].replay.until.is_some_and(|until| self.finish_replay(index, until))
+    pub fn has_diverged(&mut self, index: QueueIndex, outbox: &mut Outbox) -> Result<bool> {
+        self.ends[index].replay.until.map_or(Ok(false), |until| self.replay(index, until, outbox))
     }
 
     #[cold]
-    fn finish_replay(&mut self, index: QueueIndex, until: u64) -> bool {
-        let (sum, queue) = (self.writer_checksum(index), &self.queues[index]);
-        let end = &mut self.ends[index];
-        if end.closed || until == u64::MAX {
-            return false;
-        } else if queue.pushed() < until {
-            return queue.ending() == Some(Ending::Ended);
+    fn replay(&mut self, index: QueueIndex, until: Attach, outbox: &mut Outbox) -> Result<bool> {
+        if self.ends[index].closed {
+            return Ok(false);
         }
-        let Replay { read_before, from, .. } = end.replay;
-        let written_before = queue.dropped_checksum().wrapping_sub(read_before);
-        end.replay = Replay { written_before, is_unknown: false, until: None, ..end.replay };
-        from < until && sum.is_some_and(|sum| sum.wrapping_add(read_before) != 0)
+        let is_local = self.ends[index].reader.is_some();
+        if !is_local {
+            self.pass_over(index, until.received);
+        }
+        let (replay, queue) = (&self.ends[index].replay, &self.queues[index]);
+        let (pushed, ending, Sum { below, value }) = (queue.pushed(), queue.ending(), replay.entered.get());
+        if pushed < until.received {
+            return Ok(ending == Some(Ending::Ended));
+        }
+        let is_checked = replay.from < until.received && !replay.is_unknown;
+        // Floors may have the writer's running sum, so it is the reader's that changes.
+        let stands = !is_local && replay.is_running && !replay.is_unknown;
+        let beyond = match (is_local, replay.is_running) {
+            (true, _) => queue.dropped_checksum().wrapping_neg(),
+            (false, true) => {
+                sum_queued(queue, queue.head()..below).wrapping_add(self.sum_kept(index, until.received)?)
+            }
+            (false, false) => 0,
+        };
+        let difference = value.wrapping_sub(beyond).wrapping_sub(until.checksum);
+        let replay = &mut self.ends[index].replay;
+        let checksum = until.checksum.wrapping_add(if stands { difference } else { 0 });
+        replay.until = (until.has_ended && ending.is_none()).then_some(Attach { checksum, ..until });
+        replay.is_unknown = false;
+        replay.entered.set(match is_local {
+            true => Sum { below: until.received, value: checksum },
+            false => Sum { below, value: checksum.wrapping_add(beyond) },
+        });
+        if stands && !is_checked && difference != 0 {
+            self.tell(index, ChannelMessage::Rebase(difference), outbox);
+        }
+        Ok(is_checked && difference != 0 || until.has_ended && pushed > until.received)
     }
 }

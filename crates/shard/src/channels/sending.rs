@@ -1,42 +1,76 @@
 //! The writer's end of a channel between shards: it sends what the reader has given credit for.
 
 use anyhow::Result;
+use kahn_process::engine::Ending;
+use kahn_protocol::finding::Evidence;
 use kahn_protocol::plan::Place;
 use kahn_protocol::time::Time;
 
+use super::attach::Gone;
+use super::kept::Kept;
 use super::packing::CodecId;
 use super::{Channels, Far};
 use crate::flush::Urgency;
 use crate::index::QueueIndex;
-use crate::message::{ChannelMessage, Credit, Packed};
+use crate::message::{Attach, ChannelMessage, Credit};
 use crate::outbox::Outbox;
 
 /// About the most weight in one message, so that no message holds up a connection or a thread for long.
-const MESSAGE_WEIGHT: u64 = 256 << 10;
+pub(super) const MESSAGE_WEIGHT: u64 = 256 << 10;
 /// Credit comes back for each half of a window, so with this many writes in one, it is rare beside them.
 const WRITES_IN_A_WINDOW: u64 = 8;
 
 pub(crate) struct Outbound {
     pub reader: Place,
-    /// `None` until the first has come, which says where the reader is.
+    /// `None` until the reader has attached.
     pub(super) credit: Option<Credit>,
     pub(super) window: u64,
     pub(super) codec: Option<CodecId>,
     sent_weight: u64,
-    ending_sent: bool,
+    pub(super) kept: Kept,
+    /// The next kept token to send again, for a reader that has gone back.
+    again: Option<u64>,
+    /// The ending that some life of the reader has had.
+    ending: Option<Ending>,
+    /// This life of the reader is attached, and has had no ending, nor ended itself.
+    is_reading: bool,
     /// Its window has held it up, or is too small for large writes and rare credit, although the reader was keeping up.
     is_short_of_window: bool,
 }
 
 impl Outbound {
     pub(super) fn new(reader: Place) -> Self {
-        let (ending_sent, is_short_of_window) = (false, false);
-        Self { reader, credit: None, window: 0, codec: None, sent_weight: 0, ending_sent, is_short_of_window }
+        Self {
+            reader,
+            credit: None,
+            window: 0,
+            codec: None,
+            sent_weight: 0,
+            kept: Kept::default(),
+            again: None,
+            ending: None,
+            is_reading: false,
+            is_short_of_window: false,
+        }
+    }
+
+    /// Returns the window that the writer has memory for.
+    pub(super) fn attach(&mut self, Attach { received, has_ended, .. }: Attach, credit: Credit) -> u64 {
+        assert!(self.credit.replace(credit).is_none(), "each life of a reader attaches once");
+        (self.sent_weight, self.is_reading) = (0, !has_ended);
+        self.again = Some(received).filter(|received| self.kept.tokens().contains(received));
+        self.ending = has_ended.then_some(Ending::Ended).or(self.ending);
+        self.window = credit.window.max(self.window);
+        self.window
+    }
+
+    fn room(&self, credit: Credit) -> u64 {
+        credit.weight_limit.saturating_sub(self.sent_weight)
     }
 }
 
 impl Channels {
-    fn outbound(&mut self, index: QueueIndex) -> &mut Outbound {
+    pub(super) fn outbound(&mut self, index: QueueIndex) -> &mut Outbound {
         let Far::Reader(outbound) = &mut self.ends[index].far else { panic!("it is not a writer's end") };
         outbound
     }
@@ -53,10 +87,14 @@ impl Channels {
     pub fn take_credit(&mut self, index: QueueIndex, credit: Credit) {
         let outbound = self.outbound(index);
         outbound.window = credit.window.max(outbound.window);
-        match outbound.credit.replace(credit) {
-            Some(before) => assert!(credit.weight_limit >= before.weight_limit, "credit is never taken back"),
-            None => self.replay_until(index, credit.received),
-        }
+        let before = outbound.credit.replace(credit).expect("a reader attaches first");
+        assert!(credit.weight_limit >= before.weight_limit, "credit is never taken back");
+    }
+
+    /// Sends nothing more to this life of the reader.
+    pub fn take_close(&mut self, index: QueueIndex) {
+        let outbound = self.outbound(index);
+        (outbound.again, outbound.is_reading) = (None, false);
     }
 
     /// Lets more weight be in flight. The writer's worker must have the memory for it. The reader is told when
@@ -72,48 +110,80 @@ impl Channels {
         std::mem::take(&mut self.outbound(index).is_short_of_window)
     }
 
+    /// The index and the weight of the next token that a writer's end has for its reader.
+    #[inline]
+    fn next_to_send(&self, index: QueueIndex) -> Option<(u64, u64)> {
+        let (end, queue) = (&self.ends[index], &self.queues[index]);
+        match &end.far {
+            &Far::Reader(Outbound { again: Some(next), ref kept, .. }) => {
+                Some((next, kept.length(next).map_or(end.footprint.sizes.heaviest(), |len| queue.weigh(len))))
+            }
+            _ => Some((queue.head(), queue.first_weight()?)),
+        }
+    }
+
+    /// What the reader's end needs in order to judge a writer's wait.
+    #[inline]
+    pub fn write_evidence(&self, index: QueueIndex) -> Evidence {
+        let (sent, next_weight) = self.next_to_send(index).unwrap_or((self.queues[index].head(), 0));
+        Evidence::Write { sent, next_weight }
+    }
+
+    /// Sends the next token, and more while they weigh no more than `most`. Returns their weight.
+    fn send_next(&mut self, index: QueueIndex, most: u64, outbox: &mut Outbox) -> Result<u64> {
+        let (end, queue, held) = (&mut self.ends[index], &mut self.queues[index], &mut outbox.held);
+        let Far::Reader(outbound) = &mut end.far else { panic!("it is not a writer's end") };
+        let (first, before, reader) =
+            (outbound.again.unwrap_or(queue.head()), queue.weight(), outbound.reader);
+        let has_room = held.weight(index) < MESSAGE_WEIGHT;
+        let mut last = held.last_held(index).filter(|_| has_room);
+        if let (Some(ChannelMessage::Tokens(last)), false) = (&mut last, self.keeps) {
+            queue.drop_below(first + queue.copy_to(last, first..u64::MAX, 1, most));
+            return Ok(before - queue.weight());
+        }
+        let batch = match outbound.again {
+            Some(_) => outbound.kept.copy_next(&self.codecs, queue, first, most)?.ok_or(Gone)?,
+            None => queue.copy(first, u64::MAX, 1, most),
+        };
+        let packed = outbound.codec.map(|codec| self.codecs.pack(codec, first, &batch)).transpose()?;
+        let weight = if outbound.again.is_some() {
+            outbound.again = Some(first + batch.len()).filter(|next| outbound.kept.tokens().contains(next));
+            queue.weigh_all(&batch)
+        } else {
+            self.keep(index, &batch, packed.as_ref());
+            before - self.queues[index].weight()
+        };
+        match (last, packed) {
+            (Some(ChannelMessage::Tokens(last)), None) => last.extend(batch.runs()),
+            (Some(ChannelMessage::Packed(last)), Some(packed)) => last.append(packed),
+            (_, Some(packed)) => held.hold(index, reader, ChannelMessage::Packed(packed.into())),
+            (_, None) => held.hold(index, reader, ChannelMessage::Tokens(batch)),
+        }
+        Ok(weight)
+    }
+
     /// Sends what the reader has given credit for, and then the ending. Returns whether any token left.
     pub fn send_tokens(&mut self, now: Time, index: QueueIndex, outbox: &mut Outbox) -> Result<bool> {
-        let (end, queue) = (&mut self.ends[index], &mut self.queues[index]);
-        let Far::Reader(outbound) = &mut end.far else { panic!("it is not a writer's end") };
-        let Some(credit) = outbound.credit else { return Ok(false) };
-        let (held, sizes, mut held_weight) = (&mut outbox.held, end.footprint.sizes, 0);
-        let room = |outbound: &Outbound| credit.weight_limit.saturating_sub(outbound.sent_weight);
-        while queue
-            .first_weight()
-            .is_some_and(|next| next <= room(outbound) || queue.head() < credit.token_limit)
+        let &mut Outbound { credit: Some(credit), is_reading: true, reader, .. } = self.outbound(index)
+        else {
+            return Ok(false);
+        };
+        let mut held_weight = 0;
+        while let Some((next, weight)) = self.next_to_send(index)
+            && let room = self.outbound(index).room(credit)
+            && (weight <= room || next < credit.token_limit)
         {
-            let (first, before) = (queue.head(), queue.weight());
-            let (held_before, most) = (held.weight(index), room(outbound).min(MESSAGE_WEIGHT));
-            let last = held.last_held(index).filter(|_| held_before < MESSAGE_WEIGHT);
-            let count = if let Some(ChannelMessage::Tokens(last)) = last {
-                queue.copy_to(last, first..u64::MAX, 1, most)
-            } else {
-                let batch = queue.copy(first, u64::MAX, 1, most);
-                let count = batch.len();
-                match (last, outbound.codec) {
-                    (_, None) => held.hold(index, outbound.reader, ChannelMessage::Tokens(batch)),
-                    (Some(ChannelMessage::Packed(last)), Some(codec)) => {
-                        self.codecs.pack(codec, first, &batch, last)?
-                    }
-                    (_, Some(codec)) => {
-                        let mut packed = Box::<Packed>::default();
-                        self.codecs.pack(codec, first, &batch, &mut packed)?;
-                        held.hold(index, outbound.reader, ChannelMessage::Packed(packed));
-                    }
-                }
-                count
-            };
-            queue.drop_below(first + count);
-            let weight = before - queue.weight();
-            outbound.sent_weight += weight;
-            if outbound.reader.slot.worker != self.slot.worker {
+            let weight = self.send_next(index, room.min(MESSAGE_WEIGHT), outbox)?;
+            self.outbound(index).sent_weight += weight;
+            if reader.slot.worker != self.slot.worker {
                 self.token_bytes += weight;
             }
-            held.add_weight(index, weight);
-            held_weight = held.weight(index);
+            outbox.held.add_weight(index, weight);
+            held_weight = outbox.held.weight(index);
         }
-        let (room, has_sent) = (room(outbound), held_weight > 0);
+        let (end, queue, held) = (&mut self.ends[index], &mut self.queues[index], &mut outbox.held);
+        let Far::Reader(outbound) = &mut end.far else { panic!("it is not a writer's end") };
+        let (room, has_sent, sizes) = (outbound.room(credit), held_weight > 0, end.footprint.sizes);
         let is_out_of_credit = room < sizes.heaviest();
         // The reader cannot give credit for what it has not seen.
         let window = credit.window.min(credit.share);
@@ -126,9 +196,13 @@ impl Channels {
         // A burst may run on for as long as there is credit for what it writes.
         let unusable = if sizes.uniform { room % sizes.heaviest() } else { sizes.heaviest() - 1 };
         queue.pause_above = end.share + room.saturating_sub(unusable);
-        if let Some(ending) = queue.ending().filter(|_| queue.is_empty() && !end.closed)
-            && !std::mem::replace(&mut outbound.ending_sent, true)
-        {
+        // A closed end has dropped what no life of the reader had. Only a reader that is of no use can get that far.
+        let ending = match end.closed {
+            true => outbound.ending.or(Some(Ending::Stuck)),
+            false => queue.ending().filter(|_| queue.is_empty()),
+        };
+        if let Some(ending) = ending.filter(|_| outbound.again.is_none()) {
+            (outbound.ending, outbound.is_reading) = (Some(ending), false);
             self.tell(index, ChannelMessage::End(ending), outbox);
         }
         Ok(has_sent)

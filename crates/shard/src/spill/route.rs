@@ -54,6 +54,7 @@ impl Shard {
             for home in HOMES {
                 self.with_snapshots(home, |snapshots, cx| snapshots.note_spilling(cx, index));
             }
+            self.channels.sum_entered(index);
             if self.processes[reader].is_sink {
                 self.channels.unsum_input(self.processes[reader].output(0));
             }

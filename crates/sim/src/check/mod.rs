@@ -160,10 +160,10 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// A first credit makes the writer drop what the reader already has, so it must not be saving that by then.
+    /// Attaching makes the writer drop what the reader already has, so it must not be saving that by then.
     pub fn note_message(&mut self, now: Time, run: RunId, to: Slot, message: &Message) {
         match *message {
-            Message::Channel(end, ChannelMessage::Credit(_)) => drop(self.credited.insert((run, to, end))),
+            Message::Channel(end, ChannelMessage::Attach(..)) => drop(self.credited.insert((run, to, end))),
             Message::Channel(end, ChannelMessage::Checkpoint(.., CheckpointMessage::SaveRest)) => assert!(
                 self.credited.contains(&(run, to, end)),
                 "a writer is asked to save tokens before it knows where its reader is"

@@ -318,6 +318,12 @@ impl Run {
                     "worker {worker} has lost the backlog on its disk: {why}"
                 )));
             }
+            Notice::TokensGone(_) => {
+                let worker = self.roster.worker(link)?.address;
+                return Some(Outcome::Broken(format!(
+                    "worker {worker} no longer has the tokens that another needs again"
+                )));
+            }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
             Notice::WritesOutside(sink) if scope.job.sink(sink).writes_outside => {}
