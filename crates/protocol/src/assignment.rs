@@ -12,6 +12,7 @@ use crate::directive::Directive;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Assignment {
     is_started: bool,
+    epoch: u64,
     /// The latest [`Directive::Checkpoint`], and its number.
     checkpoint: Option<(u64, Directive)>,
     urged: u64,
@@ -33,6 +34,7 @@ impl Assignment {
                 self.checkpoint = Some((*number, directive.clone()));
                 true
             }
+            Directive::Lives(lives) => raise(&mut self.epoch, lives.epoch().into()),
             Directive::Urge(number) => raise(&mut self.urged, *number),
             Directive::Abandon(number) => raise(&mut self.abandoned, *number),
             Directive::Light { number, .. } => raise(&mut self.light, *number),
@@ -68,8 +70,8 @@ impl Assignment {
         }
     }
 
-    /// The directives that bring any worker up to date, but for the start and the sources' ends, which follow
-    /// from the log.
+    /// The directives that bring any worker up to date, but for the start, the lives and the sources' ends, which
+    /// follow from the log.
     pub fn directives(&self) -> Vec<Directive> {
         let mut directives = Vec::from_iter(self.checkpoint.iter().map(|(_, order)| order.clone()));
         directives.extend((self.urged > 0).then_some(Directive::Urge(self.urged)));

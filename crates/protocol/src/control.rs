@@ -155,6 +155,8 @@ pub struct RunReport {
     pub run: RunId,
     /// The worker's index in it.
     pub index: u32,
+    /// The number of its life in that seat.
+    pub life: crate::lives::Epoch,
     /// The processes on each of its threads.
     pub processes: BTreeMap<u32, Vec<ProcessId>>,
     /// The memory that placement has set aside for it.

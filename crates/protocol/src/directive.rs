@@ -14,6 +14,8 @@ use crate::time::Time;
 pub enum Directive {
     /// Start. The job first started this long ago.
     Go(Time),
+    /// These lives have the run's seats, and all are ready. A new one gets this before [`Directive::Go`].
+    Lives(crate::lives::Lives),
     /// Take a checkpoint.
     Checkpoint {
         /// Its number in the run, from 1.

@@ -14,6 +14,7 @@ pub mod graph;
 pub mod ledger;
 pub mod light;
 pub mod limits;
+pub mod lives;
 pub mod load;
 pub mod mend;
 pub mod plan;

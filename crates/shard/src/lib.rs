@@ -249,6 +249,7 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
+            Directive::Lives(_) => {}
             Directive::Checkpoint { number, committed, spread, is_overdue } => self
                 .with_snapshots(Home::Durable, |snapshots, cx| {
                     snapshots.begin(cx, number, committed, spread, is_overdue)

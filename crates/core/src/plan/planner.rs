@@ -264,9 +264,10 @@ impl Planner<'_> {
 
     fn shards(&self, slots: &[Slot], restored: &Weights) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
-        let empty = |slot| ShardPlan {
+        let empty = |slot: Slot| ShardPlan {
             folder: self.job.submission.folder.clone(),
             slot,
+            life: self.job.lives.of(slot.worker),
             processes: vec![],
             ends: vec![],
             reserved: 0,
@@ -422,6 +423,7 @@ impl Planner<'_> {
             folder: self.job.submission.folder.clone(),
             run: self.job.run,
             index,
+            life: self.job.lives.of(index),
             workers: self.workers.to_vec(),
             shards: vec![],
             overhead: (peers.len() - usize::from(peers.contains(&index))) as u64 * PEER_BYTES,

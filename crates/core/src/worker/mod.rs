@@ -427,6 +427,7 @@ impl Run {
         let report = RunReport {
             run: plan.run,
             index: plan.index,
+            life: plan.life,
             processes: plan.shards.iter().map(ids).collect(),
             reserved: plan.overhead
                 + plan.shards.iter().map(|shard| shard.reserved - shard.restored).sum::<u64>(),

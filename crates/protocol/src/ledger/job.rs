@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::*;
 use super::{Event, RunId, Strays};
+use crate::lives::Lives;
 use crate::plan::Contact;
 use crate::usage::Usage;
 
@@ -48,6 +49,12 @@ pub struct Job {
     pub dead: Vec<super::WorkerId>,
     /// The workers on which it last ran.
     pub workers: Vec<Contact>,
+    /// The seats that have changed hands in its latest run.
+    #[serde(default, skip_serializing_if = "Lives::is_empty")]
+    pub lives: Lives,
+    /// The workers that had them before.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unseated: Vec<super::WorkerId>,
     /// The most workers that it has had since it was last submitted.
     pub most_workers: u32,
     /// The most budget that they have had together.
@@ -277,6 +284,8 @@ impl Job {
             dead: vec![],
             archive: None,
             workers: vec![],
+            lives: Lives::default(),
+            unseated: vec![],
             most_workers: 0,
             most_memory: 0,
             origin: None,
@@ -421,6 +430,7 @@ impl Job {
                 self.has_missed_checkpoint =
                     self.started_run > self.checkpoint.as_ref().map_or(0, |it| it.run);
                 (self.run, self.begun_run, self.stall) = (*run, *run, None);
+                (self.lives, self.unseated) = Default::default();
                 self.heard.clear();
                 self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);
@@ -490,6 +500,10 @@ impl Job {
                 self.most_workers = self.most_workers.max(workers.len() as u32);
                 (self.workers, self.started_run, self.paused_at) = (workers.clone(), self.run, None);
                 self.strays.entry(self.run).or_default();
+            }
+            &RunChange::Life(seat, worker) => {
+                self.unseated.push(std::mem::replace(&mut self.workers[seat as usize], worker).id);
+                self.lives.begin(seat, worker);
             }
             RunChange::Stalled(stall) => self.stall = stall.clone(),
             RunChange::Heard(worker, number) => _ = self.heard.insert(*worker, *number),

@@ -127,6 +127,8 @@ pub enum RunChange {
         #[serde(default)]
         memory: u64,
     },
+    /// This worker begins the next life, in this seat. Nothing more is committed for the seat's earlier lives.
+    Life(crate::lives::Seat, Contact),
     /// It cannot start yet, or cannot go on, for this reason.
     Hold(String),
     /// This is its longest stall that lasts, or with `None`, it has none.

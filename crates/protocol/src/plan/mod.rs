@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::PieceEntry;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
 use crate::light::PartSource;
+use crate::lives::Epoch;
 use crate::usage::StageId;
 
 /// An end or a process of some shard, by its index there.
@@ -42,6 +43,8 @@ pub struct WorkerPlan {
     pub run: RunId,
     /// This worker's index in `workers`, as in a [`Slot`].
     pub index: u32,
+    /// The number of its life in that seat.
+    pub life: Epoch,
     /// The run's workers.
     pub workers: Vec<Contact>,
     /// Its threads that have processes.
@@ -67,6 +70,8 @@ pub struct ShardPlan {
     pub folder: String,
     /// Which thread.
     pub slot: Slot,
+    /// The number of its worker's life. [`Directive::Lives`](crate::directive::Directive::Lives) has the others'.
+    pub life: Epoch,
     /// Its processes.
     pub processes: Vec<ProcessPlan>,
     /// Its queues.

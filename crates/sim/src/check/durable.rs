@@ -178,6 +178,7 @@ impl Checker<'_> {
             | RunChange::Paced
             | RunChange::Stalled(_)
             | RunChange::Heard(..)
+            | RunChange::Life(..)
             | RunChange::WorkerDied => {}
         }
     }
