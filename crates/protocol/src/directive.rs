@@ -168,10 +168,24 @@ pub struct Survey {
     pub settings_reached: Vec<(ProcessId, u64)>,
     /// Whether a sink has yet to write again bytes that it saved in an earlier run.
     pub is_replaying: bool,
+    /// Whether a writer has yet to write again tokens that its reader has had, or to learn where that is.
+    pub is_behind: bool,
     /// For the processes that were asked about.
     pub standings: Vec<(ProcessId, Standing)>,
     /// For the channels from live sources.
     pub taken: Vec<Taken>,
+}
+
+impl Survey {
+    /// Takes in another shard's.
+    pub fn add(&mut self, other: Self) {
+        self.reached.extend(other.reached);
+        self.settings_reached.extend(other.settings_reached);
+        self.is_replaying |= other.is_replaying;
+        self.is_behind |= other.is_behind;
+        self.standings.extend(other.standings);
+        self.taken.extend(other.taken);
+    }
 }
 
 /// How much of a channel its reader has taken.

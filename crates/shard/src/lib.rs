@@ -460,6 +460,8 @@ impl Shard {
             is_replaying: self.replaying_sink().is_some()
                 || self.channels.is_input_replaying()
                 || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
+            is_behind: (self.processes.indexes().flat_map(|index| self.processes[index].outputs()))
+                .any(|queue| self.channels.reader_ahead_by(queue) > 0),
             standings: watched
                 .iter()
                 .filter_map(|&id| Some((id, self.standing(self.processes.find(id)?))))

@@ -5,7 +5,7 @@ use kahn_protocol::ledger::JobState;
 use kahn_protocol::limits::SILENCE;
 use kahn_protocol::time::{MILLISECOND, Time};
 
-use super::lifecycle::Wait;
+use super::wait::Wait;
 use crate::election::Loss;
 use crate::leader::scope::Scope;
 

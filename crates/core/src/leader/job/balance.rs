@@ -11,9 +11,11 @@ use kahn_protocol::directive::Directive;
 use kahn_protocol::load::Load;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
+use super::fitting::fits;
 use super::gauge::Gauge;
+use super::improving::LEAST_GAIN;
 use super::moves::Move;
-use super::placement::{LEAST_GAIN, Placement};
+use super::placement::Placement;
 use super::roster::Roster;
 use super::trial::Trial;
 use super::warm_up::WarmUp;
@@ -100,7 +102,7 @@ impl Balance {
         let period = LEAST_PERIOD.max(items * PERIOD_PER_ITEM);
         Self {
             history,
-            gauge: Gauge::new(roster.shards),
+            gauge: Gauge::new(roster.shards.len()),
             warm_up: start_time.map(|time| WarmUp::new(now, roster, time)),
             period,
             read_at: now,
@@ -260,7 +262,7 @@ impl Balance {
                 .trial
                 .take()
                 .map(|trial| trial.layout)
-                .filter(|layout| placement.fits(scope, layout, pieces))?;
+                .filter(|layout| fits(scope, placement, layout, pieces))?;
             let cause = format!("the last move left it with {:.0}% of its pace, and is undone", 100.0 * pace);
             return Some(Move { cause, layout: Some(layout) });
         }

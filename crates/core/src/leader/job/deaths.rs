@@ -7,7 +7,7 @@ use kahn_network::{Graph, ProcessId};
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::time::{SECOND, Time, scramble};
 
-use super::lifecycle::Wait;
+use super::wait::Wait;
 use crate::leader::scope::Scope;
 
 /// A process may lose its worker so many times, while the job commits nothing, at no cost.

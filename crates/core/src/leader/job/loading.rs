@@ -8,8 +8,8 @@ use kahn_protocol::ledger::Submission;
 use kahn_protocol::time::{MILLISECOND, Time};
 use kahn_protocol::usage::StageId;
 
-use super::lifecycle::Wait;
 use super::reads::Reads;
+use super::wait::Wait;
 use crate::io::{Io, Link, Reply, Ticket};
 use crate::leader::scope::Scope;
 use crate::plan::Planner;

@@ -9,10 +9,10 @@ use anyhow::Result;
 use kahn_protocol::checkpoint::{self, PieceEntry};
 use kahn_protocol::ledger::{Checkpoint, Extent, RunChange, RunId};
 
-use super::lifecycle::Wait;
 use super::reads::Reads;
 use super::roster::Layout;
 use super::twins::{Twins, with_twins};
+use super::wait::Wait;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::leader::scope::Scope;
 

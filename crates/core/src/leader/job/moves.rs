@@ -1,9 +1,10 @@
 //! Planned restarts: just after a checkpoint, to let workers go, to take in new ones, or to even the load.
 
 use kahn_protocol::checkpoint::PieceEntry;
-use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
+use super::candidates::candidates;
+use super::fitting::fits;
 use super::placement::Placement;
 use super::roster::{Layout, Roster};
 use crate::leader::scope::Scope;
@@ -18,14 +19,9 @@ pub(super) struct Move {
     pub layout: Option<Layout>,
 }
 
-/// A worker that waits for this run to let it go.
-pub(super) fn leaver(scope: &Scope, roster: &Roster) -> Option<Contact> {
-    let members = roster.links.keys().filter_map(|&link| scope.members.get(link));
-    members.filter(|member| member.status.is_leaving).map(|member| member.contact()).next()
-}
-
 pub(super) fn for_leaver(scope: &Scope, roster: &Roster) -> Option<Move> {
-    leaver(scope, roster)
+    roster
+        .leaver(scope)
         .map(|worker| Move { cause: format!("worker {} is drained", worker.address), layout: None })
 }
 
@@ -39,13 +35,13 @@ pub(super) fn for_newcomers(
 ) -> Option<Move> {
     let workers = roster.layout.workers.len();
     let wanted = scope.job.options.workers.map_or(usize::MAX, |wanted| wanted as usize);
-    let newcomers = Placement::candidates(scope, false).len().min(wanted).saturating_sub(workers);
+    let newcomers = candidates(scope, false).len().min(wanted).saturating_sub(workers);
     let replays = workers.div_ceil(newcomers.max(1)).min(MOST_REPLAYS_AWAITED) as Time;
     let is_due = scope.io.now >= scope.members.settled_at() + NEWCOMERS_DELAY + replays * replay;
     if newcomers == 0 || !is_due || roster.links.len() < workers {
         return None;
     }
     let layout =
-        placement.with_newcomers(scope, pieces).filter(|layout| placement.fits(scope, layout, pieces))?;
+        placement.with_newcomers(scope, pieces).filter(|layout| fits(scope, placement, layout, pieces))?;
     Some(Move { cause: "more workers have joined".into(), layout: Some(layout) })
 }

@@ -7,7 +7,7 @@ use kahn_protocol::ledger::Extent;
 use kahn_protocol::limits::{STALL, STORE_OVERDUE};
 use kahn_protocol::time::{SECOND, Time};
 
-use super::lifecycle::Wait;
+use super::wait::Wait;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 
 /// A bucket that denies an object is doubted for two minutes, which would begin again under another leader.

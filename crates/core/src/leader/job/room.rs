@@ -1,18 +1,14 @@
 //! Whether other workers have room for a job as it runs now, with its backlogs.
 
-use std::collections::BTreeMap;
-
 use kahn_network::placement::place;
 
-use super::placement::{Chosen, Placement};
+use super::candidates::{Chosen, Promised};
+use super::placement::Placement;
 use super::roster::Layout;
 use crate::io::Link;
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 use crate::plan::reservations;
-
-/// By worker: the memory that jobs which are about to move will take beyond what they have there.
-pub(in crate::leader) type Promised = BTreeMap<Link, u64>;
 
 /// By process, without its backlogs.
 fn needs_of_memory(placement: &Placement) -> Vec<u64> {

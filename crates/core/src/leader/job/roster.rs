@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
+use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use serde::{Deserialize, Serialize};
 
-use super::placement::Placement;
+use super::candidates::candidates;
 use crate::io::{Io, Link};
 use crate::leader::scope::Scope;
 
@@ -27,11 +28,18 @@ impl Layout {
         self.slots.iter().map(|slot| workers.contains(&self.workers[slot.worker as usize])).collect()
     }
 
+    /// By worker: the weight of the tokens that it would restore from these pieces.
+    pub fn restored_weights(&self, pieces: &[PieceEntry]) -> Vec<u64> {
+        let mut restored = vec![0; self.workers.len()];
+        for (piece, tokens) in pieces.iter().filter_map(|piece| Some((piece, piece.tokens.as_ref()?))) {
+            restored[self.slots[piece.process as usize].worker as usize] += tokens.weight;
+        }
+        restored
+    }
+
     /// The loss of a worker that has no processes ends no run. This has a spare in the place of each, or else nobody.
     pub fn with_live_idlers(&self, scope: &Scope) -> Self {
-        let live = BTreeSet::from_iter(
-            Placement::candidates(scope, true).iter().map(|(_, member)| member.contact()),
-        );
+        let live = BTreeSet::from_iter(candidates(scope, true).iter().map(|(_, member)| member.contact()));
         let (own, busy) = (
             BTreeSet::from_iter(self.workers.iter().copied()),
             BTreeSet::from_iter(self.slots.iter().map(|slot| slot.worker)),
@@ -55,18 +63,30 @@ pub(super) struct Roster {
     pub layout: Layout,
     /// The workers that have processes, with their indexes in the layout.
     pub links: BTreeMap<Link, usize>,
-    pub shards: usize,
+    pub shards: BTreeSet<Slot>,
 }
 
 impl Roster {
     pub fn new(run: RunId, layout: Layout, links: BTreeMap<Link, usize>) -> Self {
         let busy = BTreeSet::from_iter(layout.slots.iter().map(|slot| slot.worker as usize));
         assert!(busy == links.values().copied().collect(), "each worker that has processes has a link");
-        Self { run, shards: BTreeSet::from_iter(&layout.slots).len(), layout, links }
+        Self { run, shards: layout.slots.iter().copied().collect(), layout, links }
     }
 
     pub fn worker(&self, link: Link) -> Option<Contact> {
         self.links.get(&link).map(|&index| self.layout.workers[index])
+    }
+
+    /// A worker that waits for this run to let it go.
+    pub fn leaver(&self, scope: &Scope) -> Option<Contact> {
+        let members = self.links.keys().filter_map(|&link| scope.members.get(link));
+        members.filter(|member| member.status.is_leaving).map(|member| member.contact()).next()
+    }
+
+    /// How many shards each worker has.
+    pub fn shards_by_link(&self) -> BTreeMap<Link, usize> {
+        let on = |worker| self.shards.range(Slot { worker, thread: 0 }..=Slot { worker, thread: u32::MAX });
+        self.links.iter().map(|(&link, &index)| (link, on(index as u32).count())).collect()
     }
 
     pub fn index_of(&self, process: ProcessId) -> usize {

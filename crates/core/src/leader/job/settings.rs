@@ -2,7 +2,7 @@
 //!
 //! The processes are held as soon as a change is asked for, or their run starts. Once everything downstream of them has
 //! repeated what it had saved, the holds will do as positions. Until then they are moved on in steps, as far as that
-//! replay needs. Checkpoints and what has ended are never repeated, and [`Changes`](super::changes::Changes) logs a
+//! replay needs. Checkpoints and what has ended are never repeated, and the [frontier](super::frontier) logs a
 //! bound for those.
 //!
 //! A hold lasts until the change is in the log, and only the leader moves it. So a new leader simply asks again.
@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::placement::Slot;
 use kahn_network::{Graph, ProcessId};
-use kahn_protocol::directive::{Directive, Held, SettingAnswer, SettingOrder};
+use kahn_protocol::directive::{Directive, Held, SettingOrder};
 use kahn_protocol::ledger::{EventKind, Job, RunChange};
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 use kahn_retry::Backoff;
@@ -21,7 +21,7 @@ use super::roster::Roster;
 use crate::leader::scope::Scope;
 
 /// How often a pause asks about the replay, and how long a step waits for the work of the last.
-const REPLAY_POLL: Time = 200 * MILLISECOND;
+pub(super) const REPLAY_POLL: Time = 200 * MILLISECOND;
 
 /// One run's part in its job's changes. All that wait are made together.
 #[derive(Default)]
@@ -29,12 +29,6 @@ pub(super) struct Settings {
     /// How many the shards have been told.
     told: usize,
     holding: Holding,
-    /// The least that each shard has had left to replay, and when that last fell.
-    left: BTreeMap<Slot, u64>,
-    pub gained_at: Time,
-    /// By shard, as it last answered.
-    left_at_doom: BTreeMap<Slot, Option<u64>>,
-    ask_at: Time,
 }
 
 /// The rounds of holds for the next changes.
@@ -127,55 +121,30 @@ impl Settings {
         });
     }
 
-    /// Whether every shard has said that it is past its replay. Until then, this asks now and again.
-    pub fn is_replayed(&mut self, scope: &mut Scope, roster: &Roster) -> bool {
-        let is_replayed = self.left.len() == roster.shards && self.left.values().all(|&left| left == 0);
-        if !is_replayed && scope.io.now >= self.ask_at {
-            self.ask_at = scope.io.now + REPLAY_POLL;
-            roster.direct(scope.io, &Directive::Setting(self.told as u32, SettingOrder::AskAboutReplay));
-        }
-        is_replayed
-    }
-
-    /// Whether the replay needs a firing that a rescue prevents: for that process's own part, or likely for a stalled sink's.
-    pub fn is_replay_doomed(&self, job: &Job) -> bool {
-        self.left_at_doom.values().flatten().any(|&left| left > 0 || job.stall.is_some())
-    }
-
-    pub fn take_answer(
+    /// Takes a shard's answer to a round of holds.
+    pub fn take_held(
         &mut self,
         scope: &mut Scope,
         roster: &Roster,
         graph: &Graph,
-        (number, slot, answer): (u32, Slot, SettingAnswer),
+        (number, round, slot): (u32, u64, Slot),
+        part: Held,
     ) {
         let holding = &mut self.holding;
-        match answer {
-            SettingAnswer::Replaying { left, left_at_doom } => {
-                self.left_at_doom.insert(slot, left_at_doom);
-                if self.left.get(&slot).is_none_or(|&least| left < least) {
-                    self.left.insert(slot, left);
-                    self.gained_at = scope.io.now;
-                }
-            }
-            SettingAnswer::Held(round, part)
-                if (number as usize, round) == (self.told, holding.asked_at)
-                    && holding.shards.insert(slot) =>
-            {
-                holding.found.add(part);
-                if holding.shards.len() < roster.shards {
-                    return;
-                } else if holding.found.left > 0 {
-                    return holding.go_on(scope.io.now);
-                }
-                let (job, numbers) = (scope.job, self.told..holding.until);
-                for (number, at) in numbers.clone().zip(choose(job, graph, numbers, &holding.found.holds)) {
-                    let SettingChange { processes, values, .. } = job.settings[number].clone();
-                    scope.commit(RunChange::SettingAt(number, at.clone()));
-                    scope.record(EventKind::Change { processes, values, at });
-                }
-            }
-            _ => {}
+        if (number as usize, round) != (self.told, holding.asked_at) || !holding.shards.insert(slot) {
+            return;
+        }
+        holding.found.add(part);
+        if holding.shards.len() < roster.shards.len() {
+            return;
+        } else if holding.found.left > 0 {
+            return holding.go_on(scope.io.now);
+        }
+        let (job, numbers) = (scope.job, self.told..holding.until);
+        for (number, at) in numbers.clone().zip(choose(job, graph, numbers, &holding.found.holds)) {
+            let SettingChange { processes, values, .. } = job.settings[number].clone();
+            scope.commit(RunChange::SettingAt(number, at.clone()));
+            scope.record(EventKind::Change { processes, values, at });
         }
     }
 }

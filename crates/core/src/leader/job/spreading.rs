@@ -2,7 +2,8 @@
 //!
 //! Each full queue of a branch can grow at either end. So every worker that has one of the branch's processes can hold
 //! part of its backlog, and a second process on the same worker adds nothing. Those go to workers that have room.
-//! A backlog that cannot be spread, as in a group, goes whole to a worker that has more room than its own could give.
+//! A backlog that cannot be spread, as in a group, goes whole to a worker that has more room than its own could give. So
+//! does a state that has outgrown its worker.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,8 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::finding::Cycle;
 use kahn_protocol::time::{SECOND, Time};
 
+use super::candidates::candidates;
+use super::fitting::fits;
 use super::moves::Move;
 use super::placement::Placement;
 use super::roster::Layout;
@@ -54,7 +57,7 @@ pub(super) fn for_backlogs(
 ) -> Option<Move> {
     let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
     let as_move = |layout: Layout, cause: &str| {
-        (layout != *present && placement.fits(scope, &layout, pieces))
+        (layout != *present && fits(scope, placement, &layout, pieces))
             .then(|| Move { cause: cause.into(), layout: Some(layout) })
     };
     as_move(spread(scope, present, graph, cycles), "a backlog needs the room of more workers").or_else(|| {
@@ -97,7 +100,7 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
         Some((member.profile.memory.max(held), index))
     };
     let (size, from) = ends.iter().filter_map(size).min()?;
-    let others = Placement::candidates(scope, false).into_iter().map(|(_, member)| member);
+    let others = candidates(scope, false).into_iter().map(|(_, member)| member);
     let (_, own) = scope.members.find(present.workers[from as usize].id)?;
     // A spare would take over just what lies here, so it must offer more than this worker does.
     let is_like_spare = |member: &Member| {
@@ -117,7 +120,7 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
 }
 
 /// Takes some processes, with their groups, from the worker with this index to another. A spare takes its place.
-pub(super) fn handing_over(
+fn handing_over(
     present: &Layout,
     graph: &Graph,
     leaving: &BTreeSet<ProcessId>,
@@ -159,4 +162,31 @@ fn spare_processes(graph: &Graph, slots: &[Slot], cycle: &Cycle) -> (BTreeSet<u3
         .copied()
         .collect();
     (taken, spare)
+}
+
+/// A move that takes a process which has run out of room, with its group, to the roomiest worker that would do.
+pub(super) fn for_outgrown(
+    scope: &Scope,
+    present: &Layout,
+    placement: &Placement,
+    pieces: &[PieceEntry],
+    process: ProcessId,
+) -> Option<Move> {
+    let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
+    let from = present.slots[process as usize].worker;
+    let (_, own) = scope.members.find(present.workers[from as usize].id)?;
+    // A spare takes all that the job has on that worker.
+    let others: u64 = own.other_runs(scope.run).map(|share| share.reserved + share.queued).sum();
+    let had = own.profile.memory.saturating_sub(others);
+    let would_do = |member: &&Member| {
+        let is_spare = !present.workers.contains(&member.contact());
+        member.contact() != own.contact()
+            && member.status.room >= placement.states.room_for(process)
+            && (!is_spare || member.status.room > had)
+    };
+    let candidates = candidates(scope, false).into_iter().map(|(_, member)| member);
+    let to = candidates.filter(would_do).max_by_key(|member| member.status.room)?;
+    let layout = handing_over(present, graph, &BTreeSet::from([process]), from, to);
+    let cause = format!("process `{}` needs the room of another worker", graph.process(process).name);
+    fits(scope, placement, &layout, pieces).then_some(Move { cause, layout: Some(layout) })
 }

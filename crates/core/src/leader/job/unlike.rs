@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use kahn_protocol::ledger::changed_kinds;
 
-use super::Scope;
+use crate::leader::scope::Scope;
 
 const MOST_NAMED: usize = 4;
 

@@ -6,7 +6,7 @@ use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::finding::Grew;
 use kahn_protocol::ledger::{EventKind, WorkerId};
 
-use super::Describer;
+use super::describe::Describer;
 
 const KEPT_FOR_A_WORKER: usize = 8;
 

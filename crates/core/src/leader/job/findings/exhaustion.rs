@@ -11,6 +11,7 @@ use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::describe::Describer;
+use crate::leader::job::endings::Endings;
 use crate::leader::job::order::has_rival_branches;
 use crate::leader::scope::Scope;
 
@@ -87,12 +88,12 @@ impl Exhaustion {
     }
 
     /// Once the job is out of memory, returns the workers on which other jobs are the reason.
-    /// The log may lack the endings of the sinks in `ended`, for a checkpoint that the backlog prevents.
+    /// The log may lack some of the `endings`, for a checkpoint that the backlog prevents.
     pub fn judge(
         &mut self,
         scope: &mut Scope,
         describe: &Describer,
-        ended: &BTreeSet<ProcessId>,
+        endings: &Endings,
     ) -> Option<Vec<Contact>> {
         let changed_at = self.held.values().map(|held| held.since.max(self.over_at)).max()?;
         let hops = self.held.values().flat_map(|held| &held.cycle.hops);
@@ -111,7 +112,7 @@ impl Exhaustion {
         }
         let confirmed_at = settled_at + if shared.is_empty() { CONFIRMATION } else { SHARED_CONFIRMATION };
         let is_confirmed = |sink| self.held.get(&sink).is_some_and(|held| held.seen_at >= confirmed_at);
-        let mut running = scope.job.running_sinks().filter(|sink| !ended.contains(sink)).peekable();
+        let mut running = scope.job.running_sinks().filter(|&sink| !endings.has(sink)).peekable();
         let is_out = running.peek().is_some() && running.all(is_confirmed);
         drop(running);
         let has_rivals = || {

@@ -7,7 +7,7 @@ use kahn_protocol::finding::Grew;
 use kahn_protocol::ledger::{Event, EventKind};
 use kahn_protocol::time::milliseconds;
 
-use super::Describer;
+use super::describe::Describer;
 
 /// Until they are taken, the events share their cycles' names.
 pub(super) fn events(

@@ -25,6 +25,7 @@ pub(super) use self::exhaustion::memory_to_try;
 use self::predictions::Predictor;
 use self::pruning::Pruning;
 use self::stalls::{OpenStalls, Stalls};
+use super::endings::Endings;
 use super::roster::Roster;
 use crate::io::{Io, Link};
 use crate::leader::log::OnCommit;
@@ -175,7 +176,7 @@ impl Findings {
         &mut self,
         scope: &mut Scope,
         describe: &Describer,
-        ended: &BTreeSet<ProcessId>,
+        endings: &Endings,
     ) -> Option<Vec<Contact>> {
         if let Some(stall) = self.stalls.take_folded(scope.io.now) {
             scope.record(stall);
@@ -185,6 +186,6 @@ impl Findings {
         if !useless.is_empty() {
             describe.roster.direct(scope.io, &Directive::Stick(useless));
         }
-        self.exhaustion.judge(scope, describe, ended)
+        self.exhaustion.judge(scope, describe, endings)
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use kahn_network::{Graph, ProcessId, stage_of};
 use kahn_protocol::directive::{Directive, Doom};
 
+use super::roster::Roster;
 use crate::io::Io;
-use crate::leader::job::roster::Roster;
 
 #[derive(Default)]
 pub(super) struct Dooms(BTreeMap<ProcessId, Doom>);
@@ -39,6 +39,10 @@ impl Dooms {
             self.0.insert(id, Doom::HangsAt(at));
         }
         is_news
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     pub fn processes(&self) -> Vec<ProcessId> {

@@ -1,0 +1,177 @@
+//! How far a run must have come before anything about it may change.
+//!
+//! A stop, a change of settings and a mend each take effect at a cut beyond all that is visible. Some of that is
+//! replayed: saved output, and what a reader has had. The shards say when they are past it. An ended sink or a checkpoint
+//! is never replayed, so each is committed only after a survey, together with how far the sources, and the processes that
+//! have settings, had then come.
+//!
+//! Floors rise with no survey. So a run that has gone back to some, in one seat or in all, may have readers that are
+//! ahead of anything that a survey finds. It commits nothing here until a survey has found no writer behind its reader.
+//!
+//! The design is explained in `journal/decisions/stop.md`.
+
+use std::collections::BTreeMap;
+
+use kahn_network::{ChannelId, Graph, ProcessId};
+use kahn_process::Role;
+use kahn_protocol::directive::{Directive, Survey, Taken};
+use kahn_protocol::ledger::{Job, RunChange};
+use kahn_protocol::time::Time;
+use kahn_retry::Backoff;
+
+use super::roster::Roster;
+use crate::io::Link;
+use crate::leader::log::OnCommit;
+use crate::leader::scope::Scope;
+
+type Pending = Vec<(RunChange, Option<OnCommit>)>;
+
+/// A run's surveys, one at a time, and what waits for them.
+#[derive(Default)]
+pub(super) struct Frontier {
+    survey: Option<Open>,
+    /// What waits for the next.
+    uncovered: Pending,
+    /// Some reader may be beyond the positions in the log, and beyond its writer.
+    is_behind: bool,
+    /// A replay may last minutes, and each survey costs every shard a message.
+    backoff: Backoff<Time>,
+    ask_again_at: Time,
+}
+
+struct Open {
+    /// How many shards of each worker have yet to answer.
+    unanswered: BTreeMap<Link, usize>,
+    /// The answers so far, unless it was asked in an earlier epoch.
+    found: Option<Survey>,
+    covered: Pending,
+}
+
+impl Frontier {
+    /// Commits a change, and then acts, once the log knows how far the run had come by now.
+    pub fn cover(&mut self, change: RunChange, action: Option<OnCommit>) {
+        self.uncovered.push((change, action));
+    }
+
+    /// Some processes start again from floors. Any change that waits here may be beyond them, so it is dropped.
+    pub fn go_back(&mut self) -> Vec<RunChange> {
+        self.is_behind = true;
+        (self.backoff, self.ask_again_at) = Default::default();
+        self.survey.iter_mut().for_each(|open| open.found = None);
+        self.take_changes()
+    }
+
+    /// Takes back the changes that wait, uncommitted.
+    pub fn take_changes(&mut self) -> Vec<RunChange> {
+        let covered = self.survey.iter_mut().flat_map(|open| open.covered.drain(..));
+        covered.chain(self.uncovered.drain(..)).map(|(change, _)| change).collect()
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.is_behind
+    }
+
+    /// Whether to ask now. With `is_polled`, something else waits for the run to get further.
+    pub fn is_due(&self, now: Time, is_polled: bool) -> bool {
+        let is_wanted = !self.is_behind && !self.uncovered.is_empty();
+        self.is_free() && (is_wanted || (is_polled || self.is_behind) && now >= self.ask_again_at)
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.survey.as_ref().is_none_or(|open| open.unanswered.is_empty())
+    }
+
+    /// The last survey came too soon.
+    pub fn ask_again_later(&mut self, now: Time) {
+        self.ask_again_at = now + self.backoff.pause();
+    }
+
+    /// As in [`Directive::Survey`].
+    pub fn ask(&mut self, scope: &mut Scope, roster: &Roster, holds: bool, watched: Vec<ProcessId>) {
+        assert!(self.is_free(), "there is one survey at a time");
+        assert!(!holds || !self.is_behind, "no cut is chosen behind a reader");
+        let covered = if self.is_behind { vec![] } else { std::mem::take(&mut self.uncovered) };
+        let with_settings = !covered.is_empty();
+        self.survey =
+            Some(Open { unanswered: roster.shards_by_link(), found: Some(Survey::default()), covered });
+        roster.direct(scope.io, &Directive::Survey { holds, with_settings, watched });
+    }
+
+    /// Returns the whole survey, once it has committed what that covers. `is_end` says that every sink has ended.
+    pub fn take_answer(
+        &mut self,
+        scope: &mut Scope,
+        graph: &Graph,
+        (link, part): (Link, Survey),
+        is_end: bool,
+    ) -> Option<Survey> {
+        let open = self.survey.as_mut().expect("a survey is asked before it is answered");
+        *open.unanswered.get_mut(&link).expect("each shard answers a survey once") -= 1;
+        if open.unanswered[&link] == 0 {
+            open.unanswered.remove(&link);
+        }
+        if let Some(found) = &mut open.found {
+            found.add(part);
+        }
+        let Open { found, covered, .. } = self.survey.take_if(|open| open.unanswered.is_empty())?;
+        let found = found?;
+        self.is_behind &= found.is_behind;
+        if self.is_behind {
+            self.ask_again_later(scope.io.now);
+            return None;
+        }
+        if !covered.is_empty() {
+            log_positions(scope, graph, &found, is_end);
+        }
+        for (change, action) in covered {
+            scope.commit(change);
+            action.into_iter().for_each(|action| scope.then(action));
+        }
+        Some(found)
+    }
+}
+
+/// Commits those that are beyond the log's.
+fn log_positions(scope: &mut Scope, graph: &Graph, found: &Survey, is_end: bool) {
+    let beyond = |found: &[(ProcessId, u64)], logged: &BTreeMap<ProcessId, u64>| {
+        Vec::from_iter(found.iter().copied().filter(|(id, position)| logged.get(id).unwrap_or(&0) < position))
+    };
+    let settings = beyond(&found.settings_reached, &scope.job.settings_reached);
+    if !settings.is_empty() {
+        scope.commit(RunChange::SettingsReached(settings));
+    }
+    let taken = newly_taken(scope.job, graph, &found.taken, is_end);
+    if !taken.is_empty() {
+        scope.commit(RunChange::Taken(taken));
+    }
+    let sources = beyond(&found.reached, &scope.job.reached);
+    if !sources.is_empty() {
+        scope.commit(RunChange::Reached(sources));
+    }
+}
+
+/// The size of a source's tokens, if it is live.
+pub(super) fn token_bytes(graph: &Graph, source: ProcessId) -> Option<u64> {
+    match graph.process(source).role {
+        Role::Live { token_bytes } => Some(token_bytes as u64),
+        _ => None,
+    }
+}
+
+/// The bytes of each live source that all its readers have taken, where that is news. Until the job's end, only a
+/// reader that will take no more counts: no later run can tell of it.
+fn newly_taken(job: &Job, graph: &Graph, taken: &[Taken], is_end: bool) -> Vec<(String, u64)> {
+    let taken = taken.iter().filter(|it| is_end || it.is_all).map(|it| (it.channel, it.tokens));
+    let taken = BTreeMap::from_iter(taken);
+    let own = |&id: &ChannelId| match *taken.get(&id)? {
+        u64::MAX => Some(u64::MAX),
+        tokens => Some(job.first_index(graph, id).map_or(0, |first| tokens.saturating_sub(first))),
+    };
+    let news = |(source, name): &(ProcessId, String)| {
+        // It is unknown if that of any reader is.
+        let tokens = graph.process(*source).outputs.iter().map(own).min()??;
+        let bytes = tokens.saturating_mul(token_bytes(graph, *source)?);
+        (job.taken_in_run.get(name) < Some(&bytes)).then(|| (name.clone(), bytes))
+    };
+    job.submission.live_sources.iter().filter_map(news).collect()
+}

@@ -1,0 +1,214 @@
+//! What a job does about the news and the [outcomes](Outcome) of its run.
+
+use bytesize::ByteSize;
+use kahn_protocol::control::News;
+use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::ledger::{JobState, RunChange};
+use kahn_protocol::time::{SECOND, Time};
+
+use super::candidates::{has_had_more, memory_of};
+use super::checkpoints::Complete;
+use super::fitting::could_restore;
+use super::lifecycle::Interruption;
+use super::placement::Lack;
+use super::purpose::Purpose;
+use super::run::Outcome;
+use super::state::{Job, State};
+use super::{findings, light, moves, news, spreading};
+use crate::io::Link;
+use crate::leader::log::OnCommit;
+use crate::leader::scope::Scope;
+use crate::worker::{awaits_commit, lasting_part};
+
+const AUDIT_TIME: Time = 20 * SECOND;
+
+impl Job {
+    pub fn take_news(&mut self, scope: &mut Scope, link: Link, number: u64, news: News) {
+        let is_awaited = awaits_commit(&news);
+        match (&mut self.state, &self.placement) {
+            (State::Adopting(adoption), _) => {
+                if let Some(News::Output(Some(output), _)) = adoption.defer(link, number, news) {
+                    news::save(scope, output);
+                }
+            }
+            (State::Placed(_), _) if self.purpose.is_audit() && matches!(news, News::Output(..)) => {}
+            (State::Placed(run), Some(placement)) => {
+                // Output is known by its offsets, but nothing tells a finding from its repeat.
+                let finder =
+                    run.roster.worker(link).filter(|_| is_awaited && !matches!(news, News::Output(..)));
+                let is_repeat = finder.is_some_and(|finder| scope.job.heard.get(&finder.id) >= Some(&number));
+                scope.commits.is_urgent |=
+                    matches!(&news, News::Notice(Notice::AskFor(permit)) if permit.is_pressing);
+                let news = if is_repeat { lasting_part(news) } else { Some(news) };
+                let outcome = news.and_then(|news| run.take_news(scope, placement, link, news));
+                if let Some(finder) = finder.filter(|_| !is_repeat) {
+                    scope.commit(RunChange::Heard(finder.id, number));
+                }
+                if is_awaited {
+                    scope.then(OnCommit::Acknowledge(link, number));
+                }
+                self.take_outcome(scope, outcome);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn advance_run(&mut self, scope: &mut Scope) {
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return };
+        self.manifests.advance(scope.io);
+        let is_audit = self.purpose.is_audit();
+        if let Some(planned) = moves::for_leaver(scope, &run.roster) {
+            if !run.is_started() || is_audit {
+                return self.make_move(scope, Some(planned));
+            }
+            run.checkpoints.urge(scope.io.now);
+        }
+        let mut parked = run.findings.exhaustion.take_lasting(scope.io.now);
+        parked.retain(|cycle| self.spreads.allows(scope.io.now, cycle.processes[0]));
+        if !parked.is_empty() && !is_audit {
+            let pieces = self.manifests.pieces().unwrap_or_default();
+            if let Some(planned) =
+                spreading::for_backlogs(scope, &run.roster.layout, placement, pieces, &parked)
+            {
+                parked.iter().for_each(|cycle| self.spreads.note(scope.io.now, cycle.processes[0]));
+                return self.make_move(scope, Some(planned));
+            }
+        }
+        if self.purpose.is_ordinary() {
+            let pause_cause = run.store_waits.pause_cause(scope);
+            self.lifecycle.review(scope, pause_cause, run.is_started().then_some(&run.roster.layout.workers));
+        }
+        run.findings.exhaustion.may_retry = placement.order.may_change(scope.job);
+        let outcome = run.advance(scope, placement, is_audit);
+        self.take_outcome(scope, outcome);
+    }
+
+    fn take_outcome(&mut self, scope: &mut Scope, outcome: Option<Outcome>) {
+        let (Some(outcome), State::Placed(run), Some(placement)) =
+            (outcome, &mut self.state, &mut self.placement)
+        else {
+            return;
+        };
+        let now = scope.io.now;
+        match outcome {
+            Outcome::Ready => {
+                run.findings.known_deadlocks = self.deadlocks.clone();
+                self.purpose.restrain(scope, &run.roster);
+                run.start(scope, placement, std::mem::take(&mut self.moves), None);
+                if self.purpose.is_ordinary() {
+                    self.lifecycle.note_running(scope, &run.roster.layout.workers);
+                }
+            }
+            // Tokens that queues share are restored once for each, so a job can hold more than it could restore.
+            Outcome::Checkpoint(complete)
+                if !could_restore(scope, placement, &run.roster, &complete.pieces) =>
+            {
+                tracing::warn!(
+                    "{} keeps its last checkpoint, since its workers could not restore its backlog",
+                    scope.name
+                );
+                run.checkpoints.refuse(now);
+                run.stand.miss_checkpoint(complete.checkpoint.number);
+                run.roster.direct(scope.io, &Directive::Abandon(complete.checkpoint.number));
+            }
+            Outcome::Checkpoint(Complete { mut checkpoint, objects, pieces }) => {
+                light::keep_input(scope.job, &mut checkpoint);
+                self.manifests.note_complete((checkpoint.run, checkpoint.number), pieces);
+                let (number, then) = (checkpoint.number, OnCommit::FollowCheckpoint(objects));
+                run.frontier.cover(RunChange::Checkpoint(checkpoint), Some(then));
+                run.endings.follow_checkpoint(&mut run.frontier, number);
+            }
+            Outcome::Reading => {
+                placement.queued.note_reading(now, run.queued().collect());
+                let (Some(balance), Some(pieces)) = (&mut run.balance, self.manifests.pieces()) else {
+                    return;
+                };
+                if balance.wants_checkpoint() {
+                    run.checkpoints.urge(now);
+                }
+                let planned = balance.after_reading(scope, &run.roster, placement, pieces);
+                self.make_move(scope, planned);
+            }
+            Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
+            Outcome::NoRoom(worker) => {
+                placement.note_full(worker);
+                let cause = format!("other jobs hold the memory of worker {}", worker.address);
+                self.restart(scope, Interruption::Failure(cause));
+            }
+            // It might fit alone, so it makes way and waits its turn.
+            Outcome::OutOfMemory(crowded) if !crowded.is_empty() => {
+                placement.lack = Lack::Turn(crowded);
+                self.restart(
+                    scope,
+                    Interruption::Failure("other jobs hold the memory that its queues need".into()),
+                );
+            }
+            Outcome::OutOfMemory(_) if run.findings.exhaustion.wants_retry => {
+                placement.order.change(scope.job);
+                let cause = "its queues do not fit with every branch grown alike, so it tries another order";
+                self.restart(scope, Interruption::Failure(cause.into()));
+            }
+            Outcome::OutOfMemory(_) if has_had_more(scope, &run.roster.layout.workers) => {
+                self.await_workers(scope, "its queues do not fit", "its queues need more memory".into())
+            }
+            Outcome::OutOfMemory(_) => {
+                let advice = findings::memory_to_try(scope, run.roster.layout.workers.iter().copied());
+                let cause = format!("a queue must grow, and there is no memory left; try {advice}");
+                self.stop(scope, JobState::OutOfMemory, Some(cause));
+            }
+            Outcome::Unreadable(error) => self.lose_checkpoint(scope, &error),
+            Outcome::LightLost(why) => self.lose_light(scope, &why),
+            Outcome::Failed { cause, is_temporary, is_sink }
+                if !self.purpose.is_audit()
+                    && (is_temporary || is_sink && self.retries.may_be_locked(now, run.is_started())) =>
+            {
+                self.retries.note_error(now, cause.clone());
+                self.restart(scope, Interruption::Failure(cause));
+            }
+            Outcome::Outgrown { process, held, cause } => {
+                placement.states.note_outgrown(process, held);
+                let (layout, pieces) = (&run.roster.layout, self.manifests.pieces().unwrap_or_default());
+                let may_go_on = self.purpose.is_ordinary();
+                if may_go_on
+                    && self.spreads.allows(now, process)
+                    && let Some(planned) = spreading::for_outgrown(scope, layout, placement, pieces, process)
+                {
+                    self.spreads.note(now, process);
+                    self.make_move(scope, Some(planned));
+                } else if may_go_on && has_had_more(scope, &layout.workers) {
+                    let (name, held) = (&placement.graph().process(process).name, ByteSize(held));
+                    let lack = format!("process `{name}` holds {held}, and needs more memory");
+                    self.await_workers(scope, "its states do not fit", lack);
+                } else if let Purpose::Rescue(rescue) = &self.purpose {
+                    // No one firing is at fault, so a run that tried each on a copy of this state would take hours for nothing.
+                    self.fail(scope, rescue.failure.clone());
+                } else {
+                    self.fail_in(scope, cause);
+                }
+            }
+            Outcome::Failed { cause, .. } => self.fail_in(scope, cause),
+            Outcome::Replaying => {
+                if let Purpose::Rescue(rescue) = &mut self.purpose {
+                    rescue.gained_at = now;
+                }
+            }
+            Outcome::Diverged(_) if let Purpose::Audit { until, .. } = &mut self.purpose => {
+                *until = (now + SECOND).min(*until)
+            }
+            Outcome::Diverged(divergence) => {
+                placement.is_audit = true;
+                self.purpose = Purpose::Audit { divergence: divergence.clone(), until: now + AUDIT_TIME };
+                self.restart(scope, Interruption::Failure(divergence));
+            }
+        }
+    }
+
+    /// It ran on more or larger workers before a failure, so it waits for them instead of giving up.
+    fn await_workers(&mut self, scope: &mut Scope, what: &str, lack: String) {
+        let (State::Placed(run), Some(placement)) = (&self.state, &mut self.placement) else { return };
+        let workers = &run.roster.layout.workers;
+        placement.lack = Lack::Workers(workers.len(), memory_of(scope, workers), lack);
+        let cause = format!("{what} on the {} workers that are left", workers.len());
+        self.restart(scope, Interruption::Failure(cause));
+    }
+}

@@ -1,0 +1,134 @@
+//! Getting a job on to workers: adopting the run that an earlier leader started, or placing a new one.
+
+use kahn_protocol::directive::Directive;
+use kahn_protocol::ledger::JobState;
+use kahn_protocol::time::Time;
+
+use super::adoption::Adopted;
+use super::balance::History;
+use super::launch::launch;
+use super::lifecycle::Interruption;
+use super::light::Whole;
+use super::planning::Shortage;
+use super::run::Run;
+use super::state::{Job, State};
+use super::wait::Wait;
+use super::{attendance, unlike};
+use crate::leader::scope::Scope;
+
+impl Job {
+    pub(super) fn adopt(&mut self, scope: &mut Scope) {
+        let State::Adopting(adoption) = &mut self.state else { return };
+        let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
+        let stored = scope.job.submission.graph.as_ref().map(|graph| graph.processes as usize);
+        let processes = self.placement.as_ref().map(|placement| placement.graph().processes.len()).or(stored);
+        match (adoption.is_whole(scope, processes), wait, &mut self.placement) {
+            (Err(interruption), ..) => self.restart(scope, interruption),
+            // Ending the run may be what frees the leader's memory.
+            (_, Some(Wait::LeaderFull), _) => self.restart(scope, Interruption::NewLeader),
+            (_, Some(wait), _) => self.wait(scope, wait, 0),
+            (Ok(true), None, Some(placement)) => {
+                let Adopted { roster, assignment, age, news } = std::mem::take(adoption).finish(scope);
+                tracing::info!("the run of {} is adopted", scope.name);
+                placement.last = Some(roster.layout.clone());
+                let mut run = Run::new(scope, roster);
+                run.start(scope, placement, History::default(), age);
+                run.adopt(scope, &assignment);
+                self.cleanup.has_deadlock =
+                    assignment.directives().iter().any(|directive| matches!(directive, Directive::Stick(_)));
+                self.enter(State::Placed(run.into()));
+                self.lifecycle.note_placed();
+                news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
+            }
+            (Ok(false), None, Some(_)) => {
+                self.lifecycle.wait_for_workers(scope, Wait::OwnWorkers, scope.members.arrivals.took_over_at)
+            }
+            (Ok(_), None, None) => {}
+        }
+    }
+
+    pub(super) fn prepare(&mut self, scope: &mut Scope, since: Time) {
+        if attendance::is_early(scope) {
+            return self.lifecycle.wait(scope, Wait::Start);
+        }
+        let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
+        let is_damage_new = std::mem::take(&mut self.manifests.is_damage_new);
+        // An audit must pass again the firing that went wrong.
+        let processes = self.placement.as_ref().filter(|_| !self.purpose.is_audit());
+        let light = processes.and_then(|placement| Whole::find(scope, placement.graph().processes.len()));
+        if let Some(wait) = wait.or(self.manifests.advance(scope.io).filter(|_| light.is_none())) {
+            return self.wait(scope, wait, since);
+        }
+        if let Some(lacks) = unlike::what_workers_lack(scope) {
+            return self.lifecycle.wait(scope, Wait::Unlike(lacks));
+        }
+        let Some(placement) = &mut self.placement else { return };
+        if let Some(cause) = self.retries.awaited(scope.io.now) {
+            return self.lifecycle.wait(scope, Wait::Retry(cause));
+        }
+        let absent = attendance::awaited(scope, since);
+        if light.is_none()
+            && absent.is_none()
+            && let Some(damage) = self.manifests.damage.clone().or(self.loss.cause(scope.job))
+        {
+            if !is_damage_new && self.loss.cause(scope.job).is_none() {
+                // The checkpoint may have come back while the job waited for something else.
+                self.manifests.forget(scope.io);
+                return self.manifests.gather(scope);
+            }
+            return self.lose_checkpoint(scope, &damage);
+        }
+        let light_layout = || light.as_ref()?.layout(scope.job);
+        placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
+        let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
+        if let Some(wait) = absent.or_else(|| attendance::old_start(scope, placement.graph())) {
+            return self.lifecycle.wait_for_workers(scope, wait, since);
+        }
+        let Some(pieces) = pieces else { return };
+        if let Some(wait) = self.deaths.awaited(scope, placement.graph()) {
+            return self.lifecycle.wait(scope, wait);
+        }
+        match launch(scope, placement, pieces, light.as_ref()) {
+            Ok(roster) => {
+                if light.is_some() {
+                    tracing::info!("{} is restored from a light checkpoint", scope.name);
+                    self.manifests.cancel(scope.io);
+                } else if scope.job.light.is_some() && !self.purpose.is_audit() {
+                    tracing::warn!(
+                        "{} has lost a part of its light checkpoint, and replays more",
+                        scope.name
+                    );
+                }
+                self.deaths.tried_at = scope.io.now;
+                self.enter(State::Placed(Run::new(scope, roster).into()));
+                self.lifecycle.note_placed();
+            }
+            Err(Shortage::Unknown) => {}
+            // The durable checkpoint may hold fewer tokens, and so fit.
+            Err(Shortage::Lasting(why) | Shortage::Passing(Wait::TooFewWorkers(_, why)))
+                if light.is_some() =>
+            {
+                self.lose_light(scope, &why)
+            }
+            Err(Shortage::Passing(wait)) => self.lifecycle.wait(scope, wait),
+            Err(Shortage::Lasting(why)) => {
+                self.stop(scope, JobState::OutOfMemory, Some(format!("it does not fit: {why}")))
+            }
+        }
+    }
+
+    /// Waits for its graph or its manifests, unless no worker could ever lead it.
+    fn wait(&mut self, scope: &mut Scope, wait: Wait, since: Time) {
+        let largest =
+            scope.members.iter().map(|(_, member)| &member.profile).max_by_key(|profile| profile.memory);
+        match (&wait, largest) {
+            (&Wait::LeaderTooSmall(needed), Some(largest)) if largest.memory < needed => {
+                if attendance::awaited(scope, since).is_none() {
+                    let cause = format!("{wait}; try --memory {}MiB", largest.memory_for(2 * needed) >> 20);
+                    self.stop(scope, JobState::OutOfMemory, Some(cause));
+                }
+            }
+            _ => self.lifecycle.wait(scope, wait),
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! What the rest of the leader, and its clients, ask about a job.
+
+use kahn_protocol::ledger::{self, JobState};
+use kahn_protocol::usage::Usage;
+
+use super::candidates::{Promised, candidates};
+use super::room;
+use super::state::{Job, State};
+use super::wait::Wait;
+use crate::io::{Io, Link};
+use crate::leader::scope::Scope;
+
+impl Job {
+    pub fn is_placed(&self) -> bool {
+        matches!(self.state, State::Placed(_) | State::Adopting(_))
+    }
+
+    /// Whether it waits for more than workers that may be on their way.
+    pub fn is_held(&self) -> bool {
+        let is_for_arrivals =
+            |wait: &Wait| matches!(wait, Wait::Wanted(_) | Wait::OwnWorkers | Wait::Newcomers);
+        !self.is_placed() && self.lifecycle.waits_for().is_some_and(|wait| !is_for_arrivals(wait))
+    }
+
+    pub fn needs_other_leader(&self) -> bool {
+        matches!(
+            self.lifecycle.waits_for(),
+            Some(
+                Wait::Store { is_hopeless: true }
+                    | Wait::LeaderLacksKinds { has_fitter: true }
+                    | Wait::LeaderTooSmall(_)
+            )
+        )
+    }
+
+    /// What a leader needs for it, if this one has less. Otherwise 0.
+    pub fn memory_lacked_to_lead(&self) -> u64 {
+        if let Some(&Wait::LeaderTooSmall(needed)) = self.lifecycle.waits_for() { needed } else { 0 }
+    }
+
+    /// Whether another leader would carry on with it just as well.
+    pub fn is_at_rest(&self, job: &ledger::Job) -> bool {
+        match self.state {
+            State::Placed(_) => job.started_run == self.run,
+            State::Preparing(_) => job.state == JobState::Waiting || self.is_held(),
+            State::Adopting(_) => true,
+            State::Beginning | State::Tidying(_) | State::Stopping => false,
+        }
+    }
+
+    /// Its run's counters, if it has one.
+    pub fn usage(&self) -> Option<Usage> {
+        let run = self.placed()?;
+        let usage: Usage = run.usage.values().sum();
+        Some(Usage { no_checkpoint: run.checkpoints.obstacle(usage.spilled_bytes > 0), ..usage })
+    }
+
+    pub fn usage_on(&self, link: Link) -> Option<&Usage> {
+        self.placed()?.usage.get(&link)
+    }
+
+    pub fn ask_why(&mut self, io: &mut Io, client: Link, name: &str, process: &str) -> Result<(), String> {
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else {
+            return Err(format!("the job `{name}` is not running"));
+        };
+        let id = placement
+            .graph()
+            .find(process)
+            .ok_or_else(|| format!("the job `{name}` has no process `{process}`"))?;
+        run.findings.ask_why(io, &run.roster, client, id);
+        Ok(())
+    }
+
+    /// Whether it would have to find room, if this worker left along with those that are going.
+    fn must_move_for(&self, scope: &Scope, link: Link) -> bool {
+        let goes =
+            |&own: &Link| own == link || scope.members.get(own).is_some_and(|own| own.is_going(scope.io.now));
+        match &self.state {
+            State::Placed(run) => run.roster.links.keys().any(goes),
+            State::Tidying(_) | State::Stopping => false,
+            _ => scope.job.state != JobState::Waiting && !self.is_held(),
+        }
+    }
+
+    /// Whether it is known what memory the job would need, if this worker left.
+    pub fn is_known_without(&self, scope: &Scope, link: Link) -> bool {
+        !self.must_move_for(scope, link)
+            || self.placement.as_ref().is_some_and(|placement| placement.queued.is_steady)
+    }
+
+    /// Says why, if the job could not go on without this worker. Otherwise adds what it would take on the others.
+    pub fn check_without(&self, scope: &Scope, link: Link, promised: &mut Promised) -> Result<(), String> {
+        let Some(placement) = self.placement.as_ref().filter(|_| self.must_move_for(scope, link)) else {
+            return Ok(());
+        };
+        let mut others = candidates(scope, true);
+        others.retain(|(other, member)| *other != link && !member.is_going(scope.io.now));
+        let fits = room::check(scope, placement, others, promised);
+        fits.map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
+    }
+}

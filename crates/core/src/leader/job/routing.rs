@@ -1,0 +1,172 @@
+//! The leader's calls on a job, each passed to the part that its state has for it.
+
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::control::{Control, RunReport};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::Time;
+use kahn_protocol::usage::Usage;
+
+use super::lifecycle::Interruption;
+use super::light::Whole;
+use super::moves::{self, Move};
+use super::placement::Placement;
+use super::purpose::Purpose;
+use super::run::Run;
+use super::state::{Job, State};
+use super::twins;
+use crate::election::Loss;
+use crate::io::{Link, Reply, Ticket};
+use crate::leader::log::OnCommit;
+use crate::leader::scope::Scope;
+
+impl Job {
+    pub fn note_usage(&mut self, link: Link, usage: Usage) {
+        if let State::Placed(run) = &mut self.state {
+            run.usage.insert(link, usage);
+        }
+    }
+
+    pub fn owns(&self, ticket: Ticket) -> bool {
+        self.loader.owns(ticket)
+            || self.manifests.owns(ticket)
+            || self.cleanup.owns(ticket)
+            || self.fed.owns(ticket)
+            || self.loss.owns(ticket)
+    }
+
+    pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
+        if self.cleanup.owns(ticket) {
+            self.cleanup.take_answer(scope, ticket, result);
+        } else if self.fed.owns(ticket) {
+            self.fed.take_answer(scope, ticket, result);
+        } else if self.loss.owns(ticket) {
+            self.loss.take_answer(scope.io, ticket, result);
+        } else if self.manifests.owns(ticket) {
+            if let Err(error) = self.manifests.take_answer(scope, ticket, result) {
+                (self.manifests.damage, self.manifests.is_damage_new) = (Some(format!("{error:#}")), true);
+            }
+        } else {
+            match self.loader.take_answer(scope, ticket, result) {
+                Ok(loaded) => self.placement = loaded.map(Placement::new),
+                Err(error) => self.fail(scope, format!("its network cannot be loaded: {error:#}")),
+            }
+        }
+    }
+
+    pub fn take_report(&mut self, link: Link, report: RunReport) {
+        if let State::Adopting(adoption) = &mut self.state {
+            adoption.take_report(link, report);
+        }
+    }
+
+    pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
+        let is_hit = match &self.state {
+            State::Placed(run) => run.roster.links.contains_key(&link),
+            State::Adopting(adoption) => adoption.has(link),
+            _ => false,
+        };
+        if is_hit {
+            self.spreads = Default::default();
+            self.restart(scope, Interruption::Lost(vec![(worker, loss)]));
+        }
+    }
+
+    pub fn take_commit(&mut self, scope: &mut Scope, action: OnCommit) {
+        match (action, &mut self.state, &mut self.placement) {
+            (OnCommit::Prepare, State::Beginning, _) => {
+                self.manifests.gather(scope);
+                self.enter(State::Preparing(scope.io.now));
+            }
+            (OnCommit::Acknowledge(link, number), ..) => {
+                scope.io.send(link, Control::Committed(self.run, number))
+            }
+            (OnCommit::Stick(processes), State::Placed(run), _) => {
+                // Only now is the report known to count: the log ignores one from a run that was cancelled.
+                self.deadlocks.insert(processes.iter().copied().collect());
+                self.cleanup.has_deadlock = true;
+                run.roster.direct(scope.io, &Directive::Stick(processes));
+            }
+            (OnCommit::FollowCheckpoint(objects), State::Placed(run), Some(placement)) => {
+                run.checkpoints
+                    .note_committed(scope.io.now, scope.health.store_latency.max(self.cleanup.duration));
+                self.cleanup.recall_spare(scope, &self.manifests);
+                self.manifests.note_committed(scope, &run.roster.layout);
+                self.manifests.twins.follow_checkpoint(scope, &objects);
+                let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
+                placement.note_checkpoint(pieces);
+                self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, twins::with_twins(objects));
+                // A restart loses least now.
+                run.checkpoints.urged_at = None;
+                run.balance.as_mut().expect("the run has started").note_cycle(scope.io.now);
+                let began = run.checkpoints.began;
+                let planned = after_checkpoint(scope, run, placement, pieces, began);
+                self.make_move(scope, planned);
+            }
+            (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
+                run.lights.note_committed(scope.io.now, placement.costs.crossing());
+                let Some(Whole { pieces, .. }) = &Whole::find(scope, run.roster.layout.slots.len()) else {
+                    return;
+                };
+                let began = run.lights.began;
+                let planned = after_checkpoint(scope, run, placement, pieces, began);
+                self.make_move(scope, planned);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn advance(&mut self, scope: &mut Scope) {
+        self.cleanup.advance(scope.io);
+        if matches!(self.state, State::Placed(_)) {
+            self.fed.advance(scope);
+        }
+        if matches!(self.state, State::Placed(_) | State::Tidying(_)) {
+            self.cleanup.drop_tails(scope);
+        }
+        let has_ended = || scope.job.sinks.values().all(|sink| sink.ending.is_some());
+        if matches!(self.state, State::Preparing(_) | State::Placed(_))
+            && !has_ended()
+            && self.advance_pause(scope)
+        {
+            return;
+        }
+        match &self.state {
+            State::Beginning | State::Stopping => {}
+            &State::Tidying(deadline) if scope.io.now >= deadline || self.cleanup.is_done() => {
+                self.conclude(scope)
+            }
+            State::Tidying(_) => {}
+            _ if has_ended() => self.tidy_up(scope),
+            _ if let Purpose::Audit { divergence: found, until } = &self.purpose
+                && scope.io.now >= *until =>
+            {
+                let is_live = !scope.job.submission.live_sources.is_empty();
+                let or_lost = if is_live {
+                    ", unless `kahn give-up` has made gaps of input that it had used"
+                } else {
+                    ""
+                };
+                self.fail(scope, format!("{found}, so a process that feeds it is not deterministic, or differs between machines{or_lost}"));
+            }
+            State::Adopting(_) => self.adopt(scope),
+            &State::Preparing(since) => self.prepare(scope, since),
+            State::Placed(_) => self.advance_run(scope),
+        }
+    }
+}
+
+/// The move to make, now that a checkpoint which began at this time is committed.
+fn after_checkpoint(
+    scope: &Scope,
+    run: &mut Run,
+    placement: &mut Placement,
+    pieces: &[PieceEntry],
+    began: Time,
+) -> Option<Move> {
+    let (roster, balance) = (&run.roster, run.balance.as_mut()?);
+    let may_move = run.headway.allows_move(scope.io.now, scope.job);
+    moves::for_leaver(scope, roster)
+        .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began))
+        .or_else(|| may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?)
+}

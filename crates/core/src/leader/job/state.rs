@@ -1,0 +1,188 @@
+//! A job's state under this leader, and the steps by which a run begins and ends.
+
+use std::collections::BTreeSet;
+
+use kahn_network::ProcessId;
+use kahn_protocol::ledger::{self, JobChange, JobState, RunId};
+use kahn_protocol::time::Time;
+use kahn_protocol::usage::Usage;
+
+use super::adoption::Adoption;
+use super::balance::History;
+use super::cleanup::Cleanup;
+use super::deaths::Deaths;
+use super::fed::Fed;
+use super::lifecycle::{Interruption, Lifecycle};
+use super::loading::Loader;
+use super::loss::Loss;
+use super::manifests::Manifests;
+use super::moves::Move;
+use super::placement::Placement;
+use super::purpose::Purpose;
+use super::retries::Retries;
+use super::run::Run;
+use super::spreading::Spreads;
+use crate::io::Io;
+use crate::leader::log::OnCommit;
+use crate::leader::scope::Scope;
+
+pub(super) enum State {
+    /// An earlier leader started the run, and its workers are reporting.
+    Adopting(Adoption),
+    /// A new run is on its way into the log.
+    Beginning,
+    /// Since this time it has needed its graph, its checkpoint's manifests, and workers.
+    Preparing(Time),
+    Placed(Box<Run>),
+    /// Every sink has ended. The job stops once what it no longer needs is deleted, or at this time.
+    Tidying(Time),
+    /// Its end is on its way into the log.
+    Stopping,
+}
+
+impl State {
+    fn may_become(&self, next: &Self) -> bool {
+        match next {
+            Self::Adopting(_) => false,
+            Self::Beginning | Self::Tidying(_) => {
+                matches!(self, Self::Adopting(_) | Self::Preparing(_) | Self::Placed(_))
+            }
+            Self::Preparing(_) => matches!(self, Self::Beginning),
+            Self::Placed(_) => matches!(self, Self::Adopting(_) | Self::Preparing(_)),
+            Self::Stopping => true,
+        }
+    }
+}
+
+pub(in crate::leader) struct Job {
+    folder: String,
+    /// How often the job had been mended. After another it has another graph.
+    mends: u32,
+    pub(super) run: RunId,
+    pub(super) state: State,
+    pub(super) purpose: Purpose,
+    pub(super) lifecycle: Lifecycle,
+    pub(super) loader: Loader,
+    /// `None` until the graph is loaded.
+    pub(super) placement: Option<Placement>,
+    pub(super) manifests: Manifests,
+    pub(super) cleanup: Cleanup,
+    pub(super) fed: Fed,
+    pub(super) loss: Loss,
+    pub(super) retries: Retries,
+    /// Between runs, what the last one has left for balancing.
+    pub(super) moves: History,
+    /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
+    pub(super) deadlocks: BTreeSet<BTreeSet<ProcessId>>,
+    pub(super) last_usage: Usage,
+    pub(super) deaths: Deaths,
+    /// The backlogs that have been spread since it last lost a worker.
+    pub(super) spreads: Spreads,
+}
+
+impl Job {
+    /// `silence` is for how long the last leader had gone unheard, if that is known.
+    pub fn new(scope: &mut Scope, silence: Option<Time>) -> Self {
+        let mut job = Self {
+            folder: scope.job.submission.folder.clone(),
+            mends: scope.job.mends,
+            run: scope.run,
+            state: State::Adopting(Adoption::default()),
+            lifecycle: Lifecycle::new(scope, silence),
+            loader: Loader::default(),
+            placement: None,
+            manifests: Manifests::default(),
+            cleanup: Cleanup::default(),
+            fed: Fed::default(),
+            loss: Loss::default(),
+            retries: Retries::default(),
+            moves: History::default(),
+            purpose: Purpose::Work,
+            deadlocks: BTreeSet::new(),
+            last_usage: Usage::default(),
+            deaths: Deaths::new(scope.io.now),
+            spreads: Default::default(),
+        };
+        if scope.job.state == JobState::Waiting {
+            if scope.job.started_run > 0 {
+                job.retries.note_resubmission(scope.io.now);
+            }
+            job.begin(scope);
+        } else if scope.job.started_run != scope.run {
+            job.restart(scope, Interruption::NewLeader);
+        }
+        job
+    }
+
+    pub fn run(&self) -> RunId {
+        self.run
+    }
+
+    /// Whether the job in the log is still this one.
+    pub fn is_current(&self, job: &ledger::Job, last_run: RunId) -> bool {
+        // Runs reach the log in order, so a higher number is still on its way.
+        let is_same_run = job.run == self.run || self.run > last_run;
+        !job.state.has_stopped()
+            && (&job.submission.folder, job.mends) == (&self.folder, self.mends)
+            && is_same_run
+    }
+
+    pub(super) fn placed(&self) -> Option<&Run> {
+        if let State::Placed(run) = &self.state { Some(run) } else { None }
+    }
+
+    pub fn cancel_requests(&mut self, io: &mut Io) {
+        self.loader.cancel(io);
+        self.manifests.cancel(io);
+        self.cleanup.cancel(io);
+        self.fed.cancel(io);
+        self.loss.cancel(io);
+    }
+
+    pub(super) fn enter(&mut self, next: State) -> Option<Box<Run>> {
+        assert!(self.state.may_become(&next), "a job's states come in order");
+        let State::Placed(run) = std::mem::replace(&mut self.state, next) else { return None };
+        self.last_usage = run.usage.values().sum();
+        Some(run)
+    }
+
+    /// Once the new run is in the log the old one can commit nothing, so what it starts from is settled.
+    pub(super) fn begin(&mut self, scope: &mut Scope) {
+        if let Some(balance) = self.enter(State::Beginning).and_then(|run| run.balance) {
+            self.moves = balance
+                .into_history(self.placement.as_ref().is_some_and(|placement| placement.wish.is_some()));
+        }
+        self.placement.iter_mut().for_each(|placement| placement.queued.note_restart());
+        self.run = scope.commits.new_run();
+        scope.run = self.run;
+        scope.commits.push(scope.name, JobChange::Begin(self.run));
+        scope.then(OnCommit::Prepare);
+    }
+
+    /// Rolls the job back to its last checkpoint.
+    pub(super) fn restart(&mut self, scope: &mut Scope, interruption: Interruption) {
+        let dead = interruption.dead();
+        // Where the processes were is not known while a run is being adopted.
+        let layout = self.placed().map(|run| &run.roster.layout).filter(|_| !dead.is_empty());
+        let is_hit = layout.map_or(vec![], |layout| layout.is_on(&dead));
+        let counts = !dead.is_empty() && self.deaths.note(scope.job.deaths, &is_hit);
+        if self.placed().is_some_and(Run::is_started) || matches!(self.state, State::Adopting(_)) {
+            self.retries.note_end(scope.io.now);
+        }
+        if interruption.may_leave_zombie() {
+            self.retries.note_zombie(scope.io.now);
+        }
+        self.begin(scope);
+        self.lifecycle.interrupt(scope, interruption);
+        if counts {
+            scope.commits.push(scope.name, JobChange::Died(dead[0].id));
+        }
+    }
+
+    pub(super) fn make_move(&mut self, scope: &mut Scope, planned: Option<Move>) {
+        if let (Some(Move { cause, layout }), Some(placement)) = (planned, &mut self.placement) {
+            placement.wish = layout;
+            self.restart(scope, Interruption::Move(cause));
+        }
+    }
+}
