@@ -1,10 +1,12 @@
 //! What every kind of probe works with: the shard, the marks on its processes, and the post.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::finding::{Evidence, Finding, Full, Hop, Side};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::time::Time;
 
 use crate::allowance::Allowance;
@@ -55,7 +57,10 @@ impl Marks {
 /// Messages and findings that have yet to be delivered.
 pub(crate) struct Post {
     pub slot: Slot,
+    pub epoch: Epoch,
     pub inbox: VecDeque<Body>,
+    /// Messages of epochs whose news has yet to come.
+    early: Vec<Message>,
     outbox: BTreeMap<Slot, Vec<Body>>,
     pub findings: Vec<Finding>,
     counter: u32,
@@ -63,7 +68,24 @@ pub(crate) struct Post {
 
 impl Post {
     pub fn new(slot: Slot) -> Self {
-        Self { slot, inbox: VecDeque::new(), outbox: BTreeMap::new(), findings: vec![], counter: 0 }
+        let (inbox, early, outbox, findings) = Default::default();
+        Self { slot, epoch: 0, inbox, early, outbox, findings, counter: 0 }
+    }
+
+    pub fn receive(&mut self, message: Message) {
+        match message.epoch.cmp(&self.epoch) {
+            Ordering::Less => self.inbox.extend(message.bodies.into_iter().filter(Body::outlasts_its_epoch)),
+            Ordering::Equal => self.inbox.extend(message.bodies),
+            Ordering::Greater => self.early.push(message),
+        }
+    }
+
+    pub fn enter(&mut self, epoch: Epoch) {
+        assert!(epoch > self.epoch, "an epoch begins once");
+        self.epoch = epoch;
+        self.inbox.retain(Body::outlasts_its_epoch);
+        self.inbox.push_front(Body::Restart);
+        std::mem::take(&mut self.early).into_iter().for_each(|message| self.receive(message));
     }
 
     /// A number that no other call gives, in any shard. The process must be one of this shard's.
@@ -84,7 +106,7 @@ impl Post {
     pub fn take_messages(&mut self, allowance: &mut Allowance) -> Vec<(Slot, Message)> {
         let mut messages = vec![];
         for (slot, bodies) in std::mem::take(&mut self.outbox) {
-            let message = Message(bodies);
+            let message = Message { epoch: self.epoch, bodies };
             let probes = message.probes();
             if probes > 0 && slot.worker != self.slot.worker {
                 allowance.spend_message(probes);

@@ -11,7 +11,8 @@
 //! | `proofs` | proof | checks a cycle with a second lap, while `choice` picks the queue for `growth` |
 //! | `traces` | trace | lists the first waits of a chain, for a report |
 //!
-//! Messages between two shards must arrive, in order, for as long as the run lasts.
+//! Messages between two shards must arrive, in order, for as long as an epoch lasts. Within one, no position goes
+//! back. A new one loses messages and sets a seat back, so every search begins again.
 //!
 //! The design is explained in `journal/decisions/detector.md`.
 
@@ -32,10 +33,13 @@ mod sinks;
 mod traces;
 mod view;
 
+use std::collections::BTreeMap;
+
 use kahn_network::ChannelId;
 use kahn_network::placement::Slot;
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Activity, ChainEnd, Evidence, Finding};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::time::Time;
 
 use self::allowance::Allowance;
@@ -66,6 +70,8 @@ struct Parts {
     sinks: Sinks,
     predictions: Predictions,
     unreported: Unreported,
+    /// The processes that people have asked about, by the numbers of the questions that are open.
+    questions: BTreeMap<u64, Local>,
 }
 
 /// What a detector has to say.
@@ -87,6 +93,7 @@ impl Detector {
             sinks: Sinks::new(members),
             predictions: Predictions::default(),
             unreported: Unreported::default(),
+            questions: BTreeMap::new(),
         };
         let marks = members.iter().copied().map(Marks::new).collect();
         Self { marks, post: Post::new(slot), allowance: Allowance::new(), parts }
@@ -117,7 +124,12 @@ impl Detector {
 
     /// Takes a message from another shard.
     pub fn receive(&mut self, message: Message) {
-        self.post.inbox.extend(message.0);
+        self.post.receive(message);
+    }
+
+    /// Takes the news of a later epoch. Call it as the shard turns to that epoch's lives.
+    pub fn enter(&mut self, epoch: Epoch) {
+        self.post.enter(epoch);
     }
 
     /// Takes the leader's word of what the queues of a class need.
@@ -196,7 +208,9 @@ impl Parts {
                 self.sinks.review(cx);
                 self.inquiries.forget_old_answers(cx.now);
             }
+            Body::Restart => self.restart(cx),
             Body::Explain(process, question) => {
+                self.questions.insert(question, process);
                 Inquiry::send(cx, process, Asker::Person(process, question), Mode::Plain, 0);
             }
             Body::Answer(asker, summary) => match asker {
@@ -212,8 +226,22 @@ impl Parts {
             Body::Traced(Purpose::Sink(sink, wait), chain, way) => {
                 self.sinks.take_trace(cx, sink, wait, *chain, way as usize);
             }
-            Body::Traced(Purpose::Person(question), chain, _) => cx.report(Finding::Why(question, *chain)),
+            Body::Traced(Purpose::Person(question), chain, _) => {
+                self.questions.remove(&question);
+                cx.report(Finding::Why(question, *chain));
+            }
         }
+    }
+
+    /// Forgets every probe that is under way, and sends them again. The clocks of stalls and starvation run on.
+    fn restart(&mut self, cx: &mut Context<impl Queues>) {
+        self.inquiries = Inquiries::default();
+        self.proofs.forget();
+        self.scouts.restart(cx.now);
+        self.sinks.restart(cx);
+        cx.post
+            .inbox
+            .extend(self.questions.iter().map(|(&question, &process)| Body::Explain(process, question)));
     }
 
     /// Judges a wait at the far end of its channel. The probe goes on only if it holds.

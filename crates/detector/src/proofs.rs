@@ -144,6 +144,11 @@ impl Proofs {
         }
     }
 
+    /// Drops every case. Its proof may be lost, and its waits may be of a life that is over.
+    pub fn forget(&mut self) {
+        self.cases.clear();
+    }
+
     /// If this process is the least of a parked cycle.
     pub fn refusal(&self, process: Local) -> Option<Refusal> {
         let case = self.cases.get(&process)?;
@@ -212,7 +217,8 @@ impl Proofs {
         parts.sort_unstable_by_key(|part| part.start);
 
         let Proof { choice, youngest, claim, .. } = *proof;
-        let mut cycle = Cycle { processes: vec![], hops: vec![], backlog: choice.bytes };
+        let mut cycle =
+            Cycle { processes: vec![], hops: vec![], backlog: choice.bytes, epoch: cx.post.epoch };
         for part in parts.drain(..) {
             cycle.processes.extend(part.processes);
             cycle.hops.extend(part.hops);

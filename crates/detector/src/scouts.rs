@@ -47,6 +47,12 @@ impl Scouts {
         self.alarms.set(process, first_scout(blocked, marks));
     }
 
+    /// Treats every wait as one that nothing has been done about.
+    pub fn restart(&mut self, now: Time) {
+        self.searches.fill(Search::default());
+        (0..self.searches.len() as Local).for_each(|process| self.alarms.set(process, now));
+    }
+
     fn search(&mut self, process: Local, blocked: &Blocked) -> &mut Search {
         let search = &mut self.searches[process as usize];
         if search.wait_number != blocked.number {

@@ -1,11 +1,12 @@
 //! All that a worker should be doing in a run.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
 use serde::{Deserialize, Serialize};
 
 use crate::directive::Directive;
+use crate::lives::Epoch;
 
 /// What the directives of a run add up to. A worker passes on to its shards only those that change it, so any
 /// may be repeated. A new leader merges the workers' assignments, and sends all of them the result.
@@ -18,7 +19,7 @@ pub struct Assignment {
     urged: u64,
     abandoned: u64,
     light: u64,
-    stuck: BTreeSet<ProcessId>,
+    stuck: BTreeMap<ProcessId, Epoch>,
     has_source_ends: bool,
 }
 
@@ -39,9 +40,10 @@ impl Assignment {
             Directive::Abandon(number) => raise(&mut self.abandoned, *number),
             Directive::Light { number, .. } => raise(&mut self.light, *number),
             Directive::Stick(processes) => {
-                let known = self.stuck.len();
-                self.stuck.extend(processes);
-                self.stuck.len() > known
+                let new =
+                    Vec::from_iter(processes.iter().filter(|&(id, epoch)| self.stuck.get(id) < Some(epoch)));
+                self.stuck.extend(new.iter().copied());
+                !new.is_empty()
             }
             _ => true,
         }
@@ -77,7 +79,7 @@ impl Assignment {
         directives.extend((self.urged > 0).then_some(Directive::Urge(self.urged)));
         directives.extend((self.abandoned > 0).then_some(Directive::Abandon(self.abandoned)));
         if !self.stuck.is_empty() {
-            directives.push(Directive::Stick(self.stuck.iter().copied().collect()));
+            directives.push(Directive::Stick(self.stuck.clone()));
         }
         directives
     }

@@ -44,8 +44,9 @@ pub enum Directive {
     AbandonLight(u64),
     /// Before the start: the job has turned out not to follow the clock, so keep no tokens and raise no floors.
     KeepNothing,
-    /// These processes are in a true deadlock, or can reach no sink that is still running.
-    Stick(Vec<ProcessId>),
+    /// These processes are in a true deadlock, or can reach no sink that is still running. Each was seen so in
+    /// some epoch. A later life of it goes on, since it may have yet to write again what its readers need.
+    Stick(BTreeMap<ProcessId, crate::lives::Epoch>),
     /// Report how far the sources have come.
     Survey {
         /// Whether they then wait there, to be told where they end.

@@ -5,6 +5,7 @@ use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::GrowthReason;
+use crate::lives::Epoch;
 use crate::time::Time;
 
 /// What a blocked process knew of its channel. The far end judges whether the wait really holds.
@@ -122,6 +123,8 @@ pub struct Cycle {
     pub hops: Vec<Hop>,
     /// The weight in all of its full queues.
     pub backlog: u64,
+    /// The epoch in which it was proven.
+    pub epoch: Epoch,
 }
 
 /// A chain of waits, each on the next.
@@ -161,6 +164,8 @@ pub enum Activity {
     Saving,
     /// It waits for a backlog to go to its worker's disk, or to come back.
     Spilling,
+    /// It waits to write this channel, whose reader has yet to say where it stands.
+    Unattached(ChannelId),
     /// This process, maybe another, has its thread and doesn't return.
     HeldUpBy(ProcessId),
     /// It will never fire again.

@@ -1,13 +1,17 @@
 //! The shard as its deadlock detector sees it.
 
+use std::collections::BTreeMap;
+
 use kahn_detector::{
     Blocked, Detector, Judgement, Local, Medium, Member, Need, Overfull, Peer, QueueState, Queues, Waits,
     Work,
 };
-use kahn_network::ChannelId;
+use kahn_network::{ChannelId, ProcessId};
+use kahn_process::engine::Ending;
 use kahn_protocol::budget::Claim;
 use kahn_protocol::directive::Notice;
 use kahn_protocol::finding::{Activity, DiskUse, Evidence};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{Clock, MILLISECOND, Time};
 
@@ -28,6 +32,8 @@ const GAIN: u64 = 3;
 pub(crate) struct Detection {
     pub detector: Detector,
     is_enabled: bool,
+    /// The epoch with which the shard began.
+    life: Epoch,
     /// The ends of channels, in order of channel.
     ends: Vec<(ChannelId, QueueIndex)>,
     pub nanoseconds: Time,
@@ -44,7 +50,7 @@ impl Detection {
         let ends = channels.indexes().filter(|&index| channels[index].is_channel());
         let mut ends: Vec<_> = ends.map(|index| (channels[index].channel, index)).collect();
         ends.sort_unstable();
-        Self { detector, is_enabled: plan.detect, ends, nanoseconds: 0, bytes: 0 }
+        Self { detector, is_enabled: plan.detect, life: plan.life, ends, nanoseconds: 0, bytes: 0 }
     }
 }
 
@@ -60,6 +66,23 @@ impl Shard {
         {
             self.detection.detector.note_wait(index.raw(), &blocked);
         }
+    }
+
+    /// Begins a new wait if a queue's writer is blocked on it, since tokens have left or its reader has attached.
+    pub(crate) fn watch_writer(&mut self, queue: QueueIndex) {
+        let writer = self.channels[queue].owner();
+        if self.processes[writer].wait == Wait::Write(queue) {
+            self.processes.renew_wait(writer, self.now);
+            self.watch(writer);
+        }
+    }
+
+    /// Stops those of these processes that were seen stuck in this life. Any other gets there by itself: it reads to
+    /// the mark of a stuck writer, or its deadlock is proven again.
+    pub(crate) fn stick(&mut self, processes: &BTreeMap<ProcessId, Epoch>) {
+        let seen = processes.iter().filter(|&(_, &epoch)| self.detection.life <= epoch);
+        let stuck = seen.filter_map(|(&id, _)| Some((self.processes.find(id)?, Ending::Stuck)));
+        self.end_processes(stuck.collect());
     }
 
     /// Lets the detector do all that is due.
@@ -202,6 +225,9 @@ impl Waits for View<'_> {
             // Its queue has grown within this call.
             (Some(_), Wait::Write(queue)) if !self.channels.is_overfull(queue) => {
                 (Activity::Running, self.now)
+            }
+            (_, Wait::Write(queue)) if self.channels.awaits_reader(queue) => {
+                (Activity::Unattached(self.channels[queue].channel), process.since)
             }
             (Some(blocked), _) => return kahn_detector::Wait::Channel(blocked),
             (None, _) => self.activity(process),

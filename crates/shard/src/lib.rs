@@ -249,7 +249,7 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
-            Directive::Lives(_) => {}
+            Directive::Lives(lives) => self.detection.detector.enter(lives.epoch()),
             Directive::Checkpoint { number, committed, spread, is_overdue } => self
                 .with_snapshots(Home::Durable, |snapshots, cx| {
                     snapshots.begin(cx, number, committed, spread, is_overdue)
@@ -268,10 +268,7 @@ impl Shard {
             }
             Directive::KeepNothing => self.channels.keep_nothing(),
             Directive::ReportLoad => self.outbox.notify(Notice::Load(load::measure(self))),
-            Directive::Stick(ids) => {
-                let stuck = ids.iter().filter_map(|&id| Some((self.processes.find(id)?, Ending::Stuck)));
-                self.end_processes(stuck.collect());
-            }
+            Directive::Stick(processes) => self.stick(&processes),
             Directive::Survey { holds, with_settings, watched } => {
                 self.survey(holds, with_settings, &watched)
             }

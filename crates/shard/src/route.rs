@@ -44,6 +44,7 @@ impl Shard {
                 if !keeps {
                     self.channels.keep_nothing();
                 }
+                self.watch_writer(queue);
                 match self.channels.take_attach(queue, attach.0, attach.1) {
                     Ok(()) => self.note_credit(queue),
                     Err(gone) => self.fail_to_send(queue, &gone.into()),
@@ -141,15 +142,13 @@ impl Shard {
         {
             return;
         }
-        let writer = self.channels[queue].owner();
         let has_sent = match self.channels.send_tokens(self.now, queue, &mut self.outbox) {
             Ok(has_sent) => has_sent,
             Err(error) => return self.fail_to_send(queue, &error),
         };
         self.save_tokens(queue);
-        if has_sent && self.processes[writer].wait == Wait::Write(queue) {
-            self.processes.renew_wait(writer, self.now);
-            self.watch(writer);
+        if has_sent {
+            self.watch_writer(queue);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The leader's side of the log: it appends changes in batches, reads what others have appended, and keeps
 //! the log short.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
 use kahn_protocol::ledger::{self, Change, Event, Extent, JobChange, Ledger, Record, RunChange, RunId};
@@ -38,7 +38,7 @@ pub(super) enum OnCommit {
     /// The run has begun.
     Prepare,
     /// A true deadlock is reported, so its members may stop.
-    Stick(Vec<ProcessId>),
+    Stick(BTreeMap<ProcessId, kahn_protocol::lives::Epoch>),
     /// A checkpoint is committed, which needs these objects.
     FollowCheckpoint(BTreeSet<String>),
     /// A light checkpoint is committed.

@@ -10,6 +10,7 @@ mod trace;
 use kahn_network::ChannelId;
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Chain, Evidence, Grew};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::time::Time;
 use serde::{Deserialize, Serialize};
 
@@ -23,12 +24,16 @@ use crate::view::Local;
 
 /// All that one detector has to say to another at one time.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Message(pub(crate) Vec<Body>);
+pub struct Message {
+    /// Its sender's epoch.
+    pub epoch: Epoch,
+    pub(crate) bodies: Vec<Body>,
+}
 
 impl Message {
     /// How many of its parts search for a cycle or for the end of a chain.
     pub fn probes(&self) -> usize {
-        self.0.iter().filter(|body| body.is_search()).count()
+        self.bodies.iter().filter(|body| body.is_search()).count()
     }
 }
 
@@ -56,6 +61,8 @@ pub(crate) enum Body {
     Predict(Box<Prediction>),
     /// To itself.
     Review,
+    /// To itself: a new epoch has begun.
+    Restart,
     /// To the readers' ends of full queues whose writers' ends had no room for a prediction.
     PredictAtReader(Box<Prediction>, Vec<Shortfall>),
     /// To whoever sent an inquiry.
@@ -65,6 +72,11 @@ pub(crate) enum Body {
 }
 
 impl Body {
+    /// Whether it rests on no sighting of a wait, and so counts in a later epoch too.
+    pub fn outlasts_its_epoch(&self) -> bool {
+        matches!(self, Self::Grown(..) | Self::Explain(..) | Self::Predict(_) | Self::Review)
+    }
+
     /// Whether it is paid for from the allowance. Breaking one deadlock must not make the next harder to find.
     fn is_search(&self) -> bool {
         matches!(self, Self::Cross(.., Probe::Scout(_) | Probe::Inquiry(_)) | Self::Answer(..))

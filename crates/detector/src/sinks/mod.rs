@@ -111,17 +111,24 @@ impl Sinks {
             return self.alarms.set(process, due);
         }
         if let Step::Resting(_) = sink.step {
-            let mode = if sink.starvation.lacks_memory() { Mode::Insistent } else { Mode::Demand };
-            let is_hurried = sink.starvation.hurried_delay(cx.now).is_some();
-            let youth = if is_hurried { 0 } else { (cx.age(blocked.since) / 2).min(PERIOD / 2) };
-            Inquiry::send(cx, process, Asker::Sink(process, blocked.number), mode, youth);
-            sink.step = Step::Asking(cx.now);
+            sink.ask(cx, process, cx.now);
             self.alarms.set(process, sink.due(blocked.since, true));
         } else if let Step::Asking(began) | Step::Tracing(began, _) | Step::Growing(began) = sink.step {
             // The round before this one was answered.
             let since = blocked.since.max(began.saturating_sub(PERIOD));
             let chain = Chain { hops: vec![], omitted: 0, end: ChainEnd::Unknown };
             sink.stall.report(cx, process, since, chain, false);
+        }
+    }
+
+    /// Begins again the rounds that are under way. Each has still had no answer since it first began.
+    pub fn restart(&mut self, cx: &mut Context<impl Queues>) {
+        self.queued.clear();
+        self.traces = 0;
+        for (&process, sink) in &mut self.sinks {
+            if let Step::Asking(began) | Step::Tracing(began, _) | Step::Growing(began) = sink.step {
+                sink.ask(cx, process, began);
+            }
         }
     }
 
@@ -269,6 +276,16 @@ impl Sinks {
 }
 
 impl Sink {
+    /// Sends the inquiry of the round that `began` then.
+    fn ask(&mut self, cx: &mut Context<impl Queues>, process: Local, began: Time) {
+        let (number, since) = self.wait.expect("a round is about a wait");
+        let mode = if self.starvation.lacks_memory() { Mode::Insistent } else { Mode::Demand };
+        let is_hurried = self.starvation.hurried_delay(cx.now).is_some();
+        let youth = if is_hurried { 0 } else { (cx.age(since) / 2).min(PERIOD / 2) };
+        Inquiry::send(cx, process, Asker::Sink(process, number), mode, youth);
+        self.step = Step::Asking(began);
+    }
+
     /// When its next round begins, or the one under way is taken to have no answer.
     fn due(&self, since: Time, is_allowed: bool) -> Time {
         let stall_at = (since + STALL_AFTER).next_multiple_of(20 * MILLISECOND);

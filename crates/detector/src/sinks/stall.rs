@@ -89,9 +89,11 @@ impl StallWatch {
             || match summary.end {
                 ChainEnd::Process(_, Activity::Quiet | Activity::Running, idle) => idle >= still_after,
                 // A process that saves piece after piece is never idle for long, and yet gives nothing.
-                ChainEnd::Process(_, Activity::Saving | Activity::Spilling | Activity::HeldUpBy(_), idle) => {
-                    idle >= still_after || has_lasted
-                }
+                ChainEnd::Process(
+                    _,
+                    Activity::Saving | Activity::Spilling | Activity::HeldUpBy(_) | Activity::Unattached(_),
+                    idle,
+                ) => idle >= still_after || has_lasted,
                 _ => has_lasted,
             };
         self.early.take_if(|(known, ..)| !is_still || *known != cause);

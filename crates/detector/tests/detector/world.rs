@@ -8,6 +8,7 @@ use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::directive::Prediction;
 use kahn_protocol::finding::{Activity, Evidence, Finding, Grew};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::time::{MICROSECOND, NEVER, SECOND, Time};
 
 const LATENCY: Time = 100 * MICROSECOND;
@@ -74,8 +75,10 @@ pub struct World {
     members: Vec<Vec<ProcessId>>,
     ready: Vec<ProcessId>,
     timers: BTreeSet<(Time, ProcessId)>,
-    /// In order of arrival.
+    /// In order of arrival, each with its receiver.
     wires: BTreeMap<(Time, u64), (u32, Message)>,
+    /// By worker: the epoch with which its detector began.
+    lives: BTreeMap<u32, Epoch>,
     detectors: Vec<Detector>,
     /// How many more tokens' worth of memory the workers have between them.
     pub room: u64,
@@ -153,11 +156,36 @@ impl World {
         growths
     }
 
+    pub fn epoch(&self) -> Epoch {
+        self.lives.values().copied().max().unwrap_or(0)
+    }
+
+    /// Gives a worker a new detector, which gets nothing that was meant for the old. The other workers hear of that in
+    /// this order, each so long after the last.
+    pub fn begin_epoch(&mut self, worker: u32, news: &[(u32, Time)]) {
+        let epoch = self.epoch() + 1;
+        self.lives.insert(worker, epoch);
+        self.detectors[worker as usize] = self.new_detector(worker as usize);
+        self.detectors[worker as usize].enter(epoch);
+        for (local, &id) in (0..).zip(&self.members[worker as usize]) {
+            if let Wait::Channel(blocked) = self.wait(id) {
+                self.detectors[worker as usize].note_wait(local, &blocked);
+            }
+        }
+        for &(other, delay) in news.iter().filter(|(other, _)| *other != worker) {
+            self.run_until(self.now + delay);
+            self.detectors[other as usize].enter(epoch);
+        }
+    }
+
+    fn new_detector(&self, worker: usize) -> Detector {
+        let member = |&id: &ProcessId| Member { id, is_sink: self.processes[id as usize].outputs == 0 };
+        Detector::new(slot(worker as u32), &Vec::from_iter(self.members[worker].iter().map(member)))
+    }
+
     pub fn run_until(&mut self, end: Time) {
         for worker in self.detectors.len()..self.members.len() {
-            let member = |&id: &ProcessId| Member { id, is_sink: self.processes[id as usize].outputs == 0 };
-            let members: Vec<_> = self.members[worker].iter().map(member).collect();
-            self.detectors.push(Detector::new(slot(worker as u32), &members));
+            self.detectors.push(self.new_detector(worker));
         }
         loop {
             while let Some(process) = self.ready.pop() {
@@ -182,7 +210,7 @@ impl World {
             }
             while let Some(wire) = self.wires.first_entry().filter(|wire| wire.key().0 <= self.now) {
                 let (worker, message) = wire.remove();
-                if self.deaf != Some(worker) {
+                if self.deaf != Some(worker) && self.lives.get(&worker) <= Some(&message.epoch) {
                     self.detectors[worker as usize].receive(message);
                 }
             }

@@ -83,7 +83,7 @@ impl Job {
             }
             (OnCommit::Stick(processes), State::Placed(run), _) => {
                 // Only now is the report known to count: the log ignores one from a run that was cancelled.
-                self.deadlocks.insert(processes.iter().copied().collect());
+                self.deadlocks.insert(processes.keys().copied().collect());
                 self.cleanup.has_deadlock = true;
                 run.roster.direct(scope.io, &Directive::Stick(processes));
             }

@@ -107,6 +107,11 @@ impl Describer<'_> {
                         "`{name}` has waited {seconds:.1} s for the store, or for its state to be saved"
                     ),
                     Activity::Spilling => format!("`{name}` waits for a backlog on its worker's disk"),
+                    Activity::Unattached(channel) => {
+                        let reader = self.graph.channel(channel).reader;
+                        let worker = self.roster.host_of(reader).address;
+                        format!("`{name}` waits for `{}` to start on worker {worker}", self.name(reader))
+                    }
                     Activity::HeldUpBy(other) => {
                         format!("process `{}` has not returned for {seconds:.1} s", self.name(other))
                     }

@@ -15,6 +15,7 @@ use kahn_protocol::control::{Answer, Control, Why};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::{EventKind, GrowthReason, Stall};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
 
@@ -33,9 +34,9 @@ use crate::leader::scope::Scope;
 
 pub(super) struct Findings {
     predictor: Predictor,
-    /// This run's true deadlocks, by their least process.
-    stuck: BTreeSet<ProcessId>,
-    /// Those that earlier runs have logged, by all their processes.
+    /// This run's true deadlocks, by the epoch of their proof and their least process.
+    stuck: BTreeSet<(Epoch, ProcessId)>,
+    /// Those that are logged, by all their processes.
     pub known_deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     questions: BTreeMap<u64, Link>,
     stalls: Stalls,
@@ -86,15 +87,15 @@ impl Findings {
                 scope.commits.push_events(scope.name, scope.run, events);
             }
             Finding::Shed(channel) => scope.record(self.backlogs.spill_event(describe, channel)),
-            Finding::Deadlock(cycle) if self.stuck.insert(cycle.processes[0]) => {
-                if !self.known_deadlocks.contains(&cycle.processes.iter().copied().collect()) {
+            Finding::Deadlock(cycle) if self.stuck.insert((cycle.epoch, cycle.processes[0])) => {
+                if self.known_deadlocks.insert(cycle.processes.iter().copied().collect()) {
                     scope.record(EventKind::Deadlock {
                         cycle: describe.names(&cycle.processes),
                         waits: describe.waits(&cycle.hops),
                     });
                 }
                 // Its members stop only once the report is durable, so no sink is ever stuck without one.
-                scope.then(OnCommit::Stick(cycle.processes));
+                scope.then(OnCommit::Stick(cycle.processes.iter().map(|&id| (id, cycle.epoch)).collect()));
             }
             Finding::Deadlock(_) => {}
             Finding::Parked { signature, cycle } => self.exhaustion.note_parked(now, signature, cycle),

@@ -1,7 +1,10 @@
 //! Stopping the processes that can no longer matter to any sink.
 
+use std::collections::BTreeMap;
+
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 
 const DELAY: Time = 50 * MILLISECOND;
@@ -36,12 +39,12 @@ impl Pruning {
         (0..).zip(is_settled).filter(|(_, is_settled)| !is_settled).map(|(id, _)| id).collect()
     }
 
-    /// The processes to stop now.
-    pub fn due(&mut self, now: Time, graph: &Graph) -> Vec<ProcessId> {
+    /// The processes to stop now. Only a first life is sure to have written all that those which are over have read.
+    pub fn due(&mut self, now: Time, graph: &Graph) -> BTreeMap<ProcessId, Epoch> {
         if now < self.due {
-            return vec![];
+            return BTreeMap::new();
         }
         self.due = NEVER;
-        self.useless(graph)
+        self.useless(graph).into_iter().map(|id| (id, 0)).collect()
     }
 }
