@@ -228,6 +228,7 @@ impl Shard {
             (Order::SaveAgain { committed, from }, _) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.save_again(cx, committed, &from))
             }
+            (Order::FloorKept(_) | Order::RaiseFloor | Order::DropFloor, _) => {}
             (Order::Disk(reply), _) => self.take_disk_reply(reply),
             (Order::Saved(saving), _) => self.end_saving(*saving),
             (Order::Permit(permit), _) => self.take_permit(permit),

@@ -144,6 +144,12 @@ pub enum Order {
         /// By the process that saved them and their channel: the start of the first piece that is not kept.
         from: Arc<BTreeMap<(ProcessId, ChannelId), u64>>,
     },
+    /// The keeper has the floor with this number, so the input before it can be released.
+    FloorKept(u64),
+    /// Take fresh snapshots, and report a floor even if it has not risen, or that there is none.
+    RaiseFloor,
+    /// The worker has forgotten the floor. Give back its memory, and that of kept tokens.
+    DropFloor,
     /// An answer from the worker's disk.
     Disk(crate::DiskReply),
     /// The answer to [`Report::Save`].
@@ -205,6 +211,10 @@ pub enum Report {
         /// The byte offset at which each of its live sources was at its snapshot.
         fed: Vec<(ProcessId, u64)>,
     },
+    /// Its floor has risen.
+    Floor(Rise),
+    /// It has given its floor up, and releases input that the floor would need.
+    NoFloor,
     /// A live source has room for more of its journal.
     ReadJournal(JournalRead),
     /// The other shards should give memory back.
@@ -216,6 +226,30 @@ pub enum Report {
     Usage(Usage),
     /// Something for the leader.
     Notice(Notice),
+}
+
+/// What is new in a shard's floor.
+#[derive(Debug)]
+pub struct Rise {
+    /// It counts from 1 in each life.
+    pub number: u64,
+    /// It has every process, and so needs no earlier one.
+    pub is_whole: bool,
+    /// Each replaces all that the floor had of its process.
+    pub processes: Vec<ProcessFloor>,
+}
+
+/// One process's part of a floor.
+#[derive(Debug)]
+pub struct ProcessFloor {
+    /// The process.
+    pub process: ProcessId,
+    /// Where it would start again.
+    pub snapshot: kahn_protocol::checkpoint::Snapshot,
+    /// The tokens that it owes.
+    pub owed: Vec<(TokenSpan, Batch)>,
+    /// For a live source, its byte offset in the journal.
+    pub fed: Option<u64>,
 }
 
 /// A sink's next bytes.

@@ -252,6 +252,8 @@ impl Worker {
                 self.drop_light(io);
                 self.reclaim(io, squeeze, Some((id, thread)));
             }
+            Report::Floor(rise) => io.act(Action::Order(id, thread, Order::FloorKept(rise.number))),
+            Report::NoFloor => {}
             Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
             Report::Notice(notice) => {
                 // A checkpoint frees the journal of a source that is over, so its last read may fail for ever.
