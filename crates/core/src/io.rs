@@ -195,6 +195,8 @@ pub enum Action {
     HangUp(Link),
     /// A run has these workers, to which its shards' messages go.
     StartRun(RunId, Vec<Contact>),
+    /// Open connections for shards' messages to the others among these workers.
+    Warm(Vec<Contact>),
     /// Build a shard on the thread that its slot names.
     StartShard(RunId, ShardSeed),
     /// Give an order to a run's shard on this thread, after any given before.
@@ -238,8 +240,8 @@ pub enum Input {
     Report(RunId, u32, Report),
     /// A large state has been split.
     Split(RunId, Box<Split>),
-    /// Messages of a run to the worker with this index may have been lost.
-    PeerLost(RunId, u32),
+    /// Messages of a run to this worker may have been lost.
+    PeerLost(RunId, kahn_protocol::ledger::WorkerId),
     /// This process has kept its shard for seconds without returning.
     Hung(RunId, ProcessId),
     /// A shard is to start users' sinks afresh. It holds this, its job's folder, until it has or never will. That comes

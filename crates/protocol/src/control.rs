@@ -54,6 +54,8 @@ pub enum Control {
     Direct(RunId, Directive),
     /// To a worker: what follows from a run's news, up to this number, is in the log.
     Committed(RunId, u64),
+    /// To a spare: connect to the others among these workers, since it may be given a seat beside them.
+    Warm(Vec<Contact>),
     /// To a worker: drop a run.
     Stop(RunId),
     /// To a worker: no job needs these parts.
@@ -246,8 +248,8 @@ pub enum News {
     LightLost(String),
     /// From one of its shards.
     Notice(Notice),
-    /// It cannot reach the worker with this index.
-    PeerLost(u32),
+    /// It cannot reach this worker, whose life may be over already.
+    PeerLost(WorkerId),
     /// It has waited seconds for the store, or with `None`, no longer does.
     StoreWait(Option<StoreWait>),
     /// This process doesn't return.

@@ -49,6 +49,14 @@ impl Lives {
         self.0.iter().map(|(&seat, &life)| (seat, life))
     }
 
+    /// Brings a list of the run's workers up to date. Returns the seats that have changed hands.
+    pub fn seat_in(&self, workers: &mut [Contact]) -> Vec<Seat> {
+        let is_new = |&(seat, life): &(Seat, Life)| {
+            std::mem::replace(&mut workers[seat as usize], life.worker) != life.worker
+        };
+        self.iter().filter(is_new).map(|(seat, _)| seat).collect()
+    }
+
     /// Gives a seat to a worker, which begins the next epoch.
     pub fn begin(&mut self, seat: Seat, worker: Contact) {
         self.0.insert(seat, Life { number: self.epoch() + 1, worker });

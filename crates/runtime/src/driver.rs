@@ -99,6 +99,7 @@ impl Driver {
             Action::StartRun(run, workers) => {
                 self.runs.send_modify(|runs| drop(runs.insert(run, workers.into())))
             }
+            Action::Warm(workers) => self.lanes.peers.warm(&workers),
             Action::StartShard(run, seed) => {
                 let (thread, workers) = (seed.plan.slot.thread, self.runs.borrow()[&run].clone());
                 self.lanes.post(thread, [Mail::Start(run, Box::new(seed), workers, self.store.clone())]);

@@ -72,7 +72,7 @@ pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unp
 mod tests {
     use kahn_protocol::control::Control;
     use kahn_protocol::ledger::RunId;
-    use kahn_shard::Message;
+    use kahn_shard::Letter;
 
     use super::*;
 
@@ -108,8 +108,8 @@ mod tests {
     #[test]
     fn the_messages_are_those_of_this_protocol() {
         assert_eq!(
-            (PROTOCOL, shape::<Control>() ^ shape::<kahn_protocol::plan::WorkerPlan>(), shape::<Message>()),
-            (10, 993298531, 293757390),
+            (PROTOCOL, shape::<Control>() ^ shape::<kahn_protocol::plan::WorkerPlan>(), shape::<Letter>()),
+            (10, 159424742, 2784558854),
             "a message has changed: raise PROTOCOL if this one has been released, and note the new sums"
         );
         assert_eq!(Control::Committed(7, 9).encode(), &b"\x81\xa9Committed\x92\x07\x09"[..]);
@@ -122,7 +122,7 @@ mod tests {
             let frame = garbage(&mut random);
             taken[0] += usize::from(read::<(u32, Greeting)>(&mut &frame[..]).await.is_ok());
             _ = Control::decode(&frame[4..]);
-            taken[1] += usize::from(read::<(RunId, u32, Message)>(&mut &frame[..]).await.is_ok());
+            taken[1] += usize::from(read::<(RunId, u32, Letter)>(&mut &frame[..]).await.is_ok());
         }
         assert!(taken.iter().all(|taken| (1000..99_000).contains(taken)), "{taken:?}");
     }

@@ -267,6 +267,15 @@ impl Flush {
         }
     }
 
+    /// Drops what is held for some other workers.
+    pub fn forget(&mut self, now: Time, is_gone: impl Fn(u32) -> bool) {
+        for (_, &index) in self.by_slot.iter().filter(|(slot, _)| is_gone(slot.worker)) {
+            let destination = &mut self.destinations[index];
+            destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush(now));
+            destination.messages.clear();
+        }
+    }
+
     fn set_due(&mut self, index: usize, due: Time) {
         let destination = &mut self.destinations[index];
         if due < destination.due {
@@ -282,7 +291,7 @@ impl Flush {
     }
 
     /// Lets go of every destination's messages that cannot wait for the next call, which is expected by `until`.
-    pub fn release(&mut self, now: Time, until: Time, is_idle: bool, out: &mut Vec<(Slot, Message)>) {
+    pub fn release(&mut self, now: Time, until: Time, is_idle: bool, mut out: impl FnMut((Slot, Message))) {
         self.is_idle = is_idle;
         if self.next_due <= until || (is_idle && self.next_idle_due <= until) {
             (self.next_due, self.next_idle_due) = (NEVER, NEVER);
@@ -300,7 +309,7 @@ impl Flush {
             let destination = &mut self.destinations[index];
             (destination.bytes, destination.due, destination.idle_due) = (0, NEVER, NEVER);
             destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush(now));
-            out.append(&mut destination.messages);
+            destination.messages.drain(..).for_each(&mut out);
         }
         if now >= self.counted_at + COUNT_PERIOD {
             let in_use =
@@ -349,7 +358,7 @@ mod tests {
 
         fn release(&mut self) {
             let mut out = vec![];
-            self.flush.release(self.now, self.now, true, &mut out);
+            self.flush.release(self.now, self.now, true, |message| out.push(message));
             self.writes += out.chunk_by(|a, b| a.0 == b.0).count() as u64;
         }
 
@@ -416,9 +425,9 @@ mod tests {
         rig.send_to_all(8);
         rig.idle_until(rig.now + MILLISECOND);
         rig.send_to_all(8);
-        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, false, &mut out);
+        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, false, |message| out.push(message));
         assert!(out.is_empty() && rig.flush.next_due() >= rig.now + LONGEST_WAIT / 2);
-        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, true, &mut out);
+        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, true, |message| out.push(message));
         assert_eq!(out.len(), 256);
     }
 
@@ -472,7 +481,7 @@ mod tests {
             flush.schedule(SECOND, queue.into(), Urgency::Soon);
         }
         flush.send(place(1).slot, Message::Channel(0, ChannelMessage::Close));
-        flush.release(SECOND, SECOND, false, &mut out);
+        flush.release(SECOND, SECOND, false, |message| out.push(message));
         assert!(out.iter().all(|(slot, _)| *slot == place(1).slot));
         let messages: Vec<_> = out.into_iter().map(|(_, message)| message).collect();
         assert!(matches!(

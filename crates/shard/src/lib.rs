@@ -9,6 +9,7 @@
 //! | `processes` | the kinds' instances, what each process waits for, and where sources end |
 //! | `agenda` | who runs next |
 //! | `channels` | queues and credit |
+//! | `lives` | which life of each other seat it deals with |
 //! | `flush` | messages that wait for a larger write |
 //! | `capacity` | each queue's share, and the memory behind it |
 //! | `spill` | the tokens that are on the worker's disk |
@@ -33,6 +34,7 @@ mod detection;
 mod flush;
 mod index;
 mod inspect;
+mod lives;
 mod load;
 mod message;
 mod outbox;
@@ -132,6 +134,7 @@ pub struct Shard {
     fresh_sinks: Vec<ProcessIndex>,
     agenda: Agenda,
     channels: Channels,
+    neighbours: lives::Neighbours,
     capacity: Capacity,
     spills: Spills,
     snapshots: Homes,
@@ -170,12 +173,13 @@ impl Shard {
             capacity: Capacity::new(&plan, account),
             snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
-            outbox: Outbox::new(Flush::new(
-                plan.slot,
-                channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages))),
-            )),
+            outbox: Outbox::new(
+                (plan.slot.worker, plan.life),
+                Flush::new(plan.slot, channels.iter().map(|(end, _)| Some((end.far_place()?, end.stages)))),
+            ),
             spills: Spills::new(plan.is_live),
             channels,
+            neighbours: Default::default(),
             processes,
             alarms: Alarms::default(),
         };
@@ -195,12 +199,9 @@ impl Shard {
     }
 
     /// Takes a message from another shard.
-    pub fn receive(&mut self, now: Time, message: Message) {
+    pub fn receive(&mut self, now: Time, letter: Letter) {
         self.now = now;
-        match message {
-            Message::Channel(queue, message) => self.receive_on_channel((queue as usize).into(), message),
-            Message::Detector(message) => self.detection.detector.receive(message),
-        }
+        self.open_letter(letter);
     }
 
     /// Takes an order from the worker.
@@ -250,7 +251,7 @@ impl Shard {
     fn direct(&mut self, directive: Directive) {
         match directive {
             Directive::Go(age) => self.go(age),
-            Directive::Lives(lives) => self.detection.detector.enter(lives.epoch()),
+            Directive::Lives(lives) => self.take_lives(lives),
             Directive::Checkpoint { number, committed, spread, is_overdue } => self
                 .with_snapshots(Home::Durable, |snapshots, cx| {
                     snapshots.begin(cx, number, committed, spread, is_overdue)
@@ -458,8 +459,7 @@ impl Shard {
             is_replaying: self.replaying_sink().is_some()
                 || self.channels.is_input_replaying()
                 || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
-            is_behind: (self.processes.indexes().flat_map(|index| self.processes[index].outputs()))
-                .any(|queue| self.channels.reader_ahead_by(queue) > 0),
+            is_behind: self.channels.is_behind(),
             standings: watched
                 .iter()
                 .filter_map(|&id| Some((id, self.standing(self.processes.find(id)?))))

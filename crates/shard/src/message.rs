@@ -12,13 +12,26 @@ use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::SinkPosition;
 use kahn_protocol::light::Home;
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
 
 use crate::Saving;
 
-/// A message from one shard of a run to another. Those between two shards must arrive in order, and none
-/// may be lost: a broken connection ends the run.
+/// A message and who sent it. Those between two lives must arrive in order, and none may be lost while both last.
+///
+/// It need not name the life that it is for, since no worker has two in one run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Letter {
+    /// The sender's seat.
+    pub seat: Seat,
+    /// The number of the sender's life.
+    pub life: Epoch,
+    /// What it says.
+    pub message: Message,
+}
+
+/// What one shard of a run says to another.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     /// About the channel whose end in the receiving shard has this index.

@@ -3,30 +3,35 @@
 use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::directive::Notice;
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::time::Time;
 
 use crate::flush::Flush;
-use crate::message::{Message, Report};
+use crate::message::{Letter, Report};
 
 /// What a shard has to say, for its driver to deliver in order.
 pub struct Outbox {
     /// To other shards. Those for one worker are together, and should go in one write.
-    pub messages: Vec<(Slot, Message)>,
+    pub messages: Vec<(Slot, Letter)>,
     /// To its worker.
     pub reports: Vec<Report>,
     /// To its worker's disk.
     pub disk: Vec<crate::DiskRequest>,
     /// Every message passes through here first.
     pub(crate) held: Flush,
+    sender: (Seat, Epoch),
 }
 
 impl Outbox {
-    pub(crate) fn new(held: Flush) -> Self {
-        Self { messages: vec![], reports: vec![], disk: vec![], held }
+    pub(crate) fn new(sender: (Seat, Epoch), held: Flush) -> Self {
+        Self { messages: vec![], reports: vec![], disk: vec![], held, sender }
     }
 
     pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool) {
-        self.held.release(now, until, is_idle, &mut self.messages);
+        let (seat, life) = self.sender;
+        self.held.release(now, until, is_idle, |(to, message)| {
+            self.messages.push((to, Letter { seat, life, message }))
+        });
     }
 
     pub(crate) fn notify(&mut self, notice: Notice) {

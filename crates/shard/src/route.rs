@@ -6,7 +6,7 @@ use kahn_protocol::light::Home;
 
 use crate::channels::{Far, Gone};
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::{ChannelMessage, Message};
+use crate::message::{ChannelMessage, CheckpointMessage, Letter, Message};
 use crate::processes::Wait;
 use crate::snapshots::{Context, Effect, HOMES, Snapshots};
 use crate::staging::Waiter;
@@ -14,8 +14,8 @@ use crate::{Phase, Shard};
 
 impl Shard {
     /// Prepares for a message that it is about to [receive](Shard::receive), with others.
-    pub fn expect(&self, message: &Message) {
-        if let &Message::Channel(queue, _) = message {
+    pub fn expect(&self, letter: &Letter) {
+        if let Message::Channel(queue, _) = letter.message {
             self.prefetch((queue as usize).into());
         }
     }
@@ -69,6 +69,12 @@ impl Shard {
                 self.older.note_rewindable(queue, &self.processes, &self.channels, &mut self.outbox)
             }
             ChannelMessage::Rewind(rewind) => _ = self.older.note_asked(queue, rewind),
+            // Kept tokens may be dropped at any time, so no checkpoint counts on them.
+            ChannelMessage::Checkpoint(.., number, CheckpointMessage::SaveRest)
+                if self.channels.sends_again(queue) =>
+            {
+                self.outbox.notify(Notice::Spoiled(number))
+            }
             ChannelMessage::Checkpoint(home, number, message) => {
                 self.with_snapshots(home, |snapshots, cx| snapshots.receive(cx, queue, number, message))
             }

@@ -207,6 +207,7 @@ impl Worker {
                     run.outbox.note_committed(io.now, number);
                 }
             }
+            Control::Warm(workers) => io.act(Action::Warm(workers)),
             Control::Stop(run) => self.stop(io, run),
             Control::DropParts(ids) => self.parts.drop_parts(&ids),
             _ => {}

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use kahn_core::io::Input;
 use kahn_process::engine::Scope;
+use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, NEVER, Time};
-use kahn_shard::{Firing, Message, Order, Shard, ShardSeed, Turn};
+use kahn_shard::{Firing, Letter, Order, Shard, ShardSeed, Turn};
 
 use super::Lanes;
 use crate::peers::Connection;
@@ -18,7 +19,7 @@ pub(crate) enum Mail {
     /// With the run's workers, and what the store is known by.
     Start(RunId, Box<ShardSeed>, Arc<[Contact]>, kahn_store::Store),
     Order(RunId, Order),
-    Message(RunId, Message),
+    Message(RunId, Letter),
     /// A long firing has returned, after this long.
     Fired(RunId, Box<Firing>, Time),
     Stop(RunId),
@@ -35,10 +36,17 @@ pub(super) struct Hosted {
     scope: Scope,
     /// One of its long firings has yet to return.
     pub is_firing: bool,
+    /// By seat: the worker of the life that the shard knows.
     workers: Arc<[Contact]>,
     /// By index in `workers`.
     connections: BTreeMap<u32, Arc<Connection>>,
     spilled: Option<Arc<Spilled>>,
+}
+
+fn pack_for_other_machines(shard: &mut Shard, workers: &[Contact]) {
+    let address = |worker: u32| workers[worker as usize].address.ip();
+    let own = address(shard.slot().worker);
+    shard.pack_tokens(|worker| address(worker) != own);
 }
 
 impl Hosted {
@@ -66,10 +74,8 @@ impl Hosted {
         entering: impl Fn(u32),
     ) -> (Time, Option<Box<Firing>>) {
         if let Some(seed) = self.seed.take() {
-            let address = |worker: u32| self.workers[worker as usize].address.ip();
-            let own = address(seed.plan.slot.worker);
             let shard = self.shard.insert(self.scope.enter(|| Shard::new(*seed, &lanes.registry, &entering)));
-            shard.pack_tokens(|worker| address(worker) != own);
+            pack_for_other_machines(shard, &self.workers);
         }
         self.open(lanes, mail);
         let Some(shard) = self.shard.as_mut().filter(|_| !self.is_firing) else {
@@ -110,6 +116,13 @@ impl Hosted {
             }
         }
         for mail in mail {
+            if let Mail::Order(_, Order::Directive(Directive::Lives(lives))) = &mail {
+                lives
+                    .seat_in(Arc::make_mut(&mut self.workers))
+                    .iter()
+                    .for_each(|seat| _ = self.connections.remove(seat));
+                pack_for_other_machines(shard, &self.workers);
+            }
             match mail {
                 Mail::Order(_, order) => shard.obey(now, order),
                 Mail::Message(_, message) => shard.receive(now, message),

@@ -1,6 +1,6 @@
 //! One connection to another worker, which lanes read and write themselves, without ever blocking.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 
 use kahn_protocol::ledger::{RunId, WorkerId};
-use kahn_shard::Message;
+use kahn_shard::Letter;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::frames::{self, Backlog, Decoder, SLICE_BYTES};
@@ -46,8 +46,8 @@ pub(crate) struct Connection {
 
 #[derive(Default)]
 struct Outgoing {
-    /// The runs to tell if it breaks, with the worker's index in each. `None` once it has.
-    users: Option<BTreeMap<RunId, u32>>,
+    /// The runs to tell if it breaks. `None` once it has.
+    users: Option<BTreeSet<RunId>>,
     backlog: Backlog,
     /// `None` until the connection is open.
     socket: Option<Pin<Box<dyn AsyncWrite + Send>>>,
@@ -57,13 +57,13 @@ struct Outgoing {
 
 impl Connection {
     pub(super) fn new(key: u64, peer: WorkerId) -> Self {
-        let outgoing = Mutex::new(Outgoing { users: Some(BTreeMap::new()), ..Outgoing::default() });
+        let outgoing = Mutex::new(Outgoing { users: Some(BTreeSet::new()), ..Outgoing::default() });
         Self { key, peer, outgoing, receiving: Mutex::default(), has_news: AtomicBool::new(false) }
     }
 
     /// Returns false if the connection has broken.
-    pub(super) fn enrol(&self, run: RunId, index: u32) -> bool {
-        lock(&self.outgoing).users.as_mut().map(|users| users.insert(run, index)).is_some()
+    pub(super) fn enrol(&self, run: RunId) -> bool {
+        lock(&self.outgoing).users.as_mut().map(|users| users.insert(run)).is_some()
     }
 
     pub(super) fn open(
@@ -80,8 +80,8 @@ impl Connection {
         outgoing.is_behind = true;
     }
 
-    /// Closes the socket. Returns the runs that used it, with the worker's index in each.
-    pub(super) fn close(&self) -> BTreeMap<RunId, u32> {
+    /// Closes the socket. Returns the runs that used it.
+    pub(super) fn close(&self) -> BTreeSet<RunId> {
         let users = std::mem::take(&mut *lock(&self.outgoing)).users;
         *lock(&self.receiving) = None;
         users.unwrap_or_default()
@@ -91,7 +91,7 @@ impl Connection {
     pub(super) fn send(
         &self,
         run: RunId,
-        messages: impl Iterator<Item = (u32, Message)>,
+        messages: impl Iterator<Item = (u32, Letter)>,
     ) -> io::Result<Progress> {
         let turns = frames::encode(run, messages);
         let mut outgoing = lock(&self.outgoing);
@@ -183,11 +183,12 @@ async fn receive(
             }
             read
         });
-        let Some((run, thread, mut message)) = delivering.await? else {
+        let Some((run, thread, mut letter)) = delivering.await? else {
             bytes += SLICE_BYTES;
             continue;
         };
-        bytes += size_of::<Mail>() + message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
-        mail.push((thread, Mail::Message(run, message)));
+        bytes +=
+            size_of::<Mail>() + letter.message.batch_mut().map_or(0, |batch| batch.payload_bytes() as usize);
+        mail.push((thread, Mail::Message(run, letter)));
     }
 }

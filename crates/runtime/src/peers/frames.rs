@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::BufMut;
 use kahn_process::{Buffer, Filling};
 use kahn_protocol::ledger::RunId;
-use kahn_shard::Message;
+use kahn_shard::Letter;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -55,21 +55,21 @@ impl Turn {
     }
 }
 
-pub(super) fn encode(run: RunId, messages: impl Iterator<Item = (u32, Message)>) -> Vec<Turn> {
+pub(super) fn encode(run: RunId, messages: impl Iterator<Item = (u32, Letter)>) -> Vec<Turn> {
     let (mut turns, mut turn) =
         (vec![], Turn { frames: Vec::with_capacity(512), slices: Vec::with_capacity(16), slice_bytes: 0 });
-    for (thread, mut message) in messages {
+    for (thread, mut letter) in messages {
         if turn.len() >= SLICE_BYTES {
             turns.push(std::mem::take(&mut turn));
         }
-        wire::encode(&mut turn.frames, &Frame::Message(run, thread, &message));
+        wire::encode(&mut turn.frames, &Frame::Message(run, thread, &letter));
         let mut room = SLICE_BYTES;
-        for token in message.batch_mut().into_iter().flat_map(|batch| batch.detach()) {
+        for token in letter.message.batch_mut().into_iter().flat_map(|batch| batch.detach()) {
             let (mut from, len) = (0, token.len());
             while len - from > room {
                 turn.add_slice(token.clone(), from..from + room);
                 turns.push(std::mem::take(&mut turn));
-                wire::encode(&mut turn.frames, &Frame::<&Message>::More(run));
+                wire::encode(&mut turn.frames, &Frame::<&Letter>::More(run));
                 (from, room) = (from + room, SLICE_BYTES);
             }
             room -= len - from;
@@ -134,14 +134,14 @@ impl Backlog {
 /// A message whose long tokens are still coming.
 struct Partial {
     thread: u32,
-    message: Message,
+    letter: Letter,
     /// One at a time, so that memory is taken for what comes and not for what is claimed.
     filling: Option<Filling>,
 }
 
 impl Partial {
     fn next_length(&mut self) -> Option<usize> {
-        let batch = self.message.batch_mut()?;
+        let batch = self.letter.message.batch_mut()?;
         batch.long_token_lengths().nth(batch.long_tokens().len())
     }
 
@@ -155,7 +155,7 @@ impl Partial {
                 read => read,
             };
             if let Some(filled) = self.filling.take_if(|filling| !filling.has_remaining_mut()) {
-                self.message.batch_mut().expect("it has tokens").attach_next(filled.finish());
+                self.letter.message.batch_mut().expect("it has tokens").attach_next(filled.finish());
             }
         }
         Ok(self.next_length().is_none())
@@ -170,19 +170,15 @@ impl Decoder {
     pub async fn read(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
-    ) -> io::Result<Option<(RunId, u32, Message)>> {
+    ) -> io::Result<Option<(RunId, u32, Letter)>> {
         let malformed = || io::Error::other("a batch of tokens is malformed");
-        let (run, mut partial) = match wire::read::<Frame<Message>>(socket).await? {
-            Frame::Message(run, thread, message) => (run, Partial { thread, message, filling: None }),
+        let (run, mut partial) = match wire::read::<Frame<Letter>>(socket).await? {
+            Frame::Message(run, thread, letter) => (run, Partial { thread, letter, filling: None }),
             Frame::More(run) => (run, self.0.remove(&run).ok_or_else(malformed)?),
         };
         if partial.read_slice(socket).await? {
-            let is_whole = partial.message.batch_mut().is_none_or(|batch| batch.is_well_formed());
-            return if is_whole {
-                Ok(Some((run, partial.thread, partial.message)))
-            } else {
-                Err(malformed())
-            };
+            let is_whole = partial.letter.message.batch_mut().is_none_or(|batch| batch.is_well_formed());
+            return if is_whole { Ok(Some((run, partial.thread, partial.letter))) } else { Err(malformed()) };
         }
         self.0.insert(run, partial);
         Ok(None)
@@ -192,7 +188,7 @@ impl Decoder {
 #[cfg(test)]
 mod tests {
     use kahn_process::engine::Batch;
-    use kahn_shard::ChannelMessage;
+    use kahn_shard::{ChannelMessage, Message};
 
     use super::*;
 
@@ -203,10 +199,10 @@ mod tests {
             .collect()
     }
 
-    fn message(lengths: &[usize]) -> (u32, Message) {
+    fn message(lengths: &[usize]) -> (u32, Letter) {
         let mut batch = Batch::default();
         tokens(lengths).iter().for_each(|token| batch.push_bytes(token));
-        (3, Message::Channel(0, ChannelMessage::Tokens(batch)))
+        (3, Letter { seat: 0, life: 0, message: Message::Channel(0, ChannelMessage::Tokens(batch)) })
     }
 
     #[tokio::test]
@@ -223,12 +219,12 @@ mod tests {
         }
         let (mut decoder, mut rest) = (Decoder::default(), &bytes[..]);
         for (run, lengths) in [(2, &[4096, 0][..]), (1, &huge), (1, &[SLICE_BYTES]), (1, &[9])] {
-            let (read_run, thread, mut message) = loop {
+            let (read_run, thread, mut letter) = loop {
                 if let Some(whole) = decoder.read(&mut rest).await.unwrap() {
                     break whole;
                 }
             };
-            let read: Vec<_> = message.batch_mut().unwrap().tokens().collect();
+            let read: Vec<_> = letter.message.batch_mut().unwrap().tokens().collect();
             assert!((read_run, thread) == (run, 3) && read == tokens(lengths));
         }
         assert!(rest.is_empty());

@@ -21,7 +21,7 @@ use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits;
 use kahn_protocol::plan::Contact;
 use kahn_retry::Backoff;
-use kahn_shard::Message;
+use kahn_shard::Letter;
 use kahn_transport::{Credentials, Stream};
 use tokio::runtime::Handle;
 
@@ -86,18 +86,32 @@ impl Peers {
     /// it must not carry on over a new connection, since messages may have been lost in between.
     pub fn connection(self: &Arc<Self>, run: RunId, workers: &[Contact], index: u32) -> Arc<Connection> {
         let (mut connections, to) = (lock(&self.connections), workers[index as usize]);
-        if let Some(open) = connections.by_peer.get(&to.id).filter(|open| open.enrol(run, index)) {
+        if let Some(open) = connections.by_peer.get(&to.id).filter(|open| open.enrol(run)) {
             return open.clone();
         }
-        let (peers, connection) = (self.clone(), connections.add(to.id));
-        connection.enrol(run, index);
-        let opening = connection.clone();
+        let connection = connections.add(to.id);
+        connection.enrol(run);
+        self.begin_dialling(connection.clone(), workers, to);
+        connection
+    }
+
+    /// Opens the connections that it lacks to the others among these workers, so that a new life here need not wait for them.
+    pub fn warm(self: &Arc<Self>, workers: &[Contact]) {
+        let mut connections = lock(&self.connections);
+        for &to in workers {
+            if to.id != self.id && !connections.by_peer.contains_key(&to.id) {
+                self.begin_dialling(connections.add(to.id), workers, to);
+            }
+        }
+    }
+
+    fn begin_dialling(self: &Arc<Self>, opening: Arc<Connection>, workers: &[Contact], to: Contact) {
+        let peers = self.clone();
         let is_near = workers.iter().any(|own| own.id == self.id && own.address.ip() == to.address.ip());
         self.runtime.spawn(async move {
             let sharing = is_near.then_some(&peers.sharing);
             peers.open(&opening, dial(peers.id, to, &peers.credentials, sharing, DIAL_TIMEOUT).await);
         });
-        connection
     }
 
     /// Takes a connection that another worker has opened.
@@ -131,7 +145,7 @@ impl Peers {
         self.check(connection, opened);
     }
 
-    pub fn send(&self, connection: &Connection, run: RunId, messages: impl Iterator<Item = (u32, Message)>) {
+    pub fn send(&self, connection: &Connection, run: RunId, messages: impl Iterator<Item = (u32, Letter)>) {
         self.check(connection, connection.send(run, messages));
     }
 
@@ -167,7 +181,7 @@ impl Peers {
                 connection
                     .close()
                     .into_iter()
-                    .for_each(|(run, peer)| self.inputs.give(Input::PeerLost(run, peer)));
+                    .for_each(|run| self.inputs.give(Input::PeerLost(run, connection.peer)));
                 lock(&self.connections).remove(connection);
             }
         }

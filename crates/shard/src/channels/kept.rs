@@ -70,7 +70,7 @@ pub(super) struct Kept {
     released: u64,
     memory: u64,
     /// The reader ended before the writer did, which may be why the writer has ended since.
-    is_cut: bool,
+    pub is_cut: bool,
 }
 
 impl Kept {

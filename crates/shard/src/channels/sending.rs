@@ -26,12 +26,14 @@ pub(crate) struct Outbound {
     pub(super) credit: Option<Credit>,
     pub(super) window: u64,
     pub(super) codec: Option<CodecId>,
+    /// The reader is on this machine, so packing would not pay.
+    is_near: bool,
     sent_weight: u64,
     pub(super) kept: Kept,
     /// The next kept token to send again, for a reader that has gone back.
     again: Option<u64>,
-    /// The ending that some life of the reader has had.
-    ending: Option<Ending>,
+    /// It is closed, but the reader has a new life, which has yet to get as far as its end.
+    pub(super) awaits_close: bool,
     /// This life of the reader is attached, and has had no ending, nor ended itself.
     is_reading: bool,
     /// Its window has held it up, or is too small for large writes and rare credit, although the reader was keeping up.
@@ -48,7 +50,8 @@ impl Outbound {
             sent_weight: 0,
             kept: Kept::default(),
             again: None,
-            ending: None,
+            awaits_close: false,
+            is_near: false,
             is_reading: false,
             is_short_of_window: false,
         }
@@ -59,7 +62,6 @@ impl Outbound {
         assert!(self.credit.replace(credit).is_none(), "each life of a reader attaches once");
         (self.sent_weight, self.is_reading) = (0, !has_ended);
         self.again = Some(received).filter(|received| self.kept.tokens().contains(received));
-        self.ending = has_ended.then_some(Ending::Ended).or(self.ending);
         self.window = credit.window.max(self.window);
         self.window
     }
@@ -79,7 +81,7 @@ impl Channels {
     pub fn pack_only_for(&mut self, is_elsewhere: impl Fn(u32) -> bool) {
         for end in &mut self.ends {
             if let Far::Reader(outbound) = &mut end.far {
-                outbound.codec.take_if(|_| !is_elsewhere(outbound.reader.slot.worker));
+                outbound.is_near = !is_elsewhere(outbound.reader.slot.worker);
             }
         }
     }
@@ -94,7 +96,22 @@ impl Channels {
     /// Sends nothing more to this life of the reader.
     pub fn take_close(&mut self, index: QueueIndex) {
         let outbound = self.outbound(index);
-        (outbound.again, outbound.is_reading) = (None, false);
+        (outbound.again, outbound.is_reading, outbound.awaits_close) = (None, false, false);
+    }
+
+    /// Forgets a life of the reader, and waits for the next to attach.
+    pub fn detach(&mut self, index: QueueIndex) {
+        self.take_close(index);
+        let end = &mut self.ends[index];
+        (end.replay.until, end.replay.is_closing) = (None, false);
+        self.queues[index].pause_above = end.share;
+        let (is_closed, outbound) = (end.closed, self.outbound(index));
+        (outbound.credit, outbound.awaits_close) = (None, is_closed);
+    }
+
+    /// Whether a writer's end has kept tokens that its reader lacks.
+    pub fn sends_again(&self, index: QueueIndex) -> bool {
+        matches!(self.ends[index].far, Far::Reader(Outbound { again: Some(_), .. }))
     }
 
     /// Lets more weight be in flight. The writer's worker must have the memory for it. The reader is told when
@@ -145,7 +162,8 @@ impl Channels {
             Some(_) => outbound.kept.copy_next(&self.codecs, queue, first, most)?.ok_or(Gone)?,
             None => queue.copy(first, u64::MAX, 1, most),
         };
-        let packed = outbound.codec.map(|codec| self.codecs.pack(codec, first, &batch)).transpose()?;
+        let codec = outbound.codec.filter(|_| !outbound.is_near);
+        let packed = codec.map(|codec| self.codecs.pack(codec, first, &batch)).transpose()?;
         let weight = if outbound.again.is_some() {
             outbound.again = Some(first + batch.len()).filter(|next| outbound.kept.tokens().contains(next));
             queue.weigh_all(&batch)
@@ -197,12 +215,13 @@ impl Channels {
         let unusable = if sizes.uniform { room % sizes.heaviest() } else { sizes.heaviest() - 1 };
         queue.pause_above = end.share + room.saturating_sub(unusable);
         // A closed end has dropped what no life of the reader had. Only a reader that is of no use can get that far.
-        let ending = match end.closed {
-            true => outbound.ending.or(Some(Ending::Stuck)),
-            false => queue.ending().filter(|_| queue.is_empty()),
+        let ending = if outbound.kept.is_cut {
+            Some(Ending::Stuck)
+        } else {
+            queue.ending().filter(|_| queue.is_empty())
         };
         if let Some(ending) = ending.filter(|_| outbound.again.is_none()) {
-            (outbound.ending, outbound.is_reading) = (Some(ending), false);
+            outbound.is_reading = false;
             self.tell(index, ChannelMessage::End(ending), outbox);
         }
         Ok(has_sent)

@@ -350,6 +350,12 @@ impl Snapshots {
         }
     }
 
+    pub fn spoil_any(&mut self, cx: &mut Context) {
+        if self.is_active() {
+            self.spoil(cx);
+        }
+    }
+
     fn spoil(&mut self, cx: &mut Context) {
         self.report_spoiled(cx);
         self.abandon(cx.now, self.checkpoint.number);

@@ -115,6 +115,14 @@ impl Older {
         self.rewindable.extend(processes, channels, outbox);
     }
 
+    /// A channel's other end has a new life, which has been told nothing and has asked for nothing.
+    pub fn meet_again(&mut self, queue: QueueIndex, channels: &Channels, outbox: &mut Outbox) {
+        self.asked.remove(&queue);
+        if channels[queue].writer.is_some_and(|writer| self.rewindable.order().contains(&writer)) {
+            channels.tell(queue, ChannelMessage::Rewindable, outbox);
+        }
+    }
+
     /// Notes what a queue's reader asks for. Returns whether that has changed.
     pub fn note_asked(&mut self, queue: QueueIndex, rewind: Rewind) -> bool {
         if rewind == [ANY; 2] {

@@ -48,8 +48,10 @@ impl Rewindable {
 
     /// A queue's writer, in another shard, has said that it can be rewound.
     pub fn note_far_writer(&mut self, channels: &Channels, queue: QueueIndex) {
-        self.far_inputs.push(queue);
-        self.pass_on(channels[queue].owner());
+        if !self.far_inputs.contains(&queue) {
+            self.far_inputs.push(queue);
+            self.pass_on(channels[queue].owner());
+        }
     }
 
     /// Adds the processes that have become known to be rewindable.

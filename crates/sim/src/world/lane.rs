@@ -11,7 +11,7 @@ use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
-use kahn_shard::{Firing, Message, Order, Report, Shard, ShardSeed, Turn};
+use kahn_shard::{Firing, Letter, Message, Order, Report, Shard, ShardSeed, Turn};
 
 use super::{Event, World};
 use crate::calm::Reach;
@@ -26,7 +26,7 @@ const TAKE_OVER_AFTER: Time = 2 * SECOND;
 pub(super) enum Mail {
     Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
     Order(RunId, Order),
-    Message(RunId, Message),
+    Message(RunId, Letter),
     Stop(RunId),
 }
 
@@ -204,7 +204,13 @@ impl World<'_> {
             }
             Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker(run).halt(run)),
             Mail::Order(run, order) => {
-                let Some(Hosted { shard, .. }) = shards.get_mut(&run) else { return };
+                let Some(Hosted { shard, workers, connections, .. }) = shards.get_mut(&run) else { return };
+                if let Order::Directive(Directive::Lives(lives)) = &order {
+                    lives
+                        .seat_in(Arc::make_mut(workers))
+                        .iter()
+                        .for_each(|seat| _ = connections.remove(seat));
+                }
                 if matches!(order, Order::Directive(Directive::Go(_))) {
                     let (now, job) = (self.now, self.job_of(run));
                     self.checker(run).go(now, run, shard);
@@ -238,11 +244,11 @@ impl World<'_> {
     ) {
         let own = shard.slot();
         for (slot, message) in shard.outbox().messages.drain(..) {
-            if matches!(message, Message::Detector(_)) {
+            if matches!(message.message, Message::Detector(_)) {
                 self.occasion(Occasion::Probe, Some(index));
             }
             let now = self.now;
-            self.checker(run).note_message(now, run, slot, &message);
+            self.checker(run).note_message(now, run, slot, &message.message);
             if slot.worker == own.worker {
                 self.post(index, slot.thread, Mail::Message(run, message));
             } else {

@@ -1,7 +1,7 @@
 //! Connections, which behave like TCP: packets arrive in order and wait out a partition, until a path has
 //! been dead too long. A break loses whatever is on its way, and each side learns of it in its own time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 
 use kahn_core::io::{Closing, Input, Link};
@@ -11,7 +11,7 @@ use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits::LONGEST_SILENCE;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
-use kahn_shard::Message;
+use kahn_shard::Letter;
 
 use super::lane::Mail;
 use super::{Event, World};
@@ -24,7 +24,7 @@ const DEAD_PATH_TIMEOUT: Time = 5 * SECOND;
 enum Packet {
     Open,
     Control(Control),
-    Message(RunId, u32, Message),
+    Message(RunId, u32, Letter),
     Close,
 }
 
@@ -37,8 +37,8 @@ pub(super) struct Connection {
     links: Option<[Link; 2]>,
     /// What each side has sent, and when each packet is due.
     packets: [VecDeque<(Time, Packet)>; 2],
-    /// The runs that have sent on it, each with its index for the peer.
-    users: BTreeMap<RunId, u32>,
+    /// The runs that have sent on it.
+    users: BTreeSet<RunId>,
     is_broken: bool,
     is_known_broken: bool,
 }
@@ -57,7 +57,7 @@ impl World<'_> {
             workers: [Some(worker), None],
             links: link.map(|link| [link, Link::Accepted(index as u64)]),
             packets: Default::default(),
-            users: BTreeMap::new(),
+            users: BTreeSet::new(),
             is_broken: false,
             is_known_broken: false,
         });
@@ -99,12 +99,13 @@ impl World<'_> {
         connection
     }
 
-    pub(super) fn send_message(&mut self, index: usize, run: RunId, slot: Slot, message: Message) {
+    pub(super) fn send_message(&mut self, index: usize, run: RunId, slot: Slot, message: Letter) {
         let connection = &mut self.connections[index];
         if let (true, Some(sender)) = (connection.is_known_broken, connection.workers[0]) {
-            return self.give(sender, Input::PeerLost(run, slot.worker));
+            let peer = connection.to.id;
+            return self.give(sender, Input::PeerLost(run, peer));
         }
-        connection.users.insert(run, slot.worker);
+        connection.users.insert(run);
         self.transmit(index, 0, Packet::Message(run, slot.thread, message));
     }
 
@@ -211,7 +212,8 @@ impl World<'_> {
             (Some(worker), Some(links)) => self.give(worker, Input::Closed { link: links[side], how }),
             (Some(worker), None) if side == 0 => {
                 connection.is_known_broken = true;
-                for (run, peer) in std::mem::take(&mut connection.users) {
+                let peer = connection.to.id;
+                for run in std::mem::take(&mut connection.users) {
                     self.checker(run).halt(run);
                     self.give(worker, Input::PeerLost(run, peer));
                 }

@@ -197,6 +197,10 @@ impl World<'_> {
             Action::Send(link, message) => self.send_control(index, link, message),
             Action::HangUp(link) => self.hang_up(index, link),
             Action::StartRun(run, workers) => drop(self.worker(index).runs.insert(run, workers.into())),
+            Action::Warm(workers) => {
+                let own = self.worker(index).contact;
+                workers.into_iter().filter(|&to| to != own).for_each(|to| _ = self.connection_to(index, to));
+            }
             Action::StartShard(run, seed) => {
                 self.occasion(Occasion::Start, Some(index));
                 let onto_disk = seed.plan.ends.iter().filter(|end| end.restored_chunk > 0).count();

@@ -64,8 +64,8 @@ impl Run {
             News::LightLost(why) => return Some(Outcome::LightLost(why)),
             News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
             News::PeerLost(peer) => {
-                self.broken_path
-                    .get_or_insert(([worker, self.roster.layout.workers[peer as usize]], now + PATH_GRACE));
+                let peer = *self.roster.layout.workers.iter().find(|worker| worker.id == peer)?;
+                self.broken_path.get_or_insert(([worker, peer], now + PATH_GRACE));
             }
             News::Hung(process) => {
                 self.hangs.insert(process, None);

@@ -1,0 +1,53 @@
+//! Which life of each other seat a shard deals with, and what it does when that changes.
+//!
+//! Only the leader tells of a new life, once that can take messages. Its own may come sooner, and wait for the news.
+
+use kahn_protocol::light::Home;
+use kahn_protocol::lives::Lives;
+
+use crate::channels::Far;
+use crate::message::{Letter, Message};
+use crate::{Phase, Shard};
+
+#[derive(Default)]
+pub(crate) struct Neighbours {
+    lives: Lives,
+    /// From lives that it has not been told of. They have had no credit, so this is little.
+    early: Vec<Letter>,
+}
+
+impl Shard {
+    pub(crate) fn open_letter(&mut self, letter: Letter) {
+        let known = self.neighbours.lives.of(letter.seat);
+        if letter.life == known || letter.seat == self.slot.worker {
+            match letter.message {
+                Message::Channel(queue, message) => self.receive_on_channel((queue as usize).into(), message),
+                Message::Detector(message) => self.detection.detector.receive(message),
+            }
+        } else if letter.life > known {
+            self.neighbours.early.push(letter);
+        }
+    }
+
+    pub(crate) fn take_lives(&mut self, lives: Lives) {
+        let before = std::mem::replace(&mut self.neighbours.lives, lives.clone());
+        self.detection.detector.enter(lives.epoch());
+        let own = self.slot.worker;
+        let is_new = |seat| seat != own && lives.of(seat) > before.of(seat);
+        // Its markers may have been lost with the old life.
+        self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.spoil_any(cx));
+        self.outbox.held.forget(self.now, is_new);
+        for queue in self.channels.indexes() {
+            if !self.channels[queue].far_place().is_some_and(|far| is_new(far.slot.worker)) {
+                continue;
+            }
+            if matches!(self.channels[queue].far, Far::Reader(_)) {
+                self.channels.detach(queue);
+            } else if matches!(self.phase, Phase::Running { .. }) {
+                self.channels.attach(queue, &mut self.outbox);
+            }
+            self.older.meet_again(queue, &self.channels, &mut self.outbox);
+        }
+        std::mem::take(&mut self.neighbours.early).into_iter().for_each(|letter| self.open_letter(letter));
+    }
+}
