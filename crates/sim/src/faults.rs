@@ -30,6 +30,10 @@ pub enum Occasion {
     Spill,
     /// A process ends or gets stuck.
     Over,
+    /// A shard reports a floor.
+    Floor,
+    /// A reader tells its writer where it stands.
+    Attach,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -148,6 +152,28 @@ impl Trap {
             ),
             length: spread(random, 100 * MILLISECOND, 12 * SECOND),
         }
+    }
+
+    /// One that springs once floors have had time to rise, and often more while the job recovers from it.
+    pub fn draw_for_floors(random: &mut Rng) -> Vec<Self> {
+        use Fault::*;
+        use Occasion::*;
+        let count = pick(random, &[1, 1, 2, 3]);
+        let trap = |index| {
+            let drawn = Self::draw(random);
+            let (occasion, most) = match index {
+                0 => pick(random, &[(Tick, 16), (Tick, 16), (Tick, 8), (Floor, 20), (Floor, 20), (Over, 3)]),
+                _ => {
+                    pick(random, &[(Tick, 3), (Attach, 4), (Attach, 4), (Floor, 4), (Ready, 2), (Restore, 3)])
+                }
+            };
+            let loss = pick(random, &[Crash, Crash, Crash, PowerCut, Drain, Pause, Isolate, Set, Stop]);
+            let fault = pick(random, &[loss, loss, drawn.fault]);
+            // Long enough for the worker to be replaced, and to wake beside its successor.
+            let length = drawn.length + if matches!(fault, Pause | Isolate) { 3 * SECOND } else { 0 };
+            Self { occasion, skips: random.u64(..most), fault, length, ..drawn }
+        };
+        (0..count).map(trap).collect()
     }
 
     /// One that springs while a queue spills.

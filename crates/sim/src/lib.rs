@@ -20,6 +20,7 @@ macro_rules! trace {
 mod backlogs;
 mod calm;
 mod check;
+mod clocked;
 mod detours;
 #[cfg(test)]
 mod drills;

@@ -91,6 +91,8 @@ impl Scenario {
             return crate::backlogs::draw(random, lot % 50 == 1);
         } else if lot % 100 == 2 {
             return crate::backlogs::draw_standing(random);
+        } else if lot % 5 == 3 {
+            return crate::clocked::draw(random);
         }
         let (machines, is_tight) = (pick(random, &[1, 2, 2, 3, 3, 4, 5, 6]), random.u32(..4) == 0);
         let machines = match random.u32(..1000) {
@@ -104,8 +106,11 @@ impl Scenario {
             _ => (&[8, 8, 8, 8, 64, 72, 1024], 1),
         };
         let jobs = if random.u32(..6) == 0 { pick(random, &[2, 2, 3, 5]) } else { 1 };
-        let workload =
-            |job| std::iter::repeat_with(|| Workload::attempt(random, job, machines, sizes)).flatten().next();
+        let mut attempt = |job| {
+            let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
+            Workload::attempt(random, job, (workers, None), sizes)
+        };
+        let workload = |job| std::iter::repeat_with(|| attempt(job)).flatten().next();
         let workloads: Vec<_> = (0..jobs).flat_map(workload).collect();
         // A long network is tight in far more memory, and its leader must be able to hold it.
         let processes: usize = workloads.iter().map(|workload| workload.graph.processes.len()).sum();
@@ -135,9 +140,14 @@ impl Scenario {
 }
 
 impl Workload {
-    fn attempt(random: &mut Rng, job: usize, machines: u32, sizes: &'static [u64]) -> Option<Self> {
-        let workers = if random.u32(..4) == 0 { random.u32(1..=machines) } else { machines };
-        let (mut network, feeds) = networks::draw(random, job, workers, sizes);
+    /// With a `span`, every source follows the clock, and gives its tokens in about that time.
+    pub fn attempt(
+        random: &mut Rng,
+        job: usize,
+        (workers, span): (u32, Option<Time>),
+        sizes: &'static [u64],
+    ) -> Option<Self> {
+        let (mut network, feeds) = networks::draw(random, job, (workers, span), sizes);
         network.lockstep = random.bool();
         let graph =
             network.resolve(&REGISTRY).unwrap_or_else(|error| panic!("a drawn network is wrong: {error}"));

@@ -32,20 +32,21 @@ struct Builder<'a> {
     job: usize,
     groups: u32,
     sizes: &'static [u64],
+    span: Option<Time>,
 }
 
 /// Draws a network for this many workers, and the feeds of its live sources.
 pub fn draw(
     random: &mut Rng,
     job: usize,
-    workers: u32,
+    (workers, span): (u32, Option<Time>),
     sizes: &'static [u64],
 ) -> (Network, BTreeMap<String, Feed>) {
     let mut network = Network::new(job.to_string());
     network.capacity = pick(random, &[Some(1), Some(1), Some(24), Some(64), Some(1024), None]).map(ByteSize);
     let groups = pick(random, &[0, workers, workers, workers + 2]);
     let (feeds, streams, loops) = Default::default();
-    let mut builder = Builder { random, network, feeds, streams, loops, job, groups, sizes };
+    let mut builder = Builder { random, network, feeds, streams, loops, job, groups, sizes, span };
     if builder.random.u32(..100) == 0 {
         builder.make_long();
     } else {
@@ -236,15 +237,19 @@ impl Builder<'_> {
     }
 
     fn source(&mut self) -> String {
-        let (tokens, size) = (spread(self.random, 8, 250), pick(self.random, self.sizes));
+        let least = if self.span.is_some() { 40 } else { 8 };
+        let (tokens, size) = (spread(self.random, least, 250), pick(self.random, self.sizes));
         let mut params =
             json!({ "seed": self.random.u32(..), "run": pick(self.random, &[1, 1, 20]), "size": size });
         match self.random.u32(..10) {
             0 => return self.live_source(tokens, size),
             1 | 2 => {}
+            3 | 4 if self.span.is_some() => return self.live_source(tokens, size),
             _ => params["tokens"] = json!(tokens),
         }
-        if self.random.u32(..3) == 0 {
+        if let Some(span) = self.span {
+            params["rate"] = json!((tokens * SECOND) as f64 / span as f64);
+        } else if self.random.u32(..3) == 0 {
             params["rate"] = json!(tokens * 1000 / spread(self.random, 200, 3000));
         }
         self.add("random", params, [])
@@ -257,8 +262,9 @@ impl Builder<'_> {
         let (mut arrivals, mut time, mut length) = (vec![], 0, 0);
         while length < bytes.len() as u64 {
             let most = if self.random.u32(..8) == 0 { 9 * SECOND } else { SECOND / 2 };
+            let (most, parts) = self.span.map_or((most, 2), |span| (span / 8, 16));
             time += spread(self.random, 10 * MILLISECOND, most);
-            length = (length + self.random.u64(1..=bytes.len() as u64 / 2)).min(bytes.len() as u64);
+            length = (length + self.random.u64(1..=bytes.len() as u64 / parts)).min(bytes.len() as u64);
             arrivals.push((time, length));
         }
         self.feeds.insert(name.clone(), Feed { bytes, arrivals });
