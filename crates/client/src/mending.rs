@@ -204,7 +204,7 @@ impl Client {
                 let cause = status.cause.or(status.stall.map(|stall| stall.cause));
                 let cause = cause.unwrap_or("it is still replaying, or has a backlog on disk");
                 return Err(refuse(anyhow::anyhow!(
-                    "it has not come to a stand, and is left as it was: {cause}"
+                    "it did not pause in time, and is left as it was: {cause}"
                 )));
             }
         }

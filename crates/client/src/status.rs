@@ -139,7 +139,7 @@ impl Client {
             ),
         };
         let stall = match (state, cause) {
-            (JobState::Running, _) => job.stall.as_ref().map(|stall| (stall.cause.as_str(), stall.since)),
+            (JobState::Running, _) => job.stall.as_ref().map(|stall| (&*stall.cause, stall.since)),
             (JobState::Paused, Some(cause)) => Some((cause, job.paused_at.unwrap_or(self.ledger().beat))),
             _ => None,
         };

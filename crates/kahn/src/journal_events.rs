@@ -136,7 +136,7 @@ async fn report(
     troubles: &mut watch::Receiver<Trouble>,
 ) {
     let note_in = |client: &Client| client.job(job).ok().and_then(|job| job.journal_trouble.clone());
-    let kind = EventKind::Stall { chain: vec![source.into()], cause, waits: vec![] };
+    let kind = EventKind::Stall { chain: vec![source.into()], cause: cause.into(), waits: vec![] };
     let event = Event { time: now(), kind };
     commit(&mut client, job, |_| Some(JobChange::Report(event.clone()))).await;
 

@@ -111,7 +111,7 @@ impl Progress {
             // The command's last words are the cause.
             EventKind::Failure { fatal: true, .. } => return,
             EventKind::Stall { chain, cause, .. } if chain.is_empty() => {
-                self.hold = Some((cause.clone(), Instant::now()))
+                self.hold = Some((cause.to_string(), Instant::now()))
             }
             _ => {}
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kahn_network::stage_of;
-use kahn_protocol::ledger::{Event, EventKind};
+use kahn_protocol::ledger::{Event, EventKind, Reason};
 use serde::Serialize;
 
 /// Like events belong to one episode while they come at least this often.
@@ -123,22 +123,26 @@ impl Episode {
                 let ends = channel.split("->").map(|end| stage_of(end.split('.').next().unwrap_or(end)));
                 (Sort::Grow, Vec::from_iter(ends).join(" → "), *stalled_ms, *to)
             }
-            EventKind::Stall { cause, .. } => {
-                let without_sink = cause.split_once("` waits: ").map_or(&**cause, |(_, rest)| rest);
-                (Sort::Stall, without_counts(without_sink).into(), 0.0, 0)
-            }
+            EventKind::Stall { cause, .. } => match &cause.reason {
+                Reason::SinkWaits(wait) => (Sort::Stall, wait.on.clone(), 0.0, 0),
+                _ => (Sort::Stall, cause.to_string(), 0.0, 0),
+            },
             EventKind::Recovery { cause, paused_ms, lost } => {
-                let unnamed =
-                    Vec::from_iter(lost.iter().map(String::as_str).filter(|lost| !cause.contains(lost)));
+                let named = if let Reason::WorkerLost(worker) = cause.reason {
+                    worker.to_string()
+                } else {
+                    String::new()
+                };
+                let unnamed = Vec::from_iter(lost.iter().map(String::as_str).filter(|lost| *lost != named));
                 let lost =
                     if unnamed.is_empty() { String::new() } else { format!("; lost {}", unnamed.join(", ")) };
                 (Sort::Recovery, format!("{cause}{lost}"), *paused_ms, 0)
             }
-            EventKind::Move { cause, paused_ms } => (Sort::Move, cause.clone(), *paused_ms, 0),
+            EventKind::Move { cause, paused_ms } => (Sort::Move, cause.to_string(), *paused_ms, 0),
             EventKind::Gap { sources, cause, .. } if sources.is_empty() => (Sort::Gap, cause.clone(), 0.0, 0),
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
             EventKind::Lost { sources, .. } => (Sort::Lost, stages(sources), 0.0, 0),
-            EventKind::Failure { cause, .. } => (Sort::Failure, cause.clone(), 0.0, 0),
+            EventKind::Failure { cause, .. } => (Sort::Failure, cause.to_string(), 0.0, 0),
             EventKind::Resume { cause, paused_ms } => (Sort::Resume, cause.clone(), *paused_ms, 0),
             EventKind::Change { .. } => (Sort::Change, event.kind.to_string(), 0.0, 0),
             EventKind::Mend(_) => (Sort::Mend, event.kind.to_string(), 0.0, 0),
@@ -180,19 +184,16 @@ impl Episode {
     }
 }
 
-/// A stall's cause, without the counts of waits and of other stalls that the log has left out.
-pub fn without_counts(cause: &str) -> &str {
-    [" (after ", " (and "]
-        .iter()
-        .fold(cause, |cause, note| cause.split_once(note).map_or(cause, |(rest, _)| rest))
-}
-
 #[cfg(test)]
 mod tests {
+    use kahn_protocol::ledger::SinkWait;
+
     use super::*;
 
-    fn stall(time: f64, sink: u32, cause: &str) -> Event {
-        let cause = format!("sink `dump_{sink}` waits: {cause}");
+    fn stall(time: f64, sink: u32, on: &str) -> Event {
+        let wait = SinkWait { sink: format!("dump_{sink}"), on: on.into(), quiet_source: None };
+        let words = format!("{wait} for 5.{sink} s{}", " (and more)".repeat(sink as usize % 2));
+        let cause = Reason::SinkWaits(wait.into()).saying(words);
         Event { time, kind: EventKind::Stall { chain: vec![], cause, waits: vec![] } }
     }
 
@@ -200,14 +201,10 @@ mod tests {
     fn the_stalls_of_one_cause_are_one_episode() {
         let mut history = History::default();
         for sink in 0..1200 {
-            history.add(&stall(
-                100.0,
-                sink,
-                &format!("the source `antenna_{sink}` has sent no whole token for 5.{sink} s"),
-            ));
+            history.add(&stall(100.0, sink, &format!("the source `antenna_{sink}` has sent no whole token")));
         }
-        history.add(&stall(101.0, 0, "process `solver_3` has not returned for 5.0 s"));
-        history.add(&stall(200.0, 0, "the source `antenna_0` has sent no whole token for 5.0 s"));
+        history.add(&stall(101.0, 0, "process `solver_3` has not returned"));
+        history.add(&stall(200.0, 0, "the source `antenna_0` has sent no whole token"));
         assert_eq!(Vec::from_iter(history.episodes.iter().map(|episode| episode.count)), [1200, 1, 1]);
     }
 
@@ -215,8 +212,10 @@ mod tests {
     fn each_worker_that_dies_is_named() {
         let mut history = History::default();
         for worker in [1, 2, 2] {
-            let kind =
-                EventKind::Failure { cause: format!("worker 10.0.0.{worker}:7400 died"), fatal: false };
+            let kind = EventKind::Failure {
+                cause: format!("worker 10.0.0.{worker}:7400 died").into(),
+                fatal: false,
+            };
             history.add(&Event { time: 0.0, kind });
         }
         assert_eq!(Vec::from_iter(history.episodes.iter().map(|episode| episode.count)), [1, 2]);

@@ -10,12 +10,11 @@ use kahn_client::Status;
 use kahn_ingest::Progress;
 use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
-use kahn_protocol::ledger::{Job, JobState};
+use kahn_protocol::ledger::{Job, JobState, Reason, SinkWait};
 use kahn_protocol::limits::STALL;
 use kahn_protocol::usage::{Saving, Usage};
 use serde::Serialize;
 
-use crate::episodes::without_counts;
 use crate::lateness::{BEHIND_SECONDS, Lateness};
 use crate::limit::limit;
 use crate::{Alarms, Behind, Lag, Loss, Outline, Timetable, describe_weight};
@@ -168,8 +167,8 @@ impl Sample {
     }
 
     /// The cause of a stall at a feed that has sent part of a token, with how much. Workers see only whole ones.
-    pub fn trickle(&self, job: &Job, cause: &str) -> Option<String> {
-        let (source, _) = cause.split_once("the source `")?.1.split_once("` has sent no whole token")?;
+    pub fn trickle(&self, job: &Job) -> Option<String> {
+        let source = sink_wait(job)?.quiet_source.as_ref()?;
         let (id, _) = job.submission.live_sources.iter().find(|(_, name)| name == source)?;
         let token = self.usage.as_ref().filter(|_| self.input_start.is_none())?.next_tokens.get(id)?;
         let sent = self.journal.as_ref()?.get(source)?.durable.checked_sub(token.start)?;
@@ -303,24 +302,25 @@ fn deadlock(status: &Status) -> Option<Finding> {
 fn stall(job: &Job, status: &Status, now: &Sample) -> Option<Finding> {
     let of_journal = job.journal_trouble.as_ref().map(|trouble| trouble.cause.clone());
     let of_sink = status.stall.map(|stall| {
-        let (seconds, cause) = (stall.seconds, without_age(without_counts(stall.cause)));
+        let (seconds, wait) = (stall.seconds, sink_wait(job));
+        let cause = now.trickle(job).or(wait.map(SinkWait::to_string)).unwrap_or(stall.cause.into());
         // Holders turn an antenna's silence into gaps, so its source is quiet only while they release nothing.
         match now.holders_down {
-            down @ 1.. if cause.ends_with(" has sent no whole token") => {
+            down @ 1.. if wait.is_some_and(|wait| wait.quiet_source.is_some()) => {
                 format!(
                     "for {seconds:.0} s, the journal has released no input, with {down} of its holders down"
                 )
             }
-            _ => format!("for {seconds:.0} s, {}", now.trickle(job, cause).as_deref().unwrap_or(cause)),
+            _ => format!("for {seconds:.0} s, {cause}"),
         }
     });
     Some((Health::Stalled, of_journal.or(of_sink)?))
 }
 
-/// A cause may end with how long it had lasted when it was logged, which is soon out of date.
-fn without_age(cause: &str) -> &str {
-    let is_age = |text: &str| text.strip_suffix(" s").is_some_and(|number| number.parse::<f64>().is_ok());
-    cause.rsplit_once(" for ").filter(|(_, age)| is_age(age)).map_or(cause, |(cause, _)| cause)
+/// The longest wait of a running job's sinks, if one is stalled.
+fn sink_wait(job: &Job) -> Option<&SinkWait> {
+    let stall = job.stall.as_ref().filter(|_| job.state == JobState::Running)?;
+    if let Reason::SinkWaits(wait) = &stall.cause.reason { Some(wait) } else { None }
 }
 
 fn loss(now: &Sample, trend: Option<Trend>) -> Option<Finding> {

@@ -379,9 +379,9 @@ mod tests {
     /// Whether the record that takes the first of a finding's changes takes its number too.
     fn is_kept_whole(bytes_before: usize, changes: usize) -> bool {
         let mut commits = commits();
-        let stall = RunChange::Stalled(Some(Stall { sink: 0, cause: "x".repeat(1000), since: 0.0 }));
+        let stall = RunChange::Stalled(Some(Stall { sink: 0, cause: "x".repeat(1000).into(), since: 0.0 }));
         let finding = std::iter::repeat_n(stall, changes).chain([RunChange::Heard(1, 1)]);
-        for change in [RunChange::Hold("x".repeat(bytes_before))].into_iter().chain(finding) {
+        for change in [RunChange::Hold("x".repeat(bytes_before).into())].into_iter().chain(finding) {
             commits.push("job", JobChange::InRun(1, change));
         }
         let first = commits.take().0;

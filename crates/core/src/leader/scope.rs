@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::ledger::{Event, EventKind, Job, JobChange, RunChange, RunId};
+use kahn_protocol::ledger::{Cause, Event, EventKind, Job, JobChange, RunChange, RunId};
 
 use super::health::Health;
 use super::log::{Commits, OnCommit};
@@ -48,7 +48,7 @@ impl Scope<'_> {
         self.commit(RunChange::Event(Event { time: self.io.unix, kind }));
     }
 
-    pub fn record_stall(&mut self, chain: Vec<String>, cause: String) {
-        self.record(EventKind::Stall { chain, cause, waits: vec![] });
+    pub fn record_stall(&mut self, chain: Vec<String>, cause: impl Into<Cause>) {
+        self.record(EventKind::Stall { chain, cause: cause.into(), waits: vec![] });
     }
 }

@@ -109,7 +109,7 @@ impl Status {
         let verdict = Verdict::of(job, &status, &now, trend);
         let behind_seconds =
             Behind::of(job, &now, trend).filter(|_| status.state == JobState::Running).map(|it| it.seconds);
-        let trickle = status.stall.and_then(|stall| now.trickle(job, stall.cause));
+        let trickle = now.trickle(job).filter(|_| status.state == JobState::Running);
         if let Some((stall, cause)) = status.stall.as_mut().zip(trickle.as_deref()) {
             stall.cause = cause;
         }

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use kahn_network::changes::{Positions, SettingChange};
 use serde::{Deserialize, Serialize};
 
-use super::Stretches;
+use super::{Cause, Stretches};
 
 /// Something that happened to a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,15 +49,33 @@ pub enum EventKind {
     /// No full queue on a cycle has the memory to grow.
     OutOfMemory { cycle: Vec<String>, waits: Vec<WaitReport>, advice: String },
     /// A sink has waited 5 s on something that is not moving.
-    Stall { chain: Vec<String>, cause: String, waits: Vec<WaitReport> },
+    Stall {
+        chain: Vec<String>,
+        #[serde(flatten)]
+        cause: Cause,
+        waits: Vec<WaitReport>,
+    },
     /// A run was lost, or with `fatal`, the job failed.
-    Failure { cause: String, fatal: bool },
+    Failure {
+        #[serde(flatten)]
+        cause: Cause,
+        fatal: bool,
+    },
     /// The job went on with nothing lost, after a stop or a stall.
     Resume { paused_ms: f64, cause: String },
     /// The job carried on after a failure.
-    Recovery { lost: Vec<String>, paused_ms: f64, cause: String },
+    Recovery {
+        lost: Vec<String>,
+        paused_ms: f64,
+        #[serde(flatten)]
+        cause: Cause,
+    },
     /// The job's processes were moved on purpose.
-    Move { paused_ms: f64, cause: String },
+    Move {
+        paused_ms: f64,
+        #[serde(flatten)]
+        cause: Cause,
+    },
     /// No listener delivered some samples, or packets were dropped.
     Gap {
         sources: Vec<String>,

@@ -26,7 +26,7 @@ pub struct Job {
     /// Where it stands.
     pub state: JobState,
     /// Why it is paused or has stopped.
-    pub cause: Option<String>,
+    pub cause: Option<super::Cause>,
     /// Its latest run, or 0. Nothing from an earlier one is committed.
     pub run: RunId,
     /// Its latest run that was started on its workers, or 0.
@@ -621,7 +621,8 @@ impl Job {
             }
             RunChange::Event(event) => self.recent.events.push(event.clone()),
             RunChange::Stop { state, cause, usage } => {
-                (self.state, self.cause, self.stopped_at) = (*state, cause.clone(), Some(time));
+                (self.state, self.cause, self.stopped_at) =
+                    (*state, cause.clone().map(Into::into), Some(time));
                 (self.usage, self.light, self.earlier_light) = (Some(usage.clone()), None, None);
                 if state.is_final() {
                     let reached =

@@ -17,7 +17,7 @@ pub struct Pause {
     pub is_ready: bool,
     /// If the job runs only for this: how and why it had stopped. It does so again, unless it is mended.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stopped: Option<(JobState, Option<String>)>,
+    pub stopped: Option<(JobState, Option<super::Cause>)>,
 }
 
 /// Where a job's old network ended and its new one began.

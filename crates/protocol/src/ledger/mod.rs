@@ -3,6 +3,7 @@
 //! Records, snapshots and chapters are JSON, each with the version of the format.
 
 mod archive;
+mod cause;
 mod copies;
 mod event;
 mod job;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::Archive;
+pub use self::cause::{Cause, Reason, SinkWait};
 pub use self::copies::Copies;
 pub use self::event::*;
 pub use self::job::{Chapter, Job, Sink};

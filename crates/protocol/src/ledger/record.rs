@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use super::job::given_up::GivenUpChange;
 pub use super::job::losses::{Stretches, length, outside};
-use super::{Archive, Event, RunId, WorkerId};
+use super::{Archive, Cause, Event, RunId, WorkerId};
 use crate::graph::{self, StoredGraph};
 use crate::plan::Contact;
 use crate::usage::Usage;
@@ -130,7 +130,7 @@ pub enum RunChange {
     /// This worker begins the next life, in this seat. Nothing more is committed for the seat's earlier lives.
     Life(crate::lives::Seat, Contact),
     /// It cannot start yet, or cannot go on, for this reason.
-    Hold(String),
+    Hold(Cause),
     /// This is its longest stall that lasts, or with `None`, it has none.
     Stalled(Option<Stall>),
     /// The log has what follows from this worker's findings, up to the news with this number.
@@ -330,7 +330,7 @@ pub struct Stall {
     /// When it began to wait, in Unix seconds.
     pub since: f64,
     /// What it waits on.
-    pub cause: String,
+    pub cause: Cause,
 }
 
 /// Why a live source's input is not being journalled. Its writer repeats this while it lasts.

@@ -15,7 +15,7 @@ use crate::ledger::Job;
 
 /// This checkpoint won't do, but one that is taken while the job stands still would.
 #[derive(Debug, thiserror::Error)]
-#[error("its checkpoint was taken on the move: {0}")]
+#[error("its checkpoint is behind what the job has done, so it must replay first: {0}")]
 pub struct Unaligned(pub(super) String);
 
 impl Unaligned {

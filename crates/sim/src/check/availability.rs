@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kahn_protocol::ledger::{self, Change, EventKind, Job, JobChange, JobState, Record, RunChange, RunId};
+use kahn_protocol::ledger::{
+    self, Change, EventKind, Job, JobChange, JobState, Reason, Record, RunChange, RunId,
+};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::Checker;
@@ -124,7 +126,7 @@ impl Availability {
                 let is_doomed = lost.and_then(|lost| self.doomed.remove(lost)).is_some_and(is_in_time);
                 assert!(is_for_memory || is_excused || is_doomed, "a run is lost for nothing: {cause}");
                 tally.add("runs lost only to an earlier death", (is_doomed && !is_excused).into());
-                tally.add("turns given up for memory", cause.contains("its queues need").into());
+                tally.add("turns given up for memory", (cause.reason == Reason::NoRoomToGrow).into());
             }
             EventKind::Recovery { paused_ms, .. } => {
                 if let Some(length) = self.blackout.take().filter(|_| !self.has_clock_jumped) {
@@ -161,15 +163,11 @@ impl Availability {
             causes()
         );
         for (job, _) in live.iter().filter(|(job, is_placed)| !is_placed && job.state != JobState::Running) {
-            let cause = job.cause.as_deref().unwrap_or_default();
-            let lacks_workers = cause.contains("workers that are left: ") || cause.contains("can be reached");
+            let Some(cause) = &job.cause else { continue };
+            let Reason::TooFewWorkers(workers) = cause.reason else { continue };
             // One that drains takes no new run, and stays until its last job has taken a checkpoint.
-            let has_all_that_stay = staying.is_some_and(|staying| match staying {
-                0 => cause.contains("can be reached"),
-                _ => cause.contains(&format!("on the {staying} workers that are left: ")),
-            });
             assert!(
-                !lacks_workers || has_all_that_stay || now < calm_since + REJOINING_LIMIT,
+                staying == Some(workers) || now < calm_since + REJOINING_LIMIT,
                 "a job lacks workers that are well: {cause}"
             );
         }

@@ -7,7 +7,8 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot};
 use kahn_protocol::ledger::{
-    self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Record, RunChange, SavedObject,
+    self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Reason, Record, RunChange,
+    SavedObject,
 };
 use kahn_protocol::time::Time;
 
@@ -102,10 +103,10 @@ impl Checker<'_> {
                     self.tally.add("stalls reported", 1);
                     self.stalls.extend(chain.first().map(|sink| (sink.clone(), now)));
                 }
-                EventKind::Move { cause, .. } if cause.contains("backlog") => {
+                EventKind::Move { cause, .. } if cause.reason == Reason::Backlog => {
                     self.tally.add("moves to spread a backlog", 1)
                 }
-                EventKind::Move { cause, .. } if cause.contains("busiest") => {
+                EventKind::Move { cause, .. } if cause.reason == Reason::UnevenLoad => {
                     self.tally.add("moves to even the load", 1)
                 }
                 EventKind::Move { .. } => self.tally.add("moves for workers that come or go", 1),
@@ -153,13 +154,12 @@ impl Checker<'_> {
                 self.needed.clear();
                 self.tally.add("replays for a lost checkpoint", 1);
             }
-            RunChange::Hold(cause) if cause.contains("workers that are left") => {
+            RunChange::Hold(cause) if matches!(cause.reason, Reason::TooFewWorkers(1..)) => {
                 self.tally.add("waits for workers", 1)
             }
-            RunChange::Hold(cause) if let Some((runs, _)) = cause.split_once(" runs lost a worker") => {
-                let runs: usize = runs.parse().expect("the cause begins with their number");
+            RunChange::Hold(cause) if let Reason::Deaths(runs) = cause.reason => {
                 assert!(
-                    self.scenario.traps.len() + self.restarts >= runs,
+                    self.scenario.traps.len() + self.restarts >= runs as usize,
                     "a job is blamed for more faults than it had: {cause}"
                 );
                 self.tally.add("waits after five deaths", (runs == 5).into())

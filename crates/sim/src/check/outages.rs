@@ -1,7 +1,7 @@
 //! A job that the store holds up says so, and no other does.
 
 use kahn_core::io::Request;
-use kahn_protocol::ledger::{JobState, RunId, SinkPosition};
+use kahn_protocol::ledger::{JobState, Reason, RunId, SinkPosition};
 use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::WaitView;
@@ -74,7 +74,7 @@ impl Checker<'_> {
         let is_replaying = now < self.outage.started_at + LONGEST_PAUSE
             && now < picture.changed_at.max(picture.saved_at) + TELLING_LIMIT;
         let is_rescued = (is_replaying || now < self.naps.end + SECOND)
-            && job.cause.as_ref().is_some_and(|cause| cause.contains("a checkpoint is being taken"));
+            && job.cause.as_ref().is_some_and(|cause| cause.reason == Reason::Rescue);
         assert!(
             !is_paused || !is_overdue || is_rescued,
             "the job is paused for nothing: {}",

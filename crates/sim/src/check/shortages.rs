@@ -1,6 +1,7 @@
 //! A run may be ended for lack of memory only if the checker has seen that lack for itself.
 
 use kahn_protocol::budget::Budget;
+use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::Checker;
@@ -41,12 +42,12 @@ impl Checker<'_> {
     }
 
     /// Whether this cause of a failure is a lack of memory, and is true.
-    pub fn lacks_memory_for(&self, now: Time, cause: &str) -> bool {
+    pub fn lacks_memory_for(&self, now: Time, cause: &Cause) -> bool {
         let Shortages { light: (committed_at, _), short_at, unstartable_at } = self.shortages;
         let is_tight = self.least_memory < AMPLE_MEMORY;
-        if cause.contains("its queues") {
+        if matches!(cause.reason, Reason::NoRoomToGrow | Reason::QueuesTooLarge) {
             self.runs.last_key_value().is_some_and(|(_, picture)| picture.was_out_of_memory)
-        } else if cause.contains("other jobs hold the memory of worker") {
+        } else if cause.reason == Reason::NoRoomToStart {
             is_tight && self.scenario.workloads.len() > 1 && unstartable_at.is_some_and(|at| now < at + NEWS)
         } else if cause.contains("no memory for one of its parts") {
             short_at.is_some_and(|at| committed_at < at + ABSTENTION)

@@ -17,7 +17,7 @@ impl Job {
             if !scope.job.has_fallen_back() {
                 return self.restart(
                     scope,
-                    Interruption::Failure(format!("{cause}; it goes back to the one before")),
+                    Interruption::Failure(format!("{cause}; it goes back to the one before").into()),
                 );
             }
         }
@@ -37,7 +37,9 @@ impl Job {
         if !freed.is_empty() && scope.job.spare_checkpoint.is_none() {
             match self.loss.freed(scope, error) {
                 Some(sources) => freed = sources,
-                None if self.placed().is_some() => return self.restart(scope, Interruption::Failure(cause)),
+                None if self.placed().is_some() => {
+                    return self.restart(scope, Interruption::Failure(cause.into()));
+                }
                 None => return,
             }
         }
@@ -49,7 +51,7 @@ impl Job {
         }
         self.manifests.forget(scope.io);
         scope.commit(RunChange::DropCheckpoint);
-        self.restart(scope, Interruption::Failure(format!("{cause}; it replays from its beginning")));
+        self.restart(scope, Interruption::Failure(format!("{cause}; it replays from its beginning").into()));
     }
 
     /// It has nothing to start from. A live job keeps looking, since a store may only be denying what it has.
@@ -60,12 +62,15 @@ impl Job {
         self.manifests.forget(scope.io);
         self.loss.cancel(scope.io);
         self.retries.note_error(scope.io.now, cause.clone());
-        self.restart(scope, Interruption::Failure(cause));
+        self.restart(scope, Interruption::Failure(cause.into()));
     }
 
     /// Falls back on the durable checkpoint.
     pub(super) fn lose_light(&mut self, scope: &mut Scope, why: &str) {
         scope.commit(RunChange::Light(None));
-        self.restart(scope, Interruption::Failure(format!("its light checkpoint cannot be restored: {why}")));
+        self.restart(
+            scope,
+            Interruption::Failure(format!("its light checkpoint cannot be restored: {why}").into()),
+        );
     }
 }

@@ -31,7 +31,7 @@ impl Job {
     }
 
     pub(super) fn fail(&mut self, scope: &mut Scope, cause: String) {
-        scope.record(EventKind::Failure { cause: cause.clone(), fatal: true });
+        scope.record(EventKind::Failure { cause: cause.as_str().into(), fatal: true });
         self.stop(scope, JobState::Failed, Some(cause));
     }
 

@@ -4,17 +4,19 @@
 
 use std::collections::BTreeSet;
 
-use kahn_protocol::ledger::{EventKind, JobState, RunChange};
+use kahn_protocol::ledger::{Cause, EventKind, JobState, Reason, RunChange};
 use kahn_protocol::limits::{LEADER_ABSENCE, ORPHAN_TIMEOUT, STALL, START_OVERDUE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Time, milliseconds};
 
 use super::candidates::memory_of;
-use super::wait::{STORE_IS_SILENT, Wait};
+use super::wait::Wait;
 use crate::election::Loss;
 use crate::leader::scope::Scope;
 
-const NEW_LEADER: &str = "a new leader took over";
+fn new_leader() -> Cause {
+    Reason::NewLeader.saying("a new leader took over")
+}
 
 /// Why a run ends before its job does.
 pub(super) enum Interruption {
@@ -22,9 +24,9 @@ pub(super) enum Interruption {
     Lost(Vec<(Contact, Loss)>),
     /// The new leader could not find all of the run.
     NewLeader,
-    Failure(String),
+    Failure(Cause),
     /// The leader ends it on purpose, just after a checkpoint.
-    Move(String),
+    Move(Cause),
 }
 
 impl Interruption {
@@ -44,7 +46,7 @@ impl Interruption {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Reason {
+enum Sort {
     Takeover,
     Resubmission,
     Failure,
@@ -53,8 +55,8 @@ enum Reason {
 
 /// The time until the job runs again.
 struct Outage {
-    reason: Reason,
-    cause: String,
+    sort: Sort,
+    cause: Cause,
     lost: BTreeSet<String>,
     /// How long it had lasted at some time, and that time.
     length: (Time, Time),
@@ -76,19 +78,20 @@ pub(super) struct Lifecycle {
 impl Lifecycle {
     /// `silence` is for how long the last leader had gone unheard, which unlike its date can be trusted.
     pub fn new(scope: &Scope, silence: Option<Time>) -> Self {
-        let has_inherited_store_wait = scope.job.cause.as_deref() == Some(STORE_IS_SILENT);
+        let has_inherited_store_wait =
+            scope.job.cause.as_ref().is_some_and(|it| it.reason == Reason::StoreSilent);
         let fresh = Self { has_inherited_store_wait, ..Self::default() };
         let by_date = scope.job.paused_at.map(|at| ((scope.io.unix - at) * 1e9) as Time);
-        let (reason, cause, length) = match scope.job.state {
-            JobState::Running => (Reason::Takeover, NEW_LEADER.into(), silence.or(by_date)),
+        let (sort, cause, length) = match scope.job.state {
+            JobState::Running => (Sort::Takeover, new_leader(), silence.or(by_date)),
             JobState::Paused => {
-                (Reason::Takeover, scope.job.cause.clone().unwrap_or(NEW_LEADER.into()), silence.max(by_date))
+                (Sort::Takeover, scope.job.cause.clone().unwrap_or_else(new_leader), silence.max(by_date))
             }
-            _ if by_date.is_some() => (Reason::Resubmission, "it was submitted again".into(), by_date),
+            _ if by_date.is_some() => (Sort::Resubmission, "it was submitted again".into(), by_date),
             _ => return fresh,
         };
         let outage =
-            Outage { reason, cause, lost: BTreeSet::new(), length: (length.unwrap_or(0), scope.io.now) };
+            Outage { sort, cause, lost: BTreeSet::new(), length: (length.unwrap_or(0), scope.io.now) };
         Self { outage: Some(outage), ..fresh }
     }
 
@@ -98,7 +101,7 @@ impl Lifecycle {
 
     /// Logs a wait, unless the log has it.
     pub fn wait(&mut self, scope: &mut Scope, mut wait: Wait) {
-        let cause = wait.to_string();
+        let cause = wait.cause();
         if self.waits_for().is_none_or(|known| !known.is_like(&wait)) {
             self.wait_changed_at = scope.io.now;
             scope.commit(RunChange::Hold(cause.clone()));
@@ -120,8 +123,8 @@ impl Lifecycle {
     pub fn wait_for_workers(&mut self, scope: &mut Scope, wait: Wait, since: Time) {
         // A job that has had no leader for long showed as paused, and must not seem to run for having one again.
         let is_long_unled =
-            self.outage.as_ref().is_some_and(|Outage { reason, length: (before, at), .. }| {
-                *reason == Reason::Takeover && before.saturating_add(scope.io.now - at) >= LEADER_ABSENCE
+            self.outage.as_ref().is_some_and(|Outage { sort, length: (before, at), .. }| {
+                *sort == Sort::Takeover && before.saturating_add(scope.io.now - at) >= LEADER_ABSENCE
             });
         let is_overdue = is_long_unled || scope.io.now >= since + START_OVERDUE;
         // The state of a job that has yet to start says as much, unless its cause says otherwise.
@@ -139,20 +142,27 @@ impl Lifecycle {
     /// The next run has been begun.
     pub fn interrupt(&mut self, scope: &mut Scope, interruption: Interruption) {
         self.has_inherited_store_wait &= !matches!(interruption, Interruption::Failure(_));
-        let (reason, cause, lost) = match interruption {
+        let (sort, cause, lost) = match interruption {
             Interruption::Lost(lost) => {
                 let (first, loss) = lost.first().expect("some worker is lost");
-                (Reason::Failure, format!("worker {} {loss}", first.address), lost)
+                (
+                    Sort::Failure,
+                    Reason::WorkerLost(first.address).saying(format!("worker {} {loss}", first.address)),
+                    lost,
+                )
             }
-            Interruption::NewLeader => (Reason::Failure, NEW_LEADER.into(), vec![]),
-            Interruption::Failure(cause) => (Reason::Failure, cause, vec![]),
-            Interruption::Move(cause) => (Reason::Move, cause, vec![]),
+            Interruption::NewLeader => (Sort::Failure, new_leader(), vec![]),
+            Interruption::Failure(cause) => (Sort::Failure, cause, vec![]),
+            Interruption::Move(cause) => (Sort::Move, cause, vec![]),
         };
         tracing::info!("restarting {}: {cause}", scope.name);
         // What held the job up may be why the lead has passed on, and is likely to last.
-        if cause != NEW_LEADER || scope.job.cause.is_none() || self.waits_for() == Some(&Wait::OwnWorkers) {
+        if cause.reason != Reason::NewLeader
+            || scope.job.cause.is_none()
+            || self.waits_for() == Some(&Wait::OwnWorkers)
+        {
             scope.commit(RunChange::Hold(cause.clone()));
-            if reason == Reason::Failure {
+            if sort == Sort::Failure {
                 scope.record(EventKind::Failure { cause: cause.clone(), fatal: false });
             }
         }
@@ -163,13 +173,13 @@ impl Lifecycle {
         {
             return;
         }
-        let fresh = || Outage { reason, cause: cause.clone(), lost: BTreeSet::new(), length: (0, since) };
+        let fresh = || Outage { sort, cause: cause.clone(), lost: BTreeSet::new(), length: (0, since) };
         let outage = self.outage.get_or_insert_with(fresh);
-        if reason == Reason::Failure && matches!(outage.reason, Reason::Move | Reason::Takeover) {
-            if outage.reason == Reason::Move || cause != NEW_LEADER {
+        if sort == Sort::Failure && matches!(outage.sort, Sort::Move | Sort::Takeover) {
+            if outage.sort == Sort::Move || cause.reason != Reason::NewLeader {
                 outage.cause = cause;
             }
-            outage.reason = reason;
+            outage.sort = sort;
         }
         outage.lost.extend(lost.iter().map(|(worker, _)| worker.address.to_string()));
     }
@@ -185,19 +195,21 @@ impl Lifecycle {
             let cause = format!("it is no longer held up: {cause}");
             scope.record(EventKind::Resume { paused_ms: milliseconds(now - since), cause });
         }
-        let Some(Outage { reason, cause, mut lost, length: (before, since) }) = self.outage.take() else {
+        let Some(Outage { sort, cause, mut lost, length: (before, since) }) = self.outage.take() else {
             return;
         };
         let (length, paused_ms) = (before + (now - since), milliseconds(before + (now - since)));
-        match reason {
-            Reason::Takeover if let Some((leader, loss)) = scope.members.lost_leader => {
+        match sort {
+            Sort::Takeover if let Some((leader, loss)) = scope.members.lost_leader => {
                 let cause = format!("the leader {} {loss}, and {cause}", leader.address);
                 scope.record(EventKind::Resume { paused_ms, cause });
             }
-            Reason::Takeover if length < STALL => {}
-            Reason::Takeover | Reason::Resubmission => scope.record(EventKind::Resume { paused_ms, cause }),
-            Reason::Move => scope.record(EventKind::Move { paused_ms, cause }),
-            Reason::Failure => {
+            Sort::Takeover if length < STALL => {}
+            Sort::Takeover | Sort::Resubmission => {
+                scope.record(EventKind::Resume { paused_ms, cause: cause.words })
+            }
+            Sort::Move => scope.record(EventKind::Move { paused_ms, cause }),
+            Sort::Failure => {
                 let gone =
                     scope.job.workers.iter().filter(|worker| scope.members.link_of(worker.id).is_none());
                 lost.extend(gone.map(|worker| worker.address.to_string()));

@@ -1,6 +1,7 @@
 //! Planned restarts: just after a checkpoint, to let workers go, to take in new ones, or to even the load.
 
 use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::candidates;
@@ -14,15 +15,16 @@ const NEWCOMERS_DELAY: Time = 3 * SECOND / 2;
 const MOST_REPLAYS_AWAITED: usize = 10;
 
 pub(super) struct Move {
-    pub cause: String,
+    pub cause: Cause,
     /// Where to, if that is settled.
     pub layout: Option<Layout>,
 }
 
 pub(super) fn for_leaver(scope: &Scope, roster: &Roster) -> Option<Move> {
-    roster
-        .leaver(scope)
-        .map(|worker| Move { cause: format!("worker {} is drained", worker.address), layout: None })
+    roster.leaver(scope).map(|worker| Move {
+        cause: Reason::WorkersChanged.saying(format!("worker {} is drained", worker.address)),
+        layout: None,
+    })
 }
 
 /// All that has run since the checkpoint began is replayed, so newcomers wait until they could have done as much.
@@ -43,5 +45,5 @@ pub(super) fn for_newcomers(
     }
     let layout =
         placement.with_newcomers(scope, pieces).filter(|layout| fits(scope, placement, layout, pieces))?;
-    Some(Move { cause: "more workers have joined".into(), layout: Some(layout) })
+    Some(Move { cause: Reason::WorkersChanged.saying("more workers have joined"), layout: Some(layout) })
 }

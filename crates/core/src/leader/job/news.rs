@@ -7,7 +7,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice, SettingAnswer};
 use kahn_protocol::finding::Finding;
-use kahn_protocol::ledger::{Event, EventKind, JobChange, RunChange, SavedObject, Segment};
+use kahn_protocol::ledger::{Cause, Event, EventKind, JobChange, RunChange, SavedObject, Segment};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
@@ -88,7 +88,7 @@ impl Run {
             }
             News::StoreWait(wait) => {
                 let (process, cause) = self.store_waits.note(now, link, worker, wait)?;
-                self.findings.record_stall(scope, process.map(name).into_iter().collect(), cause);
+                self.findings.record_stall(scope, process.map(name).into_iter().collect(), cause.into());
             }
         }
         None
@@ -138,15 +138,15 @@ impl Run {
             }
             Notice::DiskLost(why) => {
                 let worker = self.roster.worker(link)?.address;
-                return Some(Outcome::Broken(format!(
-                    "worker {worker} has lost the backlog on its disk: {why}"
-                )));
+                return Some(Outcome::Broken(
+                    format!("worker {worker} has lost the backlog on its disk: {why}").into(),
+                ));
             }
             Notice::TokensGone(_) => {
                 let worker = self.roster.worker(link)?.address;
-                return Some(Outcome::Broken(format!(
-                    "worker {worker} no longer has the tokens that another needs again"
-                )));
+                return Some(Outcome::Broken(
+                    format!("worker {worker} no longer has the tokens that another needs again").into(),
+                ));
             }
             Notice::Consumed(sinks) => scope.commit(RunChange::Consumed(sinks)),
             Notice::AskFor(permit) => scope.commit(RunChange::Consumed(permit.sinks)),
@@ -223,6 +223,6 @@ impl Run {
     }
 }
 
-fn hung(process: &str, worker: Contact) -> String {
-    format!("process `{process}` on {} doesn't return", worker.address)
+fn hung(process: &str, worker: Contact) -> Cause {
+    format!("process `{process}` on {} doesn't return", worker.address).into()
 }

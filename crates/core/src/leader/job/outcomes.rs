@@ -3,7 +3,7 @@
 use bytesize::ByteSize;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
-use kahn_protocol::ledger::{JobState, RunChange};
+use kahn_protocol::ledger::{JobState, Reason, RunChange};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::{has_had_more, memory_of};
@@ -132,7 +132,8 @@ impl Job {
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
             Outcome::NoRoom(worker) => {
                 placement.note_full(worker);
-                let cause = format!("other jobs hold the memory of worker {}", worker.address);
+                let cause = Reason::NoRoomToStart
+                    .saying(format!("other jobs hold the memory of worker {}", worker.address));
                 self.restart(scope, Interruption::Failure(cause));
             }
             // It might fit alone, so it makes way and waits its turn.
@@ -140,17 +141,21 @@ impl Job {
                 placement.lack = Lack::Turn(crowded);
                 self.restart(
                     scope,
-                    Interruption::Failure("other jobs hold the memory that its queues need".into()),
+                    Interruption::Failure(
+                        Reason::NoRoomToGrow.saying("other jobs hold the memory that its queues need"),
+                    ),
                 );
             }
             Outcome::OutOfMemory(_) if run.findings.exhaustion.wants_retry => {
                 placement.order.change(scope.job);
                 let cause = "its queues do not fit with every branch grown alike, so it tries another order";
-                self.restart(scope, Interruption::Failure(cause.into()));
+                self.restart(scope, Interruption::Failure(Reason::QueuesTooLarge.saying(cause)));
             }
-            Outcome::OutOfMemory(_) if has_had_more(scope, &run.roster.layout.workers) => {
-                self.await_workers(scope, "its queues do not fit", "its queues need more memory".into())
-            }
+            Outcome::OutOfMemory(_) if has_had_more(scope, &run.roster.layout.workers) => self.await_workers(
+                scope,
+                (Reason::QueuesTooLarge, "its queues do not fit"),
+                "its queues need more memory".into(),
+            ),
             Outcome::OutOfMemory(_) => {
                 let advice = findings::memory_to_try(scope, run.roster.layout.workers.iter().copied());
                 let cause = format!("a queue must grow, and there is no memory left; try {advice}");
@@ -163,7 +168,7 @@ impl Job {
                     && (is_temporary || is_sink && self.retries.may_be_locked(now, run.is_started())) =>
             {
                 self.retries.note_error(now, cause.clone());
-                self.restart(scope, Interruption::Failure(cause));
+                self.restart(scope, Interruption::Failure(cause.into()));
             }
             Outcome::Outgrown { process, held, cause } => {
                 placement.states.note_outgrown(process, held);
@@ -178,7 +183,7 @@ impl Job {
                 } else if may_go_on && has_had_more(scope, &layout.workers) {
                     let (name, held) = (&placement.graph().process(process).name, ByteSize(held));
                     let lack = format!("process `{name}` holds {held}, and needs more memory");
-                    self.await_workers(scope, "its states do not fit", lack);
+                    self.await_workers(scope, (Reason::Other, "its states do not fit"), lack);
                 } else if let Purpose::Rescue(rescue) = &self.purpose {
                     // No one firing is at fault, so a run that tried each on a copy of this state would take hours for nothing.
                     self.fail(scope, rescue.failure.clone());
@@ -198,17 +203,17 @@ impl Job {
             Outcome::Diverged(divergence) => {
                 placement.is_audit = true;
                 self.purpose = Purpose::Audit { divergence: divergence.clone(), until: now + AUDIT_TIME };
-                self.restart(scope, Interruption::Failure(divergence));
+                self.restart(scope, Interruption::Failure(divergence.into()));
             }
         }
     }
 
     /// It ran on more or larger workers before a failure, so it waits for them instead of giving up.
-    fn await_workers(&mut self, scope: &mut Scope, what: &str, lack: String) {
+    fn await_workers(&mut self, scope: &mut Scope, (reason, what): (Reason, &str), lack: String) {
         let (State::Placed(run), Some(placement)) = (&self.state, &mut self.placement) else { return };
         let workers = &run.roster.layout.workers;
         placement.lack = Lack::Workers(workers.len(), memory_of(scope, workers), lack);
         let cause = format!("{what} on the {} workers that are left", workers.len());
-        self.restart(scope, Interruption::Failure(cause));
+        self.restart(scope, Interruption::Failure(reason.saying(cause)));
     }
 }

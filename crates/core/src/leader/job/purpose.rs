@@ -1,7 +1,7 @@
 //! What a job's runs are for.
 
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::RunChange;
+use kahn_protocol::ledger::{Reason, RunChange};
 use kahn_protocol::time::Time;
 
 use super::dooms::Dooms;
@@ -54,7 +54,9 @@ impl Purpose {
             Self::Rescue(rescue) => &rescue.failure,
             _ => return None,
         };
-        Some(RunChange::Hold(format!("{cause}; a checkpoint is being taken just before that")))
+        Some(RunChange::Hold(
+            Reason::Rescue.saying(format!("{cause}; a checkpoint is being taken just before that")),
+        ))
     }
 
     /// For a run that is about to start.

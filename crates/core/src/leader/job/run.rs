@@ -6,7 +6,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::{RunChange, SinkPosition};
+use kahn_protocol::ledger::{Cause, Reason, RunChange, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{NEVER, SECOND, Time};
@@ -45,7 +45,7 @@ pub(super) enum Outcome {
     /// A run that is coming to a stand has got further with its replay.
     Replaying,
     /// It cannot go on, for this reason, though another run could.
-    Broken(String),
+    Broken(Cause),
     /// Other jobs hold the memory that this worker should have had for it.
     NoRoom(Contact),
     /// No sink can get further without more memory. Other jobs hold much of that of these workers.
@@ -225,13 +225,12 @@ impl Run {
         let (now, graph) = (scope.io.now, placement.graph());
         if let Some(([from, to], _)) = self.broken_path.filter(|(_, due)| now >= *due) {
             scope.health.blame_path(now, self.placed_at, [from.id, to.id]);
-            return Some(Outcome::Broken(format!(
-                "worker {} cannot reach worker {}",
-                from.address, to.address
-            )));
+            return Some(Outcome::Broken(
+                format!("worker {} cannot reach worker {}", from.address, to.address).into(),
+            ));
         }
         if let Some(cause) = self.cut_off_worker(scope, placement).or_else(|| self.stranded_leaver(scope)) {
-            return Some(Outcome::Broken(cause));
+            return Some(Outcome::Broken(cause.into()));
         }
         if let Phase::Starting { unready, overdue_at } = &mut self.phase {
             if let Some(late) =
@@ -279,7 +278,9 @@ impl Run {
     pub fn out_of_memory(&self, scope: &Scope, placement: &Placement, crowded: Vec<Contact>) -> Outcome {
         let available = placement.choose(scope, candidates(scope, false)).len();
         if crowded.is_empty() && available > self.roster.layout.workers.len() {
-            return Outcome::Broken("its queues need the memory of workers that have joined".into());
+            return Outcome::Broken(
+                Reason::QueuesTooLarge.saying("its queues need the memory of workers that have joined"),
+            );
         }
         Outcome::OutOfMemory(crowded)
     }

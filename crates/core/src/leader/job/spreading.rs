@@ -13,6 +13,7 @@ use kahn_network::placement::Slot;
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::finding::Cycle;
+use kahn_protocol::ledger::Reason;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::candidates;
@@ -58,7 +59,7 @@ pub(super) fn for_backlogs(
     let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
     let as_move = |layout: Layout, cause: &str| {
         (layout != *present && fits(scope, placement, &layout, pieces))
-            .then(|| Move { cause: cause.into(), layout: Some(layout) })
+            .then(|| Move { cause: Reason::Backlog.saying(cause), layout: Some(layout) })
     };
     as_move(spread(scope, present, graph, cycles), "a backlog needs the room of more workers").or_else(|| {
         let layout = cycles.iter().find_map(|cycle| on_larger(scope, present, graph, cycle))?;
@@ -188,5 +189,5 @@ pub(super) fn for_outgrown(
     let to = candidates.filter(would_do).max_by_key(|member| member.status.room)?;
     let layout = handing_over(present, graph, &BTreeSet::from([process]), from, to);
     let cause = format!("process `{}` needs the room of another worker", graph.process(process).name);
-    fits(scope, placement, &layout, pieces).then_some(Move { cause, layout: Some(layout) })
+    fits(scope, placement, &layout, pieces).then_some(Move { cause: cause.into(), layout: Some(layout) })
 }

@@ -3,9 +3,8 @@
 use std::fmt;
 
 use bytesize::ByteSize;
+use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::plan::Contact;
-
-pub(super) const STORE_IS_SILENT: &str = "the store doesn't answer for its network or checkpoint";
 
 /// Why a job that has not stopped is not running.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +50,17 @@ pub(super) enum Wait {
 }
 
 impl Wait {
+    pub fn cause(&self) -> Cause {
+        let reason = match *self {
+            Self::Store { .. } => Reason::StoreSilent,
+            Self::NoWorker => Reason::TooFewWorkers(0),
+            Self::TooFewWorkers(workers, _) => Reason::TooFewWorkers(workers),
+            Self::Deaths(deaths, _) => Reason::Deaths(deaths),
+            _ => Reason::Other,
+        };
+        reason.saying(self.to_string())
+    }
+
     /// The figures in a reason change with every try, which is no news.
     pub fn is_like(&self, other: &Self) -> bool {
         match (self, other) {
@@ -64,7 +74,7 @@ impl Wait {
 impl fmt::Display for Wait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Store { .. } => f.write_str(STORE_IS_SILENT),
+            Self::Store { .. } => write!(f, "the store doesn't answer for its network or checkpoint"),
             Self::LeaderLacksKinds { .. } => {
                 write!(f, "the leading worker's build lacks some of the job's kinds, or has other versions")
             }

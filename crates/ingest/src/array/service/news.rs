@@ -143,7 +143,7 @@ fn events(job: &Bound, stations: &BTreeMap<Station, Happened>) -> Vec<EventKind>
     let alarm = touched().find_map(|(_, it)| Some(alarm(it.alarm.clone()?, dropped_packets)));
     let stall = touched().find_map(|(source, it)| match it.stall.clone()? {
         (STALLS_BEFORE_EVENT.., cause) => {
-            Some(EventKind::Stall { chain: vec![source.clone()], cause, waits: vec![] })
+            Some(EventKind::Stall { chain: vec![source.clone()], cause: cause.into(), waits: vec![] })
         }
         _ => None,
     });

@@ -3,7 +3,7 @@
 use kahn_network::placement::station_of;
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::finding::{Activity, Chain, ChainEnd, Hop};
-use kahn_protocol::ledger::{FullReport, WaitReport};
+use kahn_protocol::ledger::{Cause, FullReport, Reason, SinkWait, WaitReport};
 use kahn_protocol::time::{SECOND, Time, milliseconds};
 
 use crate::leader::job::roster::Roster;
@@ -20,9 +20,16 @@ pub(in crate::leader::job) struct Describer<'a> {
 
 impl Describer<'_> {
     /// The cause of a sink's stall.
-    pub fn stall(&self, sink: ProcessId, chain: &Chain, lacks_memory: bool) -> String {
+    pub fn stall(&self, sink: ProcessId, chain: &Chain, lacks_memory: bool) -> Cause {
         let memory = if lacks_memory { ", and there is no memory to grow the full queues" } else { "" };
-        format!("sink `{}` waits: {}{memory}", self.name(sink), self.end(chain))
+        let (sink, (on, age)) = (self.name(sink), self.cause(chain.end));
+        let quiet_source = match chain.end {
+            ChainEnd::Process(source, Activity::Quiet, _) if age.is_some() => Some(self.name(source)),
+            _ => None,
+        };
+        let whole = SinkWait { sink, on: self.end(chain) + memory, quiet_source };
+        let words = whole.to_string();
+        Reason::SinkWaits(SinkWait { on: on + memory, ..whole }.into()).saying(words)
     }
 
     pub fn name(&self, process: ProcessId) -> String {
@@ -62,10 +69,12 @@ impl Describer<'_> {
 
     /// What the chain's last wait is for.
     pub fn end(&self, chain: &Chain) -> String {
-        match chain.omitted {
-            0 => self.cause(chain.end),
-            omitted => format!("{} (after {omitted} waits that are not listed)", self.cause(chain.end)),
-        }
+        let (mut words, age) = self.cause(chain.end);
+        words.extend(age.map(|seconds| format!(" for {seconds:.1} s")));
+        words.extend(
+            (chain.omitted > 0).then(|| format!(" (after {} waits that are not listed)", chain.omitted)),
+        );
+        words
     }
 
     /// Whether the chain ends at a live antenna that has been quiet since the job began, as all are before dusk. Any other
@@ -80,8 +89,9 @@ impl Describer<'_> {
             && (station_of(process).is_some() || processes.iter().any(|other| other.kind == "instrument"))
     }
 
-    fn cause(&self, end: ChainEnd) -> String {
-        match end {
+    /// The words, and for how many seconds they have held, if they leave that to be added.
+    fn cause(&self, end: ChainEnd) -> (String, Option<f64>) {
+        let words = match end {
             ChainEnd::InFlight => "tokens or credit are on their way".into(),
             ChainEnd::Cycle(process) => {
                 format!("the waits come round to `{}`", self.name(process))
@@ -101,7 +111,7 @@ impl Describer<'_> {
                     }
                     Activity::Running => format!("`{name}` is running"),
                     Activity::Quiet => {
-                        format!("the source `{name}` has sent no whole token for {seconds:.1} s")
+                        return (format!("the source `{name}` has sent no whole token"), Some(seconds));
                     }
                     Activity::Saving => format!(
                         "`{name}` has waited {seconds:.1} s for the store, or for its state to be saved"
@@ -113,11 +123,12 @@ impl Describer<'_> {
                         format!("`{name}` waits for `{}` to start on worker {worker}", self.name(reader))
                     }
                     Activity::HeldUpBy(other) => {
-                        format!("process `{}` has not returned for {seconds:.1} s", self.name(other))
+                        return (format!("process `{}` has not returned", self.name(other)), Some(seconds));
                     }
                     Activity::Over => format!("`{name}` will not run again"),
                 }
             }
-        }
+        };
+        (words, None)
     }
 }

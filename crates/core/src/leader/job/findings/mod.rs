@@ -14,7 +14,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::control::{Answer, Control, Why};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::finding::Finding;
-use kahn_protocol::ledger::{EventKind, GrowthReason, Stall};
+use kahn_protocol::ledger::{Cause, EventKind, GrowthReason, Stall};
 use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
@@ -144,19 +144,19 @@ impl Findings {
         }
     }
 
-    pub fn record_stall(&mut self, scope: &mut Scope, chain: Vec<String>, cause: String) {
+    pub fn record_stall(&mut self, scope: &mut Scope, chain: Vec<String>, cause: Cause) {
         self.admit(scope, EventKind::Stall { chain, cause, waits: vec![] });
     }
 
     /// The job's status shows it until [`Finding::Resumed`] says that the process has returned.
-    pub fn note_hung(&mut self, scope: &mut Scope, process: ProcessId, name: String, cause: String) {
+    pub fn note_hung(&mut self, scope: &mut Scope, process: ProcessId, name: String, cause: Cause) {
         let since = scope.io.unix - kahn_protocol::limits::HUNG as f64 / 1e9;
         self.open_stalls.begin(Stall { sink: process, since, cause: cause.clone() });
         scope.record_stall(vec![name], cause);
     }
 
     /// Its event was logged by an earlier leader.
-    pub fn take_over_stall(&mut self, scope: &Scope, sink: ProcessId, waited: Time, cause: String) {
+    pub fn take_over_stall(&mut self, scope: &Scope, sink: ProcessId, waited: Time, cause: Cause) {
         self.open_stalls.take_over(Stall { sink, since: scope.io.unix - waited as f64 / 1e9, cause });
     }
 

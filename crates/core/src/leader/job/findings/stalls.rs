@@ -101,7 +101,7 @@ impl Stalls {
     pub fn take_folded(&mut self, now: Time) -> Option<EventKind> {
         let (mut stall, _, others) = self.folded.take_if(|(_, since, _)| now >= *since + FOLD)?;
         if let (EventKind::Stall { cause, .. }, 1..) = (&mut stall, others) {
-            *cause += &format!(" (and {others} more stalls in the same second)");
+            cause.words += &format!(" (and {others} more stalls in the same second)");
         }
         Some(stall)
     }
