@@ -49,9 +49,9 @@ impl Assignment {
         }
     }
 
-    /// The number of the latest checkpoint that was ordered, or 0.
+    /// The number of the latest checkpoint that was ordered, or 0. A new life is told only to abandon the last before it.
     pub fn last_checkpoint(&self) -> u64 {
-        self.checkpoint.as_ref().map_or(0, |(number, _)| *number)
+        self.checkpoint.as_ref().map_or(0, |(number, _)| *number).max(self.abandoned)
     }
 
     /// The same for light checkpoints, of which a new leader finishes none.

@@ -119,7 +119,8 @@ impl Uploads {
             folder: plan.folder.clone(),
             output_folder: output_folder(&plan.folder, plan.run, 0),
             run: plan.run,
-            worker: plan.index,
+            // Each life numbers its own objects.
+            worker: plan.index + plan.life * plan.workers.len() as u32,
             shards: plan.shards.len(),
             object_bytes: (staging_limit / window::OBJECTS as u64).min(LARGEST_OBJECT),
             pacing: Pacing::new(&plan.workers, plan.index),

@@ -85,8 +85,13 @@ impl Switches {
         workers: Option<u32>,
     ) -> Result<&'a Job> {
         let starts_at = Sources::of(network)?.and_then(|sources| sources.job_start());
-        let mut options =
-            JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing, starts_at };
+        let mut options = JobOptions {
+            workers,
+            detect: !self.no_detection,
+            balance: !self.no_balancing,
+            lives: false,
+            starts_at,
+        };
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
             client.mend_keeping(network, &self.afresh, &self.keep_state, registry).await?;

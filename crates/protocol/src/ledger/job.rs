@@ -504,6 +504,8 @@ impl Job {
             &RunChange::Life(seat, worker) => {
                 self.unseated.push(std::mem::replace(&mut self.workers[seat as usize], worker).id);
                 self.lives.begin(seat, worker);
+                self.taken_in_run.clear();
+                self.strays.entry(self.run).or_default().note_life();
             }
             RunChange::Stalled(stall) => self.stall = stall.clone(),
             RunChange::Heard(worker, number) => _ = self.heard.insert(*worker, *number),

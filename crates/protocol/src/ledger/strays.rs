@@ -5,7 +5,7 @@
 //!
 //! The design is explained in `journal/decisions/stray-output.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,10 @@ use super::RunId;
 pub struct Strays {
     /// The checkpoints whose folders may hold some.
     #[serde(rename = "waves")]
-    pub checkpoints: Vec<u64>,
+    checkpoints: Vec<u64>,
+    /// Those that did when one of its lives ended.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    of_lives: BTreeSet<u64>,
     /// By worker, the number of its last saved object. A worker's objects are committed in order. One that
     /// is shared counts as saved once anybody's output in it is.
     last_saved: BTreeMap<u32, u64>,
@@ -27,7 +30,12 @@ pub struct Strays {
 
 impl Default for Strays {
     fn default() -> Self {
-        Self { checkpoints: vec![0], last_saved: BTreeMap::new(), is_spared: false }
+        Self {
+            checkpoints: vec![0],
+            of_lives: BTreeSet::new(),
+            last_saved: BTreeMap::new(),
+            is_spared: false,
+        }
     }
 }
 
@@ -43,6 +51,15 @@ impl Strays {
         if self.checkpoints.last() != Some(&number) {
             self.checkpoints = self.checkpoints.last().copied().into_iter().chain([number]).collect();
         }
+    }
+
+    pub(super) fn note_life(&mut self) {
+        self.of_lives.extend(&self.checkpoints);
+    }
+
+    /// The checkpoints whose folders may hold some.
+    pub fn folders(&self) -> Vec<u64> {
+        BTreeSet::from_iter(self.of_lives.iter().chain(&self.checkpoints)).into_iter().copied().collect()
     }
 
     /// Whether an object in one of the folders was never saved. It is final once a later run has begun.

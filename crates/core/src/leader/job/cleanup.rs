@@ -239,7 +239,7 @@ impl Cleanup {
             self.requests.ask(scope.io, request, Step::Checkpoints(obsolete));
         }
         for (&run, strays) in job.strays.range(..scope.run).filter(|_| !is_sweeping) {
-            self.sweep(scope, run, strays.checkpoints.clone(), vec![]);
+            self.sweep(scope, run, strays.folders(), vec![]);
         }
     }
 

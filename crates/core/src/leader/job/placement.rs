@@ -82,14 +82,12 @@ impl Placement {
         }
     }
 
-    /// Of these, the workers that a run would get now: those it had, then the least loaded and the fastest.
+    /// Puts the best workers first: those that it had, then the least loaded and the fastest.
     /// Listeners come first for a job that reads antennas, and after the others for any other. The
     /// leader and its standby come after those, and spares that have proved slow come last.
-    pub fn choose<'a>(&self, scope: &Scope, mut chosen: Chosen<'a>) -> Chosen<'a> {
-        let before = self.last.as_ref().map_or(&scope.job.workers, |last| &last.workers);
-        let before: BTreeMap<Contact, usize> = before.iter().copied().zip(0..).collect();
-        let index = |member: &Member| before.get(&member.contact()).copied().unwrap_or(usize::MAX);
-        let speeds = self.hosts(scope, &chosen).into_iter().map(|host| Reverse(host.speed.to_bits()));
+    pub fn rank(&self, scope: &Scope, chosen: &mut Chosen) {
+        let (_, index) = self.last_places(scope);
+        let speeds = self.hosts(scope, chosen).into_iter().map(|host| Reverse(host.speed.to_bits()));
         let speeds: BTreeMap<Link, _> = chosen.iter().map(|&(link, _)| link).zip(speeds).collect();
         let standby = scope.members.standby();
         chosen.sort_by_cached_key(|&(link, member)| {
@@ -106,9 +104,22 @@ impl Placement {
                 speeds[&link],
             )
         });
+    }
+
+    /// How many workers it last had, and each one's index among those.
+    fn last_places(&self, scope: &Scope) -> (usize, impl Fn(&Member) -> usize + use<>) {
+        let before = self.last.as_ref().map_or(&scope.job.workers, |last| &last.workers);
+        let before: BTreeMap<Contact, usize> = before.iter().copied().zip(0..).collect();
+        (before.len(), move |member| before.get(&member.contact()).copied().unwrap_or(usize::MAX))
+    }
+
+    /// Of these, the workers that a run would get now.
+    pub fn choose<'a>(&self, scope: &Scope, mut chosen: Chosen<'a>) -> Chosen<'a> {
+        let (before, index) = self.last_places(scope);
+        self.rank(scope, &mut chosen);
         chosen.truncate(scope.job.options.workers.map_or(usize::MAX, |workers| workers as usize));
         // The last fill the places of those that have gone, so that the others keep theirs.
-        for at in 0..chosen.len().min(before.len()) {
+        for at in 0..chosen.len().min(before) {
             if index(chosen[at].1) != at {
                 chosen[at..].rotate_right(1);
             }
