@@ -1,5 +1,6 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
+use crate::check::FloorId;
 use kahn_network::{ChannelId, Graph, GraphChannel};
 use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
@@ -19,10 +20,11 @@ const PEER_BYTES: u64 = 320 << 10;
 const MOST_REGROWTHS: u32 = 16;
 
 impl Checker<'_> {
-    pub fn judge(&mut self, now: Time, run: RunId, finding: &Finding) {
+    pub fn judge(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, finding: &Finding) {
         trace!(self.trace, now, "run {run} FINDS {finding:?}");
         let picture = self.runs.get_mut(&run).expect("the run has started");
         match finding {
+            _ if !picture.seats.is_watched(id) => {}
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
                     self.tally.add("spills", u64::from(grew.has_spilled));

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use kahn_network::ProcessId;
-use kahn_process::engine::Ending;
+use kahn_network::{ChannelId, ProcessId};
+use kahn_process::engine::{Batch, Ending};
 use kahn_protocol::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot};
 use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Reason, Record, RunChange,
@@ -15,6 +15,7 @@ use kahn_protocol::time::Time;
 use super::Checker;
 use super::picture::from_least;
 use super::restores::checksum;
+use super::tokens::covered_from;
 use crate::Tally;
 use crate::detours::without_stages;
 use crate::kinds::MISHAP;
@@ -164,6 +165,7 @@ impl Checker<'_> {
                 );
                 self.tally.add("waits after five deaths", (runs == 5).into())
             }
+            RunChange::Life(seat, _) => self.note_life(*seat),
             RunChange::Unsurveyed => self.note_unsurveyed(now),
             RunChange::Hold(_)
             | RunChange::Dropped(_)
@@ -178,7 +180,6 @@ impl Checker<'_> {
             | RunChange::Paced
             | RunChange::Stalled(_)
             | RunChange::Heard(..)
-            | RunChange::Life(..)
             | RunChange::WorkerDied => {}
         }
     }
@@ -260,6 +261,12 @@ impl Checker<'_> {
         self.tally.add("checkpoints with tokens", (count > snapshots.len()).into());
     }
 
+    pub(super) fn check_tokens(&mut self, channel: ChannelId, first: u64, batch: &Batch) {
+        let is_detour = channel as usize >= self.first.graph.channels.len();
+        let own = self.workload.detour.filter(|_| is_detour).map_or(channel, |detour| detour.channel);
+        self.right_tokens.check(own, first, batch);
+    }
+
     /// Returns the snapshots, by process.
     pub(super) fn check_pieces(&mut self, pieces: Vec<(ProcessId, Piece)>) -> BTreeMap<ProcessId, Snapshot> {
         let (mut snapshots, mut spans) = (BTreeMap::new(), vec![]);
@@ -269,23 +276,16 @@ impl Checker<'_> {
                     assert!(snapshots.insert(process, snapshot).is_none(), "a process has two snapshots")
                 }
                 Piece::Tokens { channel, first, batch } => {
-                    let is_detour = channel as usize >= self.first.graph.channels.len();
-                    let own =
-                        self.workload.detour.filter(|_| is_detour).map_or(channel, |detour| detour.channel);
-                    self.right_tokens.check(own, first, &batch);
+                    self.check_tokens(channel, first, &batch);
                     spans.push((channel, first..first + batch.len()));
                 }
             }
         }
         assert_eq!(snapshots.len(), self.workload.graph.processes.len(), "a checkpoint lacks snapshots");
-        spans.sort_by_key(|(_, span)| span.start);
         for (id, channel) in (0..).zip(&self.workload.graph.channels) {
             let written = snapshots[&channel.writer].outputs[channel.writer_port as usize].position;
             let read = snapshots[&channel.reader].inputs[channel.reader_port as usize].position;
-            let saved = spans
-                .iter()
-                .filter(|(of, _)| *of == id)
-                .fold(read, |end, (_, span)| if span.start <= end { end.max(span.end) } else { end });
+            let saved = covered_from(id, read, spans.iter());
             assert!(saved >= written, "a checkpoint lacks tokens {saved}..{written} of channel {id}");
         }
         snapshots

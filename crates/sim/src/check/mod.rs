@@ -11,6 +11,8 @@
 //! - `input`: a job that finishes frees the live input that it has used.
 //! - `course`: a stop or a change of settings alters nothing that is saved.
 //! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
+//! - `floors`: the floors are always a checkpoint, and nothing that one needs is released.
+//! - `lives`: which life of each seat counts.
 //! - `tokens`: which tokens a checkpoint must hold.
 
 mod availability;
@@ -18,7 +20,9 @@ mod causes;
 mod costs;
 mod course;
 mod durable;
+mod floors;
 mod input;
+mod lives;
 mod outages;
 mod picture;
 mod promptness;
@@ -33,13 +37,15 @@ use std::sync::Arc;
 use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::ledger::{Job, Ledger, RunId};
+use kahn_protocol::ledger::{Job, Ledger, RunId, WorkerId};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
 use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
 
 pub use self::availability::Availability;
+use self::floors::Floors;
 use self::input::Input;
+pub use self::lives::FloorId;
 use self::outages::Outage;
 use self::picture::Picture;
 use self::restores::Restores;
@@ -85,6 +91,7 @@ pub struct Checker<'a> {
     going_at: Time,
     input: Input,
     restores: Restores,
+    floors: Floors,
     shortages: Shortages,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
@@ -125,6 +132,7 @@ impl<'a> Checker<'a> {
             going_at: 0,
             input: Input::default(),
             restores: Restores::default(),
+            floors: Floors::default(),
             shortages: Shortages::default(),
             naps: 0..0,
             is_starved_of_memory: false,
@@ -139,21 +147,32 @@ impl<'a> Checker<'a> {
         &self.ledger.jobs[&self.workload.network.name]
     }
 
-    pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) {
+    pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) -> FloorId {
         self.runs.entry(run).or_insert_with(|| Picture::new(self.graphs[&run])).place(plan, budget);
+        let id = FloorId { run, slot: plan.slot, life: plan.life };
+        self.floors.start(id, plan);
+        id
     }
 
-    pub fn go(&mut self, now: Time, run: RunId, shard: &Shard) {
+    pub fn go(&mut self, now: Time, id: FloorId, worker: WorkerId, shard: &Shard) {
         self.outage.started_at = now;
-        self.picture(run).go(now, shard);
+        if self.picture(id.run).seats.is_watched(id) {
+            if id.life > 0 {
+                self.check_life(id);
+            }
+            self.picture(id.run).go(now, id, worker, shard);
+        }
     }
 
-    /// One of the run's shards is gone, or has lost its connection. The rest may still act on what they saw of it.
-    pub fn halt(&mut self, run: RunId) {
-        self.runs.get_mut(&run).into_iter().for_each(|picture| picture.is_whole = false);
+    /// Two of the run's workers have lost their connection, or one, named twice, a shard. The rest may still act on what they saw of it.
+    pub fn halt(&mut self, run: RunId, workers: [WorkerId; 2]) {
+        self.runs.get_mut(&run).into_iter().for_each(|picture| picture.seats.halt(workers));
     }
 
-    pub fn observe(&mut self, now: Time, run: RunId, shard: &Shard) {
+    pub fn observe(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, shard: &Shard) {
+        if !self.picture(run).seats.is_watched(id) {
+            return self.tally.add("steps of a life beside its successor", 1);
+        }
         self.note_taken(run, shard);
         if self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
@@ -161,8 +180,15 @@ impl<'a> Checker<'a> {
     }
 
     /// Attaching makes the writer drop what the reader already has, so it must not be saving that by then.
-    pub fn note_message(&mut self, now: Time, run: RunId, to: Slot, message: &Message) {
+    pub fn note_message(
+        &mut self,
+        now: Time,
+        id @ FloorId { run, .. }: FloorId,
+        to: Slot,
+        message: &Message,
+    ) {
         match *message {
+            Message::Channel(end, ChannelMessage::Release(below)) => self.note_release(id, (to, end), below),
             Message::Channel(end, ChannelMessage::Attach(..)) => drop(self.credited.insert((run, to, end))),
             Message::Channel(end, ChannelMessage::Checkpoint(.., CheckpointMessage::SaveRest)) => assert!(
                 self.credited.contains(&(run, to, end)),

@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
+use crate::check::FloorId;
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_protocol::budget::{Budget, Claim};
+use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::{Footprint, ShardPlan};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::{QueueView, Shard, WaitView};
+
+use super::lives::Seats;
 
 /// A queue from which nothing is taken for this long has stopped moving. A shard's clock runs a little
 /// ahead of the checker's within a step.
@@ -53,6 +57,8 @@ pub struct Channel {
     is_local: bool,
     read_at: Time,
     written_at: Time,
+    /// Its writer's positions, and when an audit first found each.
+    trail: Vec<(u64, Time)>,
     /// When a read last ended a long stillness.
     stirred_at: Option<Time>,
     /// How often its capacity has risen, or an end closed, while it was still, less the growths reported.
@@ -87,7 +93,9 @@ pub struct Picture<'a> {
     pub episodes: Vec<Episode>,
     /// The channels that have grown for a deadlock.
     pub proved: BTreeSet<ChannelId>,
-    pub is_whole: bool,
+    pub(super) seats: Seats,
+    /// When it was last audited as a whole.
+    audited_at: Time,
     pub changed_at: Time,
     /// Since when probes have been counted, and how many.
     pub idle_probes: (Time, usize),
@@ -116,7 +124,8 @@ impl<'a> Picture<'a> {
             channels: vec![Channel::default(); graph.channels.len()],
             episodes: vec![],
             proved: BTreeSet::new(),
-            is_whole: true,
+            seats: Seats::default(),
+            audited_at: 0,
             changed_at: 0,
             idle_probes: (0, 0),
             saved_at: 0,
@@ -131,7 +140,11 @@ impl<'a> Picture<'a> {
         }
     }
 
-    pub fn go(&mut self, now: Time, shard: &Shard) {
+    pub fn go(&mut self, now: Time, id: FloorId, worker: WorkerId, shard: &Shard) {
+        if !self.seats.is_going(id) {
+            self.seats.go(id, worker);
+            self.vacate(id.slot.worker);
+        }
         for view in shard.processes() {
             let process = &mut self.processes[view.id as usize];
             (process.is_going, process.moved_at, process.stirred_at) = (true, now, now);
@@ -141,8 +154,44 @@ impl<'a> Picture<'a> {
         }
     }
 
+    /// Forgets what was seen of a seat's last life. No other position may go back.
+    fn vacate(&mut self, seat: u32) {
+        let is_seated =
+            |process: &Process| process.host.as_ref().is_some_and(|(slot, _)| slot.worker == seat);
+        for (process, spec) in self.processes.iter_mut().zip(&self.graph.processes) {
+            if !(process.is_going && is_seated(process)) {
+                continue;
+            }
+            (process.is_going, process.wait, process.starved_since) = (false, WaitView::Free, None);
+            for (side, channels) in [&spec.outputs, &spec.inputs].into_iter().enumerate() {
+                for &id in channels {
+                    let channel = &mut self.channels[id as usize];
+                    (channel.ends[side], channel.footprints[side]) = Default::default();
+                    (channel.unreported_since, channel.last_growth) = Default::default();
+                }
+            }
+        }
+    }
+
+    /// Notes how far each channel is written, while the run is whole.
+    pub fn note_positions(&mut self, now: Time) {
+        self.audited_at = now;
+        for Channel { ends: [writer, _], trail, .. } in &mut self.channels {
+            trail.truncate(trail.partition_point(|&(written, _)| written <= writer.pushed));
+            if trail.last().is_none_or(|&(written, _)| written < writer.pushed) {
+                trail.push((writer.pushed, now));
+            }
+        }
+    }
+
+    /// For how long the run went on, once a channel had been written beyond this position.
+    pub fn time_beyond(&self, channel: ChannelId, position: u64) -> Time {
+        let passed = self.channels[channel as usize].trail.iter().find(|&&(written, _)| written > position);
+        passed.map_or(0, |(_, at)| self.audited_at - at)
+    }
+
     pub fn is_running(&self) -> bool {
-        self.is_whole && self.processes.iter().all(|process| process.is_going)
+        self.seats.is_whole() && self.processes.iter().all(|process| process.is_going)
     }
 
     /// Takes in one shard's present state. Returns whether that has changed.
@@ -199,6 +248,11 @@ impl<'a> Picture<'a> {
         let Some(channel) = channel else { return false };
 
         let before = channel.ends[side];
+        assert!(
+            before.head <= head && before.pushed <= pushed,
+            "channel {:?} goes back within a life",
+            view.channel
+        );
         if share + loan > before.share + before.loan && channel.footprints[side].is_some() {
             // A share that was cut down for lack of memory may come back to what was stated, unannounced.
             let stated = view.channel.and_then(|id| self.graph.channel(id).capacity);

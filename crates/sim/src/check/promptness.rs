@@ -49,6 +49,7 @@ impl Checker<'_> {
         if !picture.is_running() {
             return;
         }
+        picture.note_positions(now);
         check_budgets(picture);
         // A true deadlock's members are stopped by their own threads, so a long firing delays that.
         let is_logged = |cycle: &[ProcessId]| {

@@ -82,7 +82,9 @@ impl Checker<'_> {
         let is_durable = if has_durable { restored == *durable } else { restored.is_empty() };
         let is_earlier = has_earlier && !is_light && restored == *earlier_light;
         self.tally.add("restores of the light checkpoint before the last", is_earlier.into());
-        assert!(is_light || is_earlier || is_durable, "a run has restored other bytes than a checkpoint's");
+        if !(is_light || is_earlier || is_durable) {
+            self.check_restored_floors(run);
+        }
         self.tally.add("restores of light checkpoints", is_light.into());
         self.tally.add("restores that had lost a light part", (has_light && !is_light).into());
     }

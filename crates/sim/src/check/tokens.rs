@@ -4,6 +4,7 @@
 //! one firing at a time, and so takes none of the short cuts of a burst.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use kahn_network::changes::{SettingChange, schedule};
@@ -17,6 +18,16 @@ use crate::kinds::{METER, Meter, REGISTRY};
 use crate::scenario::Workload;
 
 const ANY_SIZES: TokenSizes = TokenSizes { largest: u32::MAX, uniform: false };
+
+/// Some tokens of a channel.
+pub(super) type Span = (ChannelId, Range<u64>);
+
+/// The first token from `read` on that none of these has.
+pub(super) fn covered_from<'a>(channel: ChannelId, read: u64, spans: impl Iterator<Item = &'a Span>) -> u64 {
+    let mut own = Vec::from_iter(spans.filter(|(of, _)| *of == channel).map(|(_, tokens)| tokens));
+    own.sort_by_key(|tokens| tokens.start);
+    own.iter().fold(read, |end, tokens| if tokens.start <= end { end.max(tokens.end) } else { end })
+}
 
 struct Node {
     process: Box<dyn Process>,

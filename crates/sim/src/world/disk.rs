@@ -56,7 +56,7 @@ impl World<'_> {
                     // The loss may be found long after the fault.
                     self.mishaps.calm.disturb(Reach::Queues, now + 100 * MILLISECOND);
                     self.availability.excuse([self.job_of(run)], now);
-                    self.checker(run).halt(run);
+                    self.halt(run, index);
                     self.tally.add("spilled chunks lost", 1);
                     DiskReply::Lost("it is gone".into())
                 }

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use crate::check::FloorId;
 use kahn_core::io::Input;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
-use kahn_shard::{Firing, Letter, Message, Order, Report, Shard, ShardSeed, Turn};
+use kahn_shard::{ChannelMessage, Firing, Letter, Message, Order, Report, Shard, ShardSeed, Turn};
 
 use super::{Event, World};
 use crate::calm::Reach;
@@ -31,6 +32,7 @@ pub(super) enum Mail {
 }
 
 struct Hosted {
+    id: FloorId,
     shard: Box<Shard>,
     /// A long firing, and its span.
     firing: Option<(Box<Firing>, Range<Time>)>,
@@ -134,7 +136,7 @@ impl World<'_> {
         let mut next = NEVER;
         for (&run, hosted) in turns {
             if has_changed {
-                self.checker(run).observe(now, run, &hosted.shard);
+                self.checker(run).observe(now, hosted.id, &hosted.shard);
             }
             let mut is_busy = false;
             if now < free_at || hosted.firing.is_some() {
@@ -153,7 +155,7 @@ impl World<'_> {
                     }
                 }
             }
-            self.checker(run).observe(now, run, &hosted.shard);
+            self.checker(run).observe(now, hosted.id, &hosted.shard);
             self.empty_outbox(index, run, hosted);
             let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };
             next = next.min(alarm);
@@ -183,7 +185,7 @@ impl World<'_> {
             self.mishaps.doomed = None;
             self.availability.excuse([self.job_of(run)], self.now);
             self.mishaps.calm.disturb(Reach::Log, self.now);
-            self.checker(run).halt(run);
+            self.halt(run, worker);
         }
         turn
     }
@@ -198,13 +200,17 @@ impl World<'_> {
         match mail {
             Mail::Start(run, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
-                self.checker(run).start(run, &seed.plan, budget);
+                let id = self.checker(run).start(run, &seed.plan, budget);
                 let shard = Box::new(on_own_thread(|| Shard::new(*seed, &REGISTRY, |_| {})));
-                shards.insert(run, Hosted { shard, firing: None, workers, connections: BTreeMap::new() });
+                shards.insert(run, Hosted { id, shard, firing: None, workers, connections: BTreeMap::new() });
             }
-            Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.checker(run).halt(run)),
+            Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.halt(run, index)),
             Mail::Order(run, order) => {
-                let Some(Hosted { shard, workers, connections, .. }) = shards.get_mut(&run) else { return };
+                let Some(&mut Hosted { id, ref mut shard, ref mut workers, ref mut connections, .. }) =
+                    shards.get_mut(&run)
+                else {
+                    return;
+                };
                 if let Order::Directive(Directive::Lives(lives)) = &order {
                     lives
                         .seat_in(Arc::make_mut(workers))
@@ -213,13 +219,15 @@ impl World<'_> {
                 }
                 if matches!(order, Order::Directive(Directive::Go(_))) {
                     let (now, job) = (self.now, self.job_of(run));
-                    self.checker(run).go(now, run, shard);
+                    let worker = self.worker_ids[index];
+                    self.checker(run).go(now, id, worker, shard);
                     METER.with_borrow_mut(|meter| {
                         shard
                             .processes()
                             .for_each(|process| meter.paces[job][process.id as usize].start(run));
                     });
                 }
+                self.note_order(id, shard, &order);
                 shard.obey(clock.now(), order);
             }
             Mail::Message(run, message) => {
@@ -236,19 +244,38 @@ impl World<'_> {
         }
     }
 
+    /// Tells the checker of an order that a shard is about to obey.
+    fn note_order(&mut self, id: FloorId, shard: &Shard, order: &Order) {
+        match order {
+            Order::Restore(index, piece, _) => {
+                let process = shard.processes().nth(*index as usize).expect("the shard has it").id;
+                self.checker(id.run).note_given(id, process, piece);
+            }
+            Order::FloorKept(number) => self.checker(id.run).note_kept(id, *number, false),
+            Order::DropFloor => self.checker(id.run).note_no_floor(id),
+            // Until now, its probes could not reach the new life.
+            Order::Directive(Directive::Lives(_)) => self.mishaps.calm.disturb(Reach::Queues, self.now),
+            _ => {}
+        }
+    }
+
     fn empty_outbox(
         &mut self,
         index: usize,
         run: RunId,
-        Hosted { shard, workers, connections, .. }: &mut Hosted,
+        Hosted { id, shard, workers, connections, .. }: &mut Hosted,
     ) {
         let own = shard.slot();
         for (slot, message) in shard.outbox().messages.drain(..) {
-            if matches!(message.message, Message::Detector(_)) {
-                self.occasion(Occasion::Probe, Some(index));
+            match message.message {
+                Message::Detector(_) => self.occasion(Occasion::Probe, Some(index)),
+                Message::Channel(_, ChannelMessage::Attach(..)) => {
+                    self.occasion(Occasion::Attach, Some(index))
+                }
+                _ => {}
             }
             let now = self.now;
-            self.checker(run).note_message(now, run, slot, &message.message);
+            self.checker(run).note_message(now, *id, slot, &message.message);
             if slot.worker == own.worker {
                 self.post(index, slot.thread, Mail::Message(run, message));
             } else {
@@ -269,6 +296,11 @@ impl World<'_> {
                     self.checkers.iter_mut().for_each(|checker| checker.note_piece(self.now));
                     self.occasion(Occasion::Piece, Some(index));
                 }
+                Report::Floor(rise) => {
+                    self.checker(run).note_rise(*id, rise);
+                    self.occasion(Occasion::Floor, Some(index));
+                }
+                Report::NoFloor => self.checker(run).note_no_floor(*id),
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::LightSpoiled(_)) => self.tally.add("light checkpoints spoiled", 1),
@@ -277,7 +309,7 @@ impl World<'_> {
                 }
                 Report::Notice(Notice::Finding(finding)) => {
                     let now = self.now;
-                    self.checker(run).judge(now, run, finding);
+                    self.checker(run).judge(now, *id, finding);
                     if matches!(finding, Finding::Grew(_)) {
                         self.occasion(Occasion::Growth, Some(index));
                     }

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use kahn_core::io::{Closing, Input, Request, Ticket};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 pub use self::mending::Habit;
@@ -99,6 +99,7 @@ pub struct World<'a> {
     scheduled: u64,
     machines: Vec<Machine>,
     workers: Vec<Option<Box<Worker>>>,
+    worker_ids: Vec<WorkerId>,
     /// By worker: when it died.
     deaths: BTreeMap<usize, Time>,
     connections: Vec<Connection>,
@@ -139,6 +140,7 @@ impl<'a> World<'a> {
             scheduled: 0,
             machines: scenario.machines.iter().map(machine).collect(),
             workers: vec![],
+            worker_ids: vec![],
             connections: vec![],
             storage: Storage::new(log_length),
             mishaps: Mishaps::new(scenario),
@@ -238,6 +240,12 @@ impl<'a> World<'a> {
     fn checker(&mut self, run: RunId) -> &mut Checker<'a> {
         let job = self.job_of(run);
         &mut self.checkers[job]
+    }
+
+    /// A worker has lost a shard of this run.
+    fn halt(&mut self, run: RunId, worker: usize) {
+        let id = self.worker_ids[worker];
+        self.checker(run).halt(run, [id; 2]);
     }
 
     fn schedule(&mut self, time: Time, event: Event) {

@@ -214,7 +214,8 @@ impl World<'_> {
                 connection.is_known_broken = true;
                 let peer = connection.to.id;
                 for run in std::mem::take(&mut connection.users) {
-                    self.checker(run).halt(run);
+                    let own = self.worker_ids[worker];
+                    self.checker(run).halt(run, [own, peer]);
                     self.give(worker, Input::PeerLost(run, peer));
                 }
             }

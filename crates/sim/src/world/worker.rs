@@ -83,6 +83,7 @@ impl World<'_> {
                 kinds: BTreeMap::new(),
             },
         };
+        self.worker_ids.push(contact.id);
         self.workers.push(Some(Box::new(Worker {
             machine,
             contact,
@@ -109,7 +110,7 @@ impl World<'_> {
         trace!(self.trace, self.now, "w{index} dies");
         self.deaths.insert(index, self.now);
         let worker = self.workers[index].take().expect("a machine's worker is alive");
-        worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.checker(run).halt(run));
+        worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.halt(run, index));
         self.close_sockets(index);
     }
 

@@ -1,0 +1,231 @@
+//! Whichever of their floors a run's shards start again from, those are a checkpoint.
+//!
+//! A shard may start from the floor that its keeper has answered for, or from any that it has reported since. So each of
+//! those must fit each of its neighbours', and it may release nothing that one of them would read.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use crate::check::FloorId;
+use kahn_network::placement::Slot;
+use kahn_network::{ChannelId, Graph, ProcessId};
+use kahn_process::engine::Ending;
+use kahn_protocol::checkpoint::{Piece, Snapshot};
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::plan::ShardPlan;
+use kahn_protocol::time::{SECOND, Time};
+use kahn_shard::Rise;
+
+use super::Checker;
+use super::tokens::{Span, covered_from};
+
+/// A restore that sets a process further back than this has an old floor.
+const FRESH_FOR: Time = 5 * SECOND;
+
+/// A process, as a floor has it.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Stand {
+    inputs: Vec<u64>,
+    outputs: Vec<u64>,
+    ending: Option<Ending>,
+    state: u32,
+    owed: Vec<Span>,
+}
+
+impl Stand {
+    fn new(snapshot: &Snapshot, mut owed: Vec<Span>) -> Self {
+        let [inputs, outputs] = [&snapshot.inputs, &snapshot.outputs]
+            .map(|ports| ports.iter().map(|port| port.position).collect());
+        owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
+        Self { inputs, outputs, ending: snapshot.ending, state: crc32fast::hash(&snapshot.state), owed }
+    }
+
+    fn is_behind(&self, other: &Self) -> bool {
+        let ports = self.inputs.iter().zip(&other.inputs).chain(self.outputs.iter().zip(&other.outputs));
+        ports.into_iter().any(|(own, other)| own < other) || self.ending.is_none() && other.ending.is_some()
+    }
+}
+
+type Floor = BTreeMap<ProcessId, Rc<Stand>>;
+
+/// One life of a shard.
+#[derive(Default)]
+struct Tenancy {
+    /// By end.
+    channels: Vec<ChannelId>,
+    restored: Floor,
+    /// All that it has reported, by number.
+    floors: BTreeMap<u64, Floor>,
+    /// The least number from which it may still start again.
+    lowest: u64,
+    /// The highest number that another worker has held.
+    copied: u64,
+}
+
+impl Tenancy {
+    fn usable(&self) -> impl Iterator<Item = &Floor> {
+        self.floors.range(self.lowest..).map(|(_, floor)| floor)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Floors(BTreeMap<FloorId, Tenancy>);
+
+impl Floors {
+    pub fn start(&mut self, id: FloorId, plan: &ShardPlan) {
+        let channels = plan.ends.iter().map(|end| end.channel).collect();
+        let earlier = self.0.insert(id, Tenancy { channels, ..Tenancy::default() });
+        assert!(earlier.is_none(), "{id:?} is started twice");
+    }
+
+    fn of(&mut self, id: FloorId) -> &mut Tenancy {
+        self.0.get_mut(&id).expect("its shard has started")
+    }
+
+    fn of_run(&self, run: RunId) -> impl Iterator<Item = (&FloorId, &Tenancy)> {
+        let first = FloorId { run, slot: Slot { worker: 0, thread: 0 }, life: 0 };
+        self.0.range(first..).take_while(move |(id, _)| id.run == run)
+    }
+}
+
+impl Checker<'_> {
+    pub fn note_rise(&mut self, id: FloorId, rise: &Rise) {
+        let tenancy = self.floors.of(id);
+        assert!(tenancy.floors.range(rise.number..).next().is_none(), "a floor's number goes back");
+        let last = tenancy.floors.values().next_back().unwrap_or(&tenancy.restored).clone();
+        let mut floor = if rise.is_whole { Floor::new() } else { last.clone() };
+        for risen in &rise.processes {
+            let stand = Stand::new(
+                &risen.snapshot,
+                risen.owed.iter().map(|(span, _)| (span.channel, span.indexes.clone())).collect(),
+            );
+            let before = last.get(&risen.process);
+            assert!(
+                before.is_none_or(|before| !stand.is_behind(before)),
+                "the floor of p{} goes back from {before:?} to {stand:?}",
+                risen.process
+            );
+            floor.insert(risen.process, stand.into());
+        }
+        // One that the log has ended may have missed a stop or a change of settings.
+        if self.is_current(id) {
+            for (span, batch) in rise.processes.iter().flat_map(|risen| &risen.owed) {
+                assert_eq!(span.indexes.end - span.indexes.start, batch.len());
+                self.check_tokens(span.channel, span.indexes.start, batch);
+            }
+            let others =
+                self.floors.of_run(id.run).filter(|&(&other, _)| other != id && self.is_current(other));
+            let others = Vec::from_iter(others.flat_map(|(_, tenancy)| tenancy.usable()).chain([&floor]));
+            assert_fits(self.graphs[&id.run], &floor, &others);
+        }
+        self.tally.add("floors", 1);
+        self.tally.add("floors that owe tokens", floor.values().any(|stand| !stand.owed.is_empty()).into());
+        self.floors.of(id).floors.insert(rise.number, floor);
+    }
+
+    pub fn note_no_floor(&mut self, id: FloorId) {
+        let tenancy = self.floors.of(id);
+        tenancy.lowest = tenancy.floors.keys().next_back().map_or(0, |last| last + 1);
+        self.tally.add("floors given up", 1);
+    }
+
+    /// A worker holds another's floor with this number.
+    #[allow(dead_code)]
+    pub fn note_copy(&mut self, id: FloorId, number: u64) {
+        let copied = &mut self.floors.of(id).copied;
+        *copied = number.max(*copied);
+    }
+
+    /// A shard is told that it may release its input up to this floor.
+    pub fn note_kept(&mut self, id: FloorId, number: u64, needs_copy: bool) {
+        let tenancy = self.floors.of(id);
+        let is_copied = number <= tenancy.copied;
+        assert!(is_copied || !needs_copy, "{id:?} may release up to a floor that no keeper has");
+        tenancy.lowest = number.max(tenancy.lowest);
+        self.tally.add(if is_copied { "floors kept" } else { "floors with no keeper" }, 1);
+    }
+
+    /// A shard lets the writer at this end drop the tokens below an index.
+    pub(super) fn note_release(&mut self, id: FloorId, (to, end): (Slot, u32), below: u64) {
+        let channel = self.floors.0[&FloorId { slot: to, life: 0, ..id }].channels[end as usize];
+        let spec = self.graphs[&id.run].channel(channel);
+        let tenancy = &self.floors.0[&id];
+        // Until a keeper has answered, it would start as it did this time.
+        let lowest = if tenancy.lowest == 0 { Some(&tenancy.restored) } else { tenancy.usable().next() };
+        let needed = |floor: &Floor| match floor.get(&spec.reader) {
+            Some(reader) => reader.inputs[spec.reader_port as usize],
+            None => 0,
+        };
+        let needed = lowest.map_or(u64::MAX, needed);
+        assert!(below <= needed, "channel {channel} is released to {below}, but its floor is at {needed}");
+        self.tally.add("releases", 1);
+    }
+
+    pub fn note_given(&mut self, id: FloorId, process: ProcessId, piece: &Piece) {
+        let stand = Rc::make_mut(self.floors.of(id).restored.entry(process).or_default());
+        match piece {
+            Piece::Snapshot(snapshot) => *stand = Stand::new(snapshot, std::mem::take(&mut stand.owed)),
+            &Piece::Tokens { channel, first, ref batch } => {
+                stand.owed.push((channel, first..first + batch.len()));
+                stand.owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
+            }
+        }
+    }
+
+    /// A run has been restored from something other than the durable checkpoint.
+    pub(super) fn check_restored_floors(&mut self, run: RunId) {
+        let first_lives = self.floors.of_run(run).filter(|(id, _)| id.life == 0);
+        let restored: Floor = first_lives.flat_map(|(_, tenancy)| tenancy.restored.clone()).collect();
+        let graph = self.graphs[&run];
+        let is_restored = |floor: &&Floor| floor.iter().all(|(id, stand)| restored.get(id) == Some(stand));
+        let has_them_all = |&&earlier: &&RunId| {
+            let floors = self.floors.of_run(earlier).flat_map(|(_, tenancy)| tenancy.floors.values());
+            Floor::from_iter(floors.filter(is_restored).flat_map(Floor::clone)).len() == graph.processes.len()
+        };
+        let source = self.begun.iter().filter(|&&earlier| earlier < run).rfind(has_them_all);
+        let source =
+            *source.expect("a run has restored other bytes than a checkpoint's, or than one run's floors");
+        assert_fits(graph, &restored, &[&restored]);
+        self.tally.add("restores of floors", 1);
+        self.note_age(source, &restored);
+    }
+
+    /// A later life of a shard is about to go.
+    pub(super) fn check_life(&mut self, id: FloorId) {
+        let restored = self.floors.0[&id].restored.clone();
+        let earlier =
+            self.floors.of_run(id.run).filter(|(other, _)| other.slot == id.slot && other.life < id.life);
+        let is_floor =
+            earlier.flat_map(|(_, tenancy)| tenancy.floors.values()).any(|floor| *floor == restored);
+        assert!(is_floor, "{id:?} has restored other bytes than a floor of its seat");
+        self.note_age(id.run, &restored);
+    }
+
+    fn note_age(&mut self, run: RunId, restored: &Floor) {
+        let graph = self.graphs[&run];
+        let outputs =
+            restored.iter().flat_map(|(&id, stand)| graph.process(id).outputs.iter().zip(&stand.outputs));
+        let age = outputs.map(|(&channel, &position)| self.runs[&run].time_beyond(channel, position)).max();
+        self.tally.add("floors restored that were over 5 s old", (age > Some(FRESH_FOR)).into());
+    }
+}
+
+/// On each channel between a floor's process and one of some other floors, one of the two owes every unread token.
+fn assert_fits(graph: &Graph, floor: &Floor, others: &[&Floor]) {
+    let check = |id: ChannelId, writer: &Stand, reader: &Stand| {
+        let channel = graph.channel(id);
+        let written = writer.outputs[channel.writer_port as usize];
+        let owed = writer.owed.iter().chain(&reader.owed);
+        let saved = covered_from(id, reader.inputs[channel.reader_port as usize], owed);
+        assert!(saved >= written, "the floors lack tokens {saved}..{written} of channel {id}");
+    };
+    for (&id, stand) in floor {
+        let stands = |process| others.iter().filter_map(move |other| other.get(&process));
+        for &output in &graph.process(id).outputs {
+            stands(graph.channel(output).reader).for_each(|reader| check(output, stand, reader));
+        }
+        for &input in &graph.process(id).inputs {
+            stands(graph.channel(input).writer).for_each(|writer| check(input, writer, stand));
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Which life of each seat the checker watches, and whether a run lacks any.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::lives::{Epoch, Seat};
+
+use super::Checker;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FloorId {
+    pub run: kahn_protocol::ledger::RunId,
+    pub slot: kahn_network::placement::Slot,
+    pub life: Epoch,
+}
+
+#[derive(Default)]
+pub(super) struct Seats {
+    /// The latest life of each that has been told to go, and its worker.
+    going: BTreeMap<Seat, (Epoch, WorkerId)>,
+    /// Those that have a later life in the log.
+    awaited: BTreeMap<Seat, Epoch>,
+    /// Workers that have stopped, and pairs that have lost messages.
+    broken: BTreeSet<[WorkerId; 2]>,
+}
+
+impl Seats {
+    /// Whether no later life of its seat is going.
+    pub fn is_watched(&self, id: FloorId) -> bool {
+        self.going.get(&id.slot.worker).is_none_or(|&(life, _)| life <= id.life)
+    }
+
+    /// Whether it is the life of its seat that is going.
+    pub fn is_going(&self, id: FloorId) -> bool {
+        self.going.get(&id.slot.worker).is_some_and(|&(life, _)| life == id.life)
+    }
+
+    pub fn go(&mut self, id: FloorId, worker: WorkerId) {
+        self.going.insert(id.slot.worker, (id.life, worker));
+        self.awaited.retain(|&seat, &mut life| seat != id.slot.worker || life > id.life);
+    }
+
+    pub fn expect(&mut self, seat: Seat, life: Epoch) {
+        self.awaited.insert(seat, life);
+    }
+
+    pub fn halt(&mut self, workers: [WorkerId; 2]) {
+        self.broken.insert(workers);
+    }
+
+    pub fn is_whole(&self) -> bool {
+        let is_seated = |worker: &WorkerId| self.going.values().any(|(_, seated)| seated == worker);
+        self.awaited.is_empty() && !self.broken.iter().any(|workers| workers.iter().all(is_seated))
+    }
+}
+
+impl Checker<'_> {
+    /// Whether the log would take this shard's output.
+    pub(super) fn is_current(&self, id: FloorId) -> bool {
+        let job = self.job();
+        job.run == id.run && !job.state.has_stopped() && job.lives.of(id.slot.worker) == id.life
+    }
+
+    /// The log is about to give a seat a new life.
+    pub(super) fn note_life(&mut self, seat: Seat) {
+        let (run, life) = (self.job().run, self.job().lives.epoch() + 1);
+        let seats = &mut self.picture(run).seats;
+        let is_second = !seats.awaited.is_empty();
+        seats.expect(seat, life);
+        self.tally.add("lives", 1);
+        self.tally.add("lives while another was starting", is_second.into());
+    }
+}
