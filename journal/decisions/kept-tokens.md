@@ -1,0 +1,64 @@
+# Kept tokens and attachment
+
+## The problem
+
+A restart of the whole live array put beams 5.4 s behind for 31 s. To replace one seat alone, its writers must send again what its
+floor has not passed, and its readers must be able to tell whether it writes the same tokens again. Neither may hold a job up,
+take memory from its queues, or cost an unpaced job anything.
+
+The options that lost here were reasoned about and not built, so they have no commit.
+
+## What is kept
+
+| option | why or why not |
+| --- | --- |
+| leave sent tokens in the writer's queue | Every rule about capacity and waits would have to discount them, and they would be kept unpacked |
+| put them back in the queue for a new reader | The queue would pass its share, with no memory behind that |
+| **keep each message, and send from there** | Long tokens are shared with the message, packed or not. Short ones are copied once |
+
+A token that is sent again is unpacked and packed again. That costs little, since it happens only to the channels of one seat, and
+there is then one way to send, whatever the credit and wherever the new reader is.
+
+## Whose tokens are dropped
+
+The plan was to drop the oldest, within the quarter of the budget that floors share. Both halves of that can lock up:
+
+- Tokens are released only when floors rise, and floors need memory to rise. So kept tokens leave half as much as they take.
+- Floors on a loop rise by owing their light channels' tokens. So only channels that keep more than the mean lose any.
+
+## Closing
+
+The plan was for `Close` to wait for the reader's floor, since a model lost input without that. But meanwhile the writer must either
+wait, which holds up its other readers, whose progress that floor may need; or run on unchecked, further than a user's code ever went.
+
+What lost input was that `Close` also released everything. **So it acts at once, as before, and releases nothing.** A new life of the reader
+needs no token that the old one had not had, and all those are kept. Three rules follow:
+
+- A snapshot from after a close is no floor until the reader's floor has closed too.
+- A new life of the writer writes again all that the closed reader had, with any ending, before it closes.
+- A reader that ended only for lack of readers may get further in its next life. After the kept tokens it is told that the writer is stuck.
+
+## Checksums
+
+Checkpoints had two sums for each channel, which added up to that of the tokens by which the reader was ahead. A running sum at the
+reader, and the negated one at the writer, have that same property. So the stored format is unchanged, and older checkpoints are still checked.
+
+Two ends with nothing to compare must agree on a sum. The first guess was that the writer takes the reader's, as it did. But then a
+writer's first floor has no sum, and that floor lasts longest, since writers' floors trail their readers'. So the writer's stands, and the reader is told the difference.
+
+A writer hashes each token as it leaves, or uses the sum that packing made. A reader hashes it as it is read. A packed token is thus hashed twice
+at its reader, since unpacking is checked too, and twice at its writer if a snapshot finds it still queued. To avoid that, each queue would need a list of sums beside it.
+
+## Releases
+
+`Attach` releases nothing by itself, so a life that starts from a floor which no keeper has loses no token. A release waits for
+another message that goes the same way, for as long as its channel's messages may wait, which needs no timer of its own.
+
+## Lives on messages
+
+The plan had each message name both lives, and a later life be news of it. But a worker never has two lives in one run, so the receiver's
+is known. And a message cannot say where to answer. So only the leader tells of a life, once it is ready, and its early messages wait for that.
+
+## Limits
+
+A durable checkpoint never counts on kept tokens. One that would have to, because a new reader has no room for them yet, is abandoned.
