@@ -44,6 +44,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Large states](decisions/large-states.md): another thread serializes them, and they are cut into chunks by content.
 - [Recovery](decisions/recovery.md): a broken connection ends the run, and the whole job rolls back.
 - [The leader](decisions/leader.md): workers keep what they were told, so runs outlive a leader.
+- [The leader's parts](decisions/leaders-parts.md): one frontier, one planner, and causes that code need not read.
+- [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
 
