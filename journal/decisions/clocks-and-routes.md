@@ -53,13 +53,22 @@ A program could tell, since a burst's last frame comes early after a step, and o
 | hold every run until it gains under 30 ms in 30 ms | the simulator's seeds 13, 53 and 298 were `Stuck`. The cause was not found |
 | the same, on uneven routes only (39070519) | catches the first case, and 42 nights with bursts or jitter lose only their lost packets. It misses 50 ms bursts at five times the sky's pace, longer ones at twice, and a restarted listener's first burst |
 
-## The check of the date fails open
+## The check of the date failed open
 
-`is_date_right` is false both for a wrong date and for one that nobody has answered about. So after `DATE_CHECKED_WITHIN` a listener drafts a lone antenna
-that disagrees with a right date. `a_wrong_clock_is_not_believed_while_answers_about_the_date_are_late` is an expected failure, with answers held up for 5 s.
-Load can outlast the `PATIENCE` of `holder/dating.rs` too. That would explain one wrong answer of `long_pause_saves_a_mistimed_lone_antenna`, but that run was not traced.
-The proposed fix, not yet tried: a verdict of right, wrong or unknown, and holding the frames while it is unknown, in place of the timer.
-It must still keep an antenna when no other is sending, as `a_wrong_date_makes_no_gap_where_no_listener_hears_another` checks.
+`is_date_right` was false both for a wrong date and for one that nobody had answered about. So after a timer of 1 s a listener drafted a lone antenna
+that disagreed with a right date. With answers held up for 5 s, 250 mistimed frames were read (`a_wrong_clock_is_not_believed_while_answers_about_the_date_are_late`).
+That would explain one wrong answer of `long_pause_saves_a_mistimed_lone_antenna` under load, but that run was not traced.
+
+The verdict is now yes, no or unknown, and frames wait while it is unknown. Thinking it through showed three more ways to a false no. They were argued, not seen:
+
+| way | rule |
+| --- | --- |
+| another antenna's route, or all its listeners, are over 0.2 s late, so it seems to disagree with the date | it sides with whichever it is nearer to, the date or the lone antenna |
+| a later check, made under load, overturns a yes | a yes holds until the date is set |
+| the others answer that they hear nothing, just before they begin, and later answers are late | silence counts from the third round, and only if each antenna has a listener that answers |
+
+The price falls on a machine whose date is wrong, which hears one antenna, and which is cut off before its first answer. Its frames wait in memory, so a long cut makes a gap.
+A cut of 5 s makes none (`a_wrong_date_makes_no_gap_while_answers_about_it_are_late`).
 
 ## What a trial from outside found
 

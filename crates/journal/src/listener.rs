@@ -8,8 +8,6 @@ use crate::{Block, Content, Holder, Station, World};
 
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
 const REORDERING: Duration = Duration::from_millis(30);
-/// The frames of a lone antenna that disagrees with the date wait this long for other machines to say which is right.
-const DATE_CHECKED_WITHIN: Duration = Duration::from_secs(1);
 
 /// A listener goes on hearing an antenna for this long after a map has taken it away, since workers follow a map each
 /// at its own moment.
@@ -36,8 +34,8 @@ pub enum Heard {
     Doubted,
     /// Frames have come for this block that disagree with the time that it believes.
     Refused(Block),
-    /// Whether an antenna is right depends on whether the machine's date is.
-    Astray,
+    /// An antenna says that this block is the present. Whether it is right depends on whether the machine's date is.
+    Astray(Block),
 }
 
 /// A machine's assembler, and how far each station has been drafted.
@@ -45,8 +43,7 @@ pub struct Listener {
     /// Takes the frames.
     pub assembler: Assembler,
     /// See [`Holder::is_date_right`](crate::Holder::is_date_right).
-    pub is_date_right: bool,
-    astray_since: Option<Duration>,
+    pub is_date_right: Option<bool>,
     rate: Rate,
     ticked_at: Duration,
     /// What all stations were last told.
@@ -58,8 +55,7 @@ impl Listener {
     pub fn new(rate: Rate, lateness: Duration, memory: u64) -> Self {
         Self {
             assembler: Assembler::of_blocks(rate, lateness, memory),
-            is_date_right: false,
-            astray_since: None,
+            is_date_right: None,
             rate,
             ticked_at: Duration::ZERO,
             is_confirmed: None,
@@ -94,7 +90,7 @@ impl Listener {
     /// before which it has been given every frame that came.
     pub fn tick(&mut self, moment: Moment, mut tell: impl FnMut(Station, Heard)) -> Vec<Dropped> {
         let mut dropped = self.assembler.tick(moment);
-        if self.is_date_right && self.astray_since.is_some() {
+        if self.is_date_right == Some(true) {
             dropped.extend(self.assembler.side_with_date());
         }
         self.assembler
@@ -109,15 +105,15 @@ impl Listener {
             return dropped;
         };
         let astray = self.assembler.astray();
-        self.astray_since = astray.map(|_| self.astray_since.unwrap_or(moment.now));
-        if let Some(since) = self.astray_since {
-            self.assembler.stations().for_each(|station| tell(station, Heard::Astray));
-            if moment.now < since + DATE_CHECKED_WITHIN {
+        if astray.is_some() {
+            let present = self.rate.block(self.assembler.present(moment.now).unwrap_or(overdue));
+            self.assembler.stations().for_each(|station| tell(station, Heard::Astray(present)));
+            if self.is_date_right.is_none() {
                 self.assembler.stations().for_each(|station| tell(station, Heard::Doubted));
                 return dropped;
             }
         }
-        let mistimed = astray.filter(|_| self.is_date_right);
+        let mistimed = astray.filter(|_| self.is_date_right == Some(true));
         // Another antenna that tells another time may be right, and needs a time to be drafted by.
         let is_alone = |&lone: &Station| self.assembler.doubted_since(Duration::ZERO).all(|it| it.0 == lone);
         if let Some(lone) = mistimed.filter(is_alone) {

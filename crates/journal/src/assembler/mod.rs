@@ -288,6 +288,11 @@ impl Assembler {
         Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.clock.lateness)))
     }
 
+    /// The position that the antennas have reached.
+    pub(crate) fn present(&self, now: Duration) -> Option<u64> {
+        self.clock.time(now)
+    }
+
     /// Whether two antennas agree on the time, or one and the machine's date.
     pub(crate) fn is_confirmed(&self, moment: Moment) -> bool {
         self.clock.is_confirmed(moment)

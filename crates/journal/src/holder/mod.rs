@@ -73,10 +73,10 @@ struct State {
     vacancies: BTreeMap<SocketAddr, alibi::Vacancy>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
-    /// When its listener last said [`Heard::Astray`].
-    astray_at: Option<Instant>,
-    /// When other machines' antennas last agreed with its date, unless they have disagreed since.
-    date_checked_at: Option<(Instant, Block)>,
+    /// When its listener last said [`Heard::Astray`], and by how many blocks that antenna was ahead of the date.
+    astray: Option<(Instant, i64)>,
+    /// Whether other machines' antennas sided with its date, when that was asked, and what the date then was.
+    date_checked: Option<(bool, Instant, Block)>,
 }
 
 impl State {
@@ -129,8 +129,8 @@ impl<W: World> Holder<W> {
             vigils: BTreeMap::new(),
             vacancies: BTreeMap::new(),
             borrowed_time: None,
-            astray_at: None,
-            date_checked_at: None,
+            astray: None,
+            date_checked: None,
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
@@ -211,7 +211,9 @@ impl<W: World> Holder<W> {
             }
             Heard::SetAside(frame) => self.set_aside(&mut state, frame),
             Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
-            Heard::Astray => state.astray_at = Some(Instant::now()),
+            Heard::Astray(present) => {
+                state.astray = Some((Instant::now(), present.wrapping_sub(date) as i64))
+            }
             Heard::NoTime => shelf.note_over(None, date),
             Heard::Doubted => {
                 let (now, spell) = (Instant::now(), shelf.doubt.take());

@@ -556,7 +556,6 @@ fn with_a_mistimed_lone_antenna() -> Drill {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "saved at a wrong time")]
 async fn a_wrong_clock_is_not_believed_while_answers_about_the_date_are_late() {
     let drill = with_a_mistimed_lone_antenna();
     drill.cut(&[3, 4, 5], 5, false);
@@ -589,6 +588,16 @@ async fn a_wrong_date_makes_no_gap_where_no_listener_hears_another() {
         drill.at(20).await;
         assert_eq!(drill.job.flaws(0, 1..19), 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_date_makes_no_gap_while_answers_about_it_are_late() {
+    let drill = with_a_mistimed_lone_antenna();
+    drill.sim.lock().ahead[0] = Some(Duration::from_secs(1));
+    drill.cut(&[3, 4, 5], 5, false);
+    drill.at(20).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!([0, 1].map(|station| drill.job.flaws(station, 1..19)), [0, 0]);
 }
 
 /// The check of gaps must not excuse one by what befalls a disk after it was sealed.
