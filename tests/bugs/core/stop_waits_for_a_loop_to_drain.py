@@ -1,6 +1,7 @@
 """`stop` lets generators go on while a loop drains, even for longer than its patience, and gives up aloud on one that never does.
 
 A paced generator steers the loop, or is zipped with what leaves it. What is saved must be what a job saves that nobody stops.
+It ends as that does too, in a deadlock at the empty loop, unless the stop has come before the first token that steers nothing.
 """
 
 import subprocess
@@ -10,6 +11,8 @@ import numpy as np
 from _core import KAHN, Cluster, Net, verdict
 
 FED = np.arange(101, 107, dtype=np.uint64)
+# Every other steering token lets one of the 46 out.
+LAST_NEEDED = 2 * 46
 
 
 def run(name, shape, stops):
@@ -41,7 +44,12 @@ with Cluster() as cluster, ThreadPoolExecutor(5) as pool:
         ("endless", True)
     ]
     found = dict(zip(cases, pool.map(lambda case: run(f"{case[0]}_{case[1]}", *case), cases), strict=True))
+    steered_until = cluster.status("steered_True")["stop"]["positions"]["control"]["tokens"]
+print(f"the steering ended after {steered_until} tokens")
 assert all(len(found[shape, False][1]) == 8 * 46 for shape in ("steered", "zipped")), "the control failed"
-wrong = [shape for shape in ("steered", "zipped") if found[shape, True] != found[shape, False]]
+expected = {shape: found[shape, False] for shape in ("steered", "zipped")}
+if steered_until == LAST_NEEDED:
+    expected["steered"] = (0, *expected["steered"][1:])
+wrong = [shape for shape in expected if found[shape, True] != expected[shape]]
 wrong += ["endless"] * (found["endless", True] != (0, b"", True))
 verdict(not wrong, f"the loops that a stop has treated wrongly: {wrong}")
