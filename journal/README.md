@@ -115,6 +115,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The pulse search](decisions/pulse-search.md): its trials spread as the sweep grows, and a verifier measures each candidate.
 - [Doubtful pulses](decisions/doubtful-pulses.md): a pulse must also show within its blocks to be confirmed. It is dumped either way.
 - [Steps in a beam](decisions/a-baseline-stops-at-steps.md): a baseline takes its level only from between them, so lost frames hide no bright pulse.
+- [Small steps](decisions/steps-are-subtracted.md) are measured in the beam and subtracted, so they hide no faint pulse. The antennas' weights cannot predict them.
 - [Recordings](decisions/recordings.md): a restore reads the same samples. Its cursor in a VDIF file is **replaced** by [an index](decisions/vdif-timestamps.md).
 - [Damaged VDIF](decisions/damaged-recordings.md): frames that skipped slots were judged by looking ahead. **Replaced** by the next.
 - [VDIF timestamps](decisions/vdif-timestamps.md): a frame plays at its timestamp, or the file is refused.

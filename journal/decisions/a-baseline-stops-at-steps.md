@@ -26,6 +26,7 @@ I first guessed that no pulse changes half the band within 8 values. That holds 
 
 **Left.** Steps under 4% are lost in an edge's noise. With rises of 3% in 30% of the blocks, the old baseline and the first option each found 2 of 6 pulses of 15 σ, and this rule misses some too
 (`test_faint_pulses_are_found_among_small_steps`). For those I would have the beamformers send the summed weight of the antennas that they used, for the baseline alone to divide by.
+That guess was wrong: [they are subtracted](steps-are-subtracted.md).
 
 **Cost** (reckoned). A pulse that fills most of the band between two close steps loses part of its strength. One whose sweep is under about 4 values, and which both starts and ends within a value
 of blocks' edges, is taken for two steps: about one in 1,000 of those that are so wide and so little dispersed. The seeded band's shortest sweep is 75 values.

@@ -239,12 +239,44 @@ def test_a_pulse_that_fills_one_block_is_no_step(kahn, tmp_path):
     assert reported(hear(kahn, tmp_path, bursts, 1.2, band=band), bursts, band) > 40
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: steps under 4% hide them")
 def test_faint_pulses_are_found_among_small_steps(kahn, tmp_path):
     random, bursts = np.random.default_rng(0), [pulse(1 + 1.4 * n, 100, 0.05, 15) for n in range(6)]
     levels = 1 + 0.03 * (np.random.default_rng(1).random(90) < 0.3)
     night = observe(kahn, tmp_path, 90, lambda n: [sky(random, bursts, n, BAND, floor=1) * levels[n] ** 0.5])
     assert all(matches(night.pulses, burst).any() for burst in bursts)
+
+
+def test_a_weak_undispersed_burst_spares_the_faint_pulse_that_it_crosses(kahn, tmp_path):
+    faint = [pulse(1 + 1.5 * n, 40, 0.005, 13) for n in range(3)]
+    rises = [Burst(burst.time + 0.12, 0, 0.15, 0.05) for burst in faint]
+    assert reported(hear(kahn, tmp_path, faint + rises, 5), faint).all()
+
+
+@pytest.mark.parametrize(("antennas", "share", "flux"), [(30, 0.03, 0), (6, 0.3, 0.2)])
+def test_faint_pulses_are_found_while_an_array_loses_frames(kahn, tmp_path, antennas, share, flux):
+    """A source off the beam reaches the antennas up to 3 µs apart, so its steps vary across the band."""
+    random, snr = np.random.default_rng(0), 14 * (1 + flux) / (1 - share) / antennas
+    bursts = [pulse(0.5 + 0.6 * n, 60, 0.02, snr) for n in range(6)]
+    phases = np.exp(2j * np.pi * random.uniform(0, 3e-6, (antennas, 1)) * BAND.frequencies(BLOCK_SAMPLES))
+
+    def voltages(block):
+        shared, source = sky(random, bursts, block, BAND, floor=0), flux**0.5 * noise(random)
+        heard = np.array([shared + noise(random) for _ in range(antennas)])
+        if flux:
+            heard += np.fft.ifft(source * phases, norm="ortho")
+        heard[1:, :4000] *= random.random((antennas - 1, 1)) >= share
+        return heard
+
+    night = observe(kahn, tmp_path, 42, voltages)
+    assert reported(night, bursts).all()
+    beam = night.sink("beam_0", "<f4", 256)
+    deviations, parts = search.deviations(beam), search.parts(beam)
+    # The model takes no events out, so it knows only the pulses that none crosses.
+    events = night.sink("candidates", search.CANDIDATE)["time"]
+    alone = night.pulses[(abs(night.pulses["time"][:, None] - events) < 0.5).sum(axis=1) == 1]
+    modelled = [search.snr_within_parts(deviations, search.Boxcar.of(it), parts) for it in alone]
+    assert len(alone) >= 3
+    assert alone["snr"] == pytest.approx(modelled, rel=0.002)
 
 
 def test_a_wide_pulse_is_doubtful_unless_it_shows_within_blocks_and_is_dumped_either_way(kahn, tmp_path):

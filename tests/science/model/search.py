@@ -65,17 +65,56 @@ def _steps(power: NDArray[np.float64], band: Band) -> NDArray[np.int64]:
     return np.append(0, np.cumsum(is_clear & (abs(sudden - change) < abs(sudden - 1))))
 
 
+def _changes(before: NDArray[np.float64], after: NDArray[np.float64], band: Band) -> NDArray[np.float64]:
+    """`[block][scale]`: the mean squares of the Haar wavelets of a change between halves of blocks."""
+
+    def change(ratio: Any) -> Any:
+        return np.ma.filled(32 * np.sqrt(band.polarisations) * (ratio - 1) / (ratio + 1), 0)
+
+    ratios = np.ma.masked_equal(after, 0) / before
+    level = np.ma.median(ratios, axis=1, keepdims=True)
+    channels, wavelets = change(ratios / level).clip(-3, 3), []
+    for part in 2 ** np.arange(band.channels.bit_length() - 1):
+        sums = channels.reshape(len(channels), band.channels // part, part).sum(axis=2)
+        wavelets.append((sums[:, ::2] - sums[:, 1::2]) / np.sqrt(2 * part))
+    wavelets.append(change(level) * np.sqrt(2 * band.channels / np.pi))
+    return np.stack([(it.clip(-3, 3) ** 2).mean(axis=1) for it in wavelets], axis=1)
+
+
+def _neighbours(block: int, blocks: int, band: Band) -> slice:
+    first = max(min(block - _window(band) // 2, blocks - _window(band)), 0)
+    return slice(first, first + _window(band))
+
+
+def parts(beam: NDArray[np.float32], band: Band = DEFAULT) -> list[int]:
+    """For each block, the channels in the parts of the band that take their own levels, or 0."""
+    power = beam.astype(np.float64).reshape(-1, BLOCK_VALUES, band.channels)
+    first, second = (half.mean(axis=1) for half in np.split(power, 2, axis=1))
+    excess = np.ma.array(_changes(second[:-1], first[1:], band) - _changes(first[1:], second[1:], band))
+    excess[np.diff(_steps(power, band)) > 0, -1] = np.ma.masked
+    sizes, found = 2 ** np.arange(excess.shape[1]), []
+    for block in range(len(power)):
+        near = _neighbours(block, len(power), band)
+        edges = excess[near.start : near.stop - 1]
+        counts = edges.count(axis=0) * (band.channels // 2 // sizes).clip(1)
+        restless = sizes[
+            edges.filled(0).sum(axis=0) > edges.count(axis=0) * (1 + 6 / np.sqrt(counts.clip(1)))
+        ]
+        found.append(int(min(restless, default=0)))
+    return found
+
+
 def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.float64]:
     """`[channel][value]`, in standard deviations, of a beam's `[value][channel]`."""
     power = beam.astype(np.float64).reshape(-1, BLOCK_VALUES, band.channels)
     means, result = np.ma.masked_equal(power.mean(axis=1), 0), np.zeros_like(power)
-    length, same = _window(band), 0.025 / np.sqrt(band.polarisations)
+    same = 0.025 / np.sqrt(band.polarisations)
     step, steps = _same_band_level(band, BLOCK_VALUES), _steps(power, band)
-    for block, own in enumerate(means):
-        first = max(min(block - length // 2, len(means) - length), 0)
-        window = means[first : first + length]
+    for block, (own, part) in enumerate(zip(means, parts(beam, band), strict=True)):
+        near = _neighbours(block, len(means), band)
+        first, window = near.start, means[near]
         levels = np.ma.median(window / own, axis=1)
-        usual = np.ma.median(levels[steps[first : first + length] == steps[block]])
+        usual = np.ma.median(levels[steps[near] == steps[block]])
         factors = np.ma.filled((usual if usual <= step else 1) / levels, 1)
         window = window * np.where(abs(np.log(factors)) > np.log(step), factors, 1)[:, None]
         subbands = window.reshape(len(window), -1, 16)
@@ -87,6 +126,8 @@ def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.fl
         median = (level[:, None] * np.ma.median(subbands / levels[..., None], axis=0)).ravel()
         baseline = np.ma.where(own >= 0.85 * median, median, own)
         baseline[0] = np.ma.masked
+        if part:
+            baseline = baseline * np.ma.median((own / baseline).reshape(-1, part), axis=1).repeat(part)
         scale = 4 * np.sqrt(band.polarisations * band.channels / max(baseline.count(), band.channels // 16))
         result[block] = np.ma.filled(scale * (power[block] / baseline - 1), 0)
     return (np.rint(8 * result) / 8).reshape(-1, band.channels).T.copy()
@@ -112,14 +153,30 @@ def snr(channels: NDArray[np.float64], boxcar: Boxcar, band: Band = DEFAULT) -> 
     )
 
 
-def snr_within_blocks(channels: NDArray[np.float64], boxcar: Boxcar, band: Band = DEFAULT) -> float:
-    """The same against each channel's own mean and noise in each block. Zeros count for nothing."""
+def _covered(channels: NDArray[np.float64], boxcar: Boxcar, band: Band) -> NDArray[np.bool_]:
     delays = np.rint(boxcar.sweep * values_per_measure(band) / values_per_measure(band)[0])
     times = np.arange(channels.shape[1]) - boxcar.start - delays[:, None]
+    return np.asarray((times >= 0) & (times < boxcar.width))
+
+
+def snr_within_parts(
+    channels: NDArray[np.float64], boxcar: Boxcar, sizes: list[int], band: Band = DEFAULT
+) -> float:
+    """The same against the means of the `parts`."""
+    shape = _covered(channels, boxcar, band).reshape(band.channels, -1, BLOCK_VALUES).astype(float)
+    for block, part in enumerate(sizes):
+        if part:
+            shape[:, block] -= (
+                shape[:, block].reshape(-1, part * BLOCK_VALUES).mean(axis=1).repeat(part)[:, None]
+            )
+    kept = (shape**2).sum() / (band.channels * boxcar.width)
+    return float(np.vdot(shape, channels) / _noise(boxcar.width, band) / np.sqrt(kept))
+
+
+def snr_within_blocks(channels: NDArray[np.float64], boxcar: Boxcar, band: Band = DEFAULT) -> float:
+    """The same against each channel's own mean and noise in each block. Zeros count for nothing."""
     values = np.ma.masked_equal(channels.reshape(-1, BLOCK_VALUES), 0)
-    shape = np.ma.array(
-        ((times >= 0) & (times < boxcar.width)).reshape(values.shape), float, mask=values.mask
-    )
+    shape = np.ma.array(_covered(channels, boxcar, band).reshape(values.shape), float, mask=values.mask)
     shape -= shape.mean(axis=1, keepdims=True)
     return float(
         (shape * values).sum() / np.sqrt((shape**2 * values.var(axis=1, ddof=1, keepdims=True)).sum())

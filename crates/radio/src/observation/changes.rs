@@ -31,6 +31,7 @@ const STREAMS: &[(&str, &str, usize)] = &[
     ("solver", "visibilities", solver::VISIBILITIES.number()),
     ("assembler", "powers", beam::SPECTRA.number()),
     ("baseline", "deviations", baseline::DEVIATIONS.number()),
+    ("baseline", "parts", baseline::PARTS.number()),
     ("verifier", "events", verifier::EVENTS.number()),
     ("sifter", "verdicts", sifter::VERDICTS.number()),
     ("sifter", "candidates", sifter::CANDIDATES.number()),

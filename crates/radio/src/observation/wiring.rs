@@ -244,6 +244,7 @@ impl Wiring<'_> {
             network.add(format!("verifier_{number}"), Verifier { band, search, grid: Grid::default() });
         network.connect(deviations(0), dedisperser.input(dedisperser::DEVIATIONS));
         network.connect(deviations(1), verifier.input(verifier::DEVIATIONS));
+        network.connect(baseline.output(baseline::PARTS), verifier.input(verifier::PARTS));
         for group in 0..groups {
             let filter = BoxcarFilter { band, search, trials: group, tables: Default::default() };
             let filter = network.add(format!("boxcars_{number}_{group}"), filter);

@@ -6,8 +6,10 @@ use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
 use kahn_process::prelude::*;
 
 use super::subband::SUBBAND_CHANNELS;
+use super::unrest::Unrest;
 use super::{DEVIATION_STEPS, Search, block_values};
 use crate::band::Band;
+use crate::elements::single;
 use crate::median;
 use crate::units::ALIASED_CHANNEL;
 
@@ -26,6 +28,9 @@ const DIP: f32 = 0.85;
 
 /// Turns a beam's powers into their deviations from each channel's running median, which is taken over several
 /// times the widest pulse. Both are `[channel][time]`.
+///
+/// While the beam's level keeps stepping, a block's neighbours cannot tell its level, so each part of the band takes
+/// its own. With each block it writes how many channels those parts have, or else 0.
 #[derive(Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Baseline {
@@ -41,6 +46,7 @@ pub struct Baseline {
 
 pub const POWERS_IN: In<f32> = In::new(0, "powers");
 pub const DEVIATIONS: Out<i16> = Out::new(0, "deviations");
+pub const PARTS: Out<u16> = Out::new(1, "parts");
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Window {
@@ -50,6 +56,7 @@ pub struct Window {
     steps: VecDeque<u32>,
     /// Each channel's mean at the end of the last block, over each of [`EDGES`].
     ends: [Token<f32>; 2],
+    unrest: Unrest,
     /// The powers of the blocks whose later neighbours are still to come.
     waiting: VecDeque<Token<f32>>,
 }
@@ -66,6 +73,7 @@ impl Window {
             from_fn(|n| band_level(&channel_means(&powers, 0..EDGES[n]), &self.ends[n]).unwrap_or(1.0));
         let is_step = jump.max(1.0 / jump) > same_band_level(band, EDGES[0])
             && (sudden - change).abs() < (sudden - 1.0).abs();
+        self.unrest.push(band, &powers, is_step, length);
         self.steps.push_back(self.steps.back().map_or(0, |steps| steps.wrapping_add(is_step.into())));
         self.means.push_back(means);
         self.ends = EDGES.map(|values| channel_means(&powers, POWERS - values..POWERS));
@@ -80,7 +88,7 @@ impl Window {
 impl Kind for Baseline {
     const NAME: &str = "baseline";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     type State = Window;
     /// `None` once the input has ended.
     type Input = Option<Token<f32>>;
@@ -93,6 +101,10 @@ impl Kind for Baseline {
             .output(DEVIATIONS, Size::Exactly(bytes))
             .tokens(reach as u32 + 1)
             .traffic(self.band.per_second(bytes));
+        declare
+            .output(PARTS, Size::Exactly(size_of::<u16>()))
+            .tokens(reach as u32 + 1)
+            .traffic(self.band.per_second(size_of::<u16>()));
         declare.state_bytes =
             (2 * reach + 1) * ((block_values(self.band) + self.band.channels) * size_of::<f32>() + 16);
         declare.cost = self.band.wide_cost(40.0 + 30.0 * reach as f64);
@@ -124,7 +136,8 @@ impl Kind for Baseline {
             }
             None => 1,
         };
-        let Window { means, steps, waiting, .. } = window;
+        let Window { means, steps, unrest, waiting, .. } = window;
+        let part = unrest.part(self.band);
         for _ in 0..ready {
             let own = means.len() - waiting.len();
             let levelled = levelled(self.band, means, steps, own);
@@ -139,6 +152,13 @@ impl Kind for Baseline {
             // A bright pulse would pass through it twice.
             baseline[ALIASED_CHANNEL] = 0.0;
             baseline[..self.search.first_channel].fill(0.0);
+            if let Some(part) = part {
+                for (levels, means) in baseline.chunks_mut(part).zip(means[own].chunks(part)) {
+                    let factor = band_level(means, levels).unwrap_or(1.0);
+                    levels.iter_mut().for_each(|level| *level *= factor);
+                }
+            }
+            writes.write(PARTS, single(part.unwrap_or(0) as u16));
             let powers = waiting.pop_front().context("no block is waiting")?;
             writes.write(DEVIATIONS, deviations(self.band, &powers, &baseline));
         }
@@ -147,14 +167,14 @@ impl Kind for Baseline {
 }
 
 /// Each channel's mean over some of a block's times.
-fn channel_means(powers: &[f32], times: Range<usize>) -> Token<f32> {
+pub(super) fn channel_means(powers: &[f32], times: Range<usize>) -> Token<f32> {
     let mut means =
         powers.chunks(POWERS).map(|row| row[times.clone()].iter().sum::<f32>() / times.len() as f32);
     Token::repeat_with(powers.len() / POWERS, || means.next().unwrap_or_default())
 }
 
 /// The median ratio of the channels that have weight in both.
-fn band_level(means: &[f32], units: &[f32]) -> Option<f32> {
+pub(super) fn band_level(means: &[f32], units: &[f32]) -> Option<f32> {
     let both = means.iter().zip(units).filter(|&(&mean, &unit)| mean > 0.0 && unit > 0.0);
     median(&mut both.map(|(mean, unit)| mean / unit).collect::<Vec<_>>())
 }

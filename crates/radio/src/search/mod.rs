@@ -14,6 +14,7 @@ pub mod filter;
 mod settings;
 pub mod sifter;
 pub mod subband;
+mod unrest;
 pub mod verifier;
 mod waterfall;
 

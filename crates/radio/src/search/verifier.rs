@@ -39,7 +39,8 @@ pub struct Verifier {
 }
 
 pub const DEVIATIONS: In<i16> = In::new(0, "deviations");
-pub const HITS: In<Boxcar> = In::new(1, "hits");
+pub const PARTS: In<u16> = In::new(1, "parts");
+pub const HITS: In<Boxcar> = In::new(2, "hits");
 pub const EVENTS: Out<Boxcar> = Out::new(0, "events");
 
 #[derive(Default, Serialize, Deserialize)]
@@ -50,6 +51,8 @@ pub struct Evidence {
     first_block: usize,
     /// The latest deviations, with the reported events erased.
     blocks: VecDeque<Token<i16>>,
+    /// For each of `blocks`, the channels in the parts that took their own levels, or 0.
+    parts: VecDeque<u16>,
     hits: Vec<Boxcar>,
 }
 
@@ -61,7 +64,7 @@ fn kept_blocks(grid: &Grid) -> usize {
 impl Verifier {
     /// The events that start before `deadline`. Later ones are erased only for now, as part of them may be to come.
     fn decide(&self, evidence: &mut Evidence, deadline: i64) -> Vec<Boxcar> {
-        let Evidence { first_block, blocks, hits, .. } = evidence;
+        let Evidence { first_block, blocks, parts, hits, .. } = evidence;
         let due: Vec<_> = hits.iter().copied().filter(|hit| hit.start < deadline).collect();
         if due.is_empty() {
             return Vec::new();
@@ -82,13 +85,14 @@ impl Verifier {
                 }
                 fits[usize::from(is_due)] += 1;
                 let pulse = waterfall.fit_pulse(left);
-                if pulse.snr < self.search.threshold {
+                let snr = waterfall.snr_within_parts(pulse, parts);
+                if snr < self.search.threshold {
                     break;
                 }
                 let (shape, event) = self.explain(&waterfall, pulse);
                 let erased = waterfall.erase(shape);
                 if event.start < deadline {
-                    events.push(event);
+                    events.push(Boxcar { snr, ..event });
                     erase_for_good(blocks, &waterfall, erased);
                 } else if is_due {
                     postponed.push(pulse);
@@ -105,7 +109,7 @@ impl Verifier {
     fn explain(&self, waterfall: &Waterfall, pulse: Boxcar) -> (Boxcar, Boxcar) {
         let burst = waterfall.fit_burst(pulse);
         if pulse.snr * pulse.snr < burst.snr * burst.snr.abs() + DISPERSION_EVIDENCE {
-            (burst, Boxcar { snr: pulse.snr, ..burst })
+            (burst, burst)
         } else if self.grid.measure(pulse.sweep) < self.search.measures[0] / 2.0 {
             // Half, because noise moves the measure of a pulse that is just within the range.
             (pulse, Boxcar { sweep: 0, ..pulse })
@@ -120,7 +124,8 @@ impl Verifier {
 fn erase_for_good(blocks: &mut VecDeque<Token<i16>>, waterfall: &Waterfall, erased: Boxcar) {
     for channel in erased.channels() {
         for time in waterfall.span(erased, channel) {
-            blocks[time / POWERS].make_mut()[channel * POWERS + time % POWERS] = 0;
+            blocks[time / POWERS].make_mut()[channel * POWERS + time % POWERS] =
+                waterfall.value(channel, time) as i16;
         }
     }
 }
@@ -128,21 +133,23 @@ fn erase_for_good(blocks: &mut VecDeque<Token<i16>>, waterfall: &Waterfall, eras
 impl Kind for Verifier {
     const NAME: &str = "verifier";
     const KEEPS_TIME: bool = true;
-    const VERSION: u32 = 2;
+    const VERSION: u32 = 3;
     const SETTINGS: Settings = Settings::named(&["search.threshold"]);
     type State = Evidence;
-    /// No deviations once they have ended.
-    type Input = (Vec<Token<Boxcar>>, Option<Token<i16>>);
+    /// No deviations or parts once they have ended.
+    type Input = (Vec<Token<Boxcar>>, Option<Token<i16>>, Option<Token<u16>>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let grid = self.search.grid(self.band)?;
         declare.input(DEVIATIONS);
+        declare.input(PARTS);
         declare.input_row(HITS, grid.groups());
         declare
             .output(EVENTS, Size::AtMost(MOST_EVENTS * size_of::<Boxcar>()))
             .traffic(self.band.per_second(16));
         let values = kept_blocks(&grid) * block_values(self.band);
-        declare.state_bytes = values * size_of::<i16>() + 2 * MOST_HITS * size_of::<Boxcar>();
+        declare.state_bytes =
+            (values + kept_blocks(&grid)) * size_of::<i16>() + 2 * MOST_HITS * size_of::<Boxcar>();
         declare.table_bytes = grid.sweeps.len() * size_of::<i32>();
         declare.scratch_bytes = values * size_of::<i32>();
         declare.cost = self.band.wide_cost(30.0);
@@ -155,13 +162,24 @@ impl Kind for Verifier {
     }
 
     fn read(&self, _: &Evidence, reads: &mut Reads) -> Read<Self::Input> {
-        Ok((reads.read_row(HITS, self.grid.groups())?, reads.read_or_none(DEVIATIONS)?))
+        Ok((
+            reads.read_row(HITS, self.grid.groups())?,
+            reads.read_or_none(DEVIATIONS)?,
+            reads.read_or_none(PARTS)?,
+        ))
     }
 
-    fn fire(&mut self, state: &mut Evidence, (hits, block): Self::Input, writes: &mut Writes) -> Result<()> {
+    fn fire(
+        &mut self,
+        state: &mut Evidence,
+        (hits, block, part): Self::Input,
+        writes: &mut Writes,
+    ) -> Result<()> {
         state.blocks.extend(block);
+        state.parts.extend(part.iter().flat_map(|part| part.first()));
         if state.blocks.len() > kept_blocks(&self.grid) {
             state.blocks.pop_front();
+            state.parts.pop_front();
             state.first_block += 1;
         }
         state.hits.extend(hits.iter().flat_map(|hits| hits.iter()));

@@ -1,6 +1,6 @@
 //! A few seconds of one beam's deviations, in which boxcars are measured, fitted and erased.
 //!
-//! The design is explained in `journal/decisions/doubtful-pulses.md`.
+//! The design is explained in `journal/decisions/doubtful-pulses.md` and `journal/decisions/steps-are-subtracted.md`.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -9,8 +9,8 @@ use kahn_dsp::beamform::POWERS;
 use kahn_process::Token;
 
 use super::Boxcar;
-use super::Grid;
 use super::settings::delay;
+use super::{DEVIATION_STEPS, Grid};
 
 /// Changes to a boxcar's start, width, sweep, first channel and last channel.
 type Move = [i32; 5];
@@ -61,8 +61,16 @@ impl<'a> Waterfall<'a> {
         index(boxcar.start)..index(boxcar.end())
     }
 
+    pub fn value(&self, channel: usize, time: usize) -> i64 {
+        self.sum_over(channel, time..time + 1)
+    }
+
     fn sum(&self, boxcar: Boxcar, channel: usize) -> i64 {
-        let (span, totals) = (self.span(boxcar, channel), &self.totals[channel]);
+        self.sum_over(channel, self.span(boxcar, channel))
+    }
+
+    fn sum_over(&self, channel: usize, span: Range<usize>) -> i64 {
+        let totals = &self.totals[channel];
         i64::from(totals[span.end]) - i64::from(totals[span.start])
     }
 
@@ -70,6 +78,29 @@ impl<'a> Waterfall<'a> {
     pub fn measured(&self, boxcar: Boxcar) -> Boxcar {
         let sum: i64 = boxcar.channels().map(|channel| self.sum(boxcar, channel)).sum();
         Boxcar { snr: sum as f64 / self.grid.noise(boxcar.channels().len(), boxcar.width), ..boxcar }
+    }
+
+    /// A pulse's signal-to-noise ratio, given for each block the channels in the parts that took their own levels, or 0.
+    /// Such a level has taken a share of the pulse, but also of the noise.
+    pub fn snr_within_parts(&self, pulse: Boxcar, parts: &VecDeque<u16>) -> f64 {
+        let channels = self.grid.channels;
+        let spans: Vec<_> = (0..channels).map(|channel| self.span(pulse, channel)).collect();
+        let mut excess = (0..channels).map(|channel| self.sum(pulse, channel)).sum::<i64>() as f64;
+        let mut taken = 0.0;
+        for (block, &part) in parts.iter().enumerate().filter(|&(_, &part)| part > 0) {
+            let (start, end, part) = (block * POWERS, (block + 1) * POWERS, usize::from(part));
+            for (first, spans) in (0..).step_by(part).zip(spans.chunks(part)) {
+                let inside: usize =
+                    spans.iter().map(|span| (span.start.max(start)..span.end.min(end)).len()).sum();
+                let sum: i64 =
+                    (first..first + spans.len()).map(|channel| self.sum_over(channel, start..end)).sum();
+                let share = inside as f64 / (spans.len() * POWERS) as f64;
+                excess -= share * sum as f64;
+                taken += share * inside as f64;
+            }
+        }
+        let kept = 1.0 - taken / (channels as f64 * f64::from(pulse.width));
+        if kept > 0.0 { excess / (self.grid.noise(channels, pulse.width) * kept.sqrt()) } else { 0.0 }
     }
 
     /// A boxcar's signal-to-noise ratio against the rest of the blocks that it crosses, each with its own mean and noise in
@@ -156,7 +187,10 @@ impl<'a> Waterfall<'a> {
         best
     }
 
-    /// Sets an event to 0, with its wings and what the filter bank leaks of it. Returns all that it erased.
+    /// Takes an event out, with its wings and what the filter bank leaks of it. Returns all that it changed.
+    ///
+    /// Where an undispersed one is weaker than the noise, only its channels' mean at each time is subtracted, which
+    /// spares a pulse that crosses it. All else is set to 0.
     pub fn erase(&mut self, event: Boxcar) -> Boxcar {
         let stride = event.width + event.sweep / self.grid.channels as i32;
         let is_lit = |start| self.measured(Boxcar { start, width: stride, ..event }).snr >= WING;
@@ -175,13 +209,33 @@ impl<'a> Waterfall<'a> {
             end_channel: (event.end_channel + 1).min(self.grid.channels as i32),
             ..event
         };
+        let spared = if event.is_pulse() { 0..0 } else { event.channels() };
+        let count = spared.len() as i64;
+        let sum_at = |time| spared.clone().map(|channel| self.value(channel, time)).sum();
+        let sums: Vec<i64> = self.span(erased, spared.start).map(sum_at).collect();
         for channel in erased.channels() {
             let span = self.span(erased, channel);
-            let totals = &mut self.totals[channel];
-            let (before, removed) = (totals[span.start], totals[span.end] - totals[span.start]);
-            totals[span.start..span.end].fill(before);
-            totals[span.end..].iter_mut().for_each(|total| *total -= removed);
+            // Whole numbers that add up to the sum.
+            let share = |sum: i64| {
+                (sum * (channel as i64 + 1)).div_euclid(count) - (sum * channel as i64).div_euclid(count)
+            };
+            let left = |time: usize| match spared.contains(&channel).then(|| sums[time - span.start]) {
+                Some(sum) if sum <= count * DEVIATION_STEPS as i64 => self.value(channel, time) - share(sum),
+                _ => 0,
+            };
+            let values: Vec<_> = span.clone().map(left).collect();
+            self.replace(channel, span.start, &values);
         }
         erased
+    }
+
+    fn replace(&mut self, channel: usize, first: usize, values: &[i64]) {
+        let totals = &mut self.totals[channel][first..];
+        let before = totals[values.len()];
+        for (time, &value) in values.iter().enumerate() {
+            totals[time + 1] = totals[time] + value as i32;
+        }
+        let removed = before - totals[values.len()];
+        totals[values.len() + 1..].iter_mut().for_each(|total| *total -= removed);
     }
 }
