@@ -1,9 +1,12 @@
-# The seeded sky's bytes are those of b4d1d3ef
+# The seeded sky's bytes are those of e50675bb
 
 All speed work is compared with that commit. `crates/radio/tests/observation/frozen.txt` has the length and the CRC-32 of every stage of sinks, for six nights of 4 to 130
 antennas, 64 to 1,024 channels, one and two polarisations, and five seeds. The manifest is left out, as it may gain fields.
 
-Each of those nights was also run by d23b0ef's release build, and the files compared:
+They are b4d1d3ef's but for one night's `candidates`, `verdicts` and `dump_*`. That night had missed its injected pulse beside an undispersed event, and [now confirms it](steps-are-subtracted.md) at 19 σ.
+Only those three sinks can differ in other nights, and the search does a little more work.
+
+Each of the nights was also run by the builds of b4d1d3ef and d23b0ef, and the files compared:
 
 | sink | differs | why |
 | --- | --- | --- |
