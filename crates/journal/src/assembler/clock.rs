@@ -73,6 +73,7 @@ impl Timeline {
         if self.stations.contains_key(&station) {
             self.heard_bytes -= self.proof();
             self.stations.remove(&station);
+            self.heard_at = self.stations.values().map(|pace| pace.last.1).max().unwrap_or_default();
             self.waiting.retain(|it| it.frame.station != station);
             self.waiting_bytes = self.waiting.iter().map(|it| it.frame.cost()).sum();
         }
@@ -82,7 +83,8 @@ impl Timeline {
     fn hear(&mut self, arrival @ Arrival { frame, at, .. }: &Arrival) {
         self.stations.entry(frame.station).or_insert_with(|| Pace::new(arrival)).hear(arrival);
         self.first.0 = self.first.0.min(frame.position);
-        (self.heard_at, self.heard_bytes) = (*at, self.heard_bytes + frame.samples.len() as u64);
+        (self.heard_at, self.heard_bytes) =
+            (self.heard_at.max(*at), self.heard_bytes + frame.samples.len() as u64);
     }
 
     fn heard_since(&self, since: Duration) -> impl Iterator<Item = u64> {
@@ -154,26 +156,43 @@ impl Clock {
     /// Adds to what is [judged](Clock::judged). If this frame is in doubt, it returns by how many bytes it is late.
     pub fn hear(&mut self, arrival: Arrival) -> Option<i64> {
         let (station, sender, before) = (arrival.frame.station, arrival.sender, self.judged.kept.len());
-        let Some((believed, terms)) = self.believed.as_mut().zip(self.terms.as_ref()) else {
+        let Some(terms) = &self.terms else {
             self.hear_rival(arrival);
             return None;
         };
         let route = self.routes.get_mut(&station)?;
         let had_run = route.has_run_of(sender);
-        if let Some(arrival) = route.hear(arrival, terms, &mut self.judged) {
-            let offset = route.doubts(terms).find(|it| it.0 == sender).map(|it| it.2);
-            self.hear_rival(arrival);
-            return offset;
-        }
-        if had_run {
+        route.hear(arrival, terms, &mut self.judged);
+        let waits = !self.judged.waiting.is_empty();
+        let offset = route.doubts(terms).find(|it| waits && it.0 == sender).map(|it| it.2);
+        if had_run && !waits {
             self.rivals.retain_mut(|rival| rival.forget(station));
         }
-        for arrival in &self.judged.kept[before..] {
-            if believed.stations.get(&station).is_none_or(|pace| pace.last.0 < arrival.frame.end()) {
+        self.advance(before);
+        offset
+    }
+
+    /// Tells the time by the frames that were kept, from this one on, and its rivals' by those that wait.
+    fn advance(&mut self, from: usize) {
+        let Some(believed) = &mut self.believed else { return };
+        for arrival @ Arrival { frame, .. } in &self.judged.kept[from..] {
+            if believed.stations.get(&frame.station).is_none_or(|pace| pace.last.0 < frame.end()) {
                 believed.hear(arrival);
             }
         }
-        None
+        std::mem::take(&mut self.judged.waiting).into_iter().for_each(|it| self.hear_rival(it));
+    }
+
+    /// [Settles](Route::settle) every route. What one keeps moves the time on, and may make another's frames overdue.
+    fn settle(&mut self, now: Duration) {
+        while let Some((terms, overdue)) = self.terms.as_ref().zip(self.overdue(now)) {
+            let before = self.judged.kept.len();
+            self.routes.values_mut().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
+            self.advance(before);
+            if self.judged.kept.len() == before {
+                break;
+            }
+        }
     }
 
     /// Measures a station's delay again, if a sender that is not the antenna has had a part in it.
@@ -263,6 +282,7 @@ impl Clock {
     /// ends, if that is known.
     pub fn review(&mut self, moment: Moment, reached: Option<u64>) -> bool {
         let since = std::mem::replace(&mut self.reviewed, moment).now;
+        self.settle(moment.now);
         let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
         best.into_iter().for_each(|index| self.believe(index));
@@ -288,6 +308,7 @@ impl Clock {
     fn believe(&mut self, rival: usize) {
         let mut frames =
             Vec::from_iter(self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting)));
+        frames.extend(self.routes.values_mut().flat_map(Route::take_back));
         frames.sort_by_key(|it| it.at);
         let mut timeline = std::mem::take(&mut self.rivals).swap_remove(rival);
         timeline.stations.values_mut().for_each(|pace| pace.typical = pace.quickest);
@@ -296,6 +317,7 @@ impl Clock {
         self.terms = Some(self.terms_of(&timeline));
         self.believed = Some(Timeline { waiting_bytes: 0, ..timeline });
         frames.into_iter().for_each(|it| _ = self.hear(it));
+        self.settle(self.reviewed.now);
     }
 
     fn is_proved(&self, index: usize, Moment { now, date }: Moment, reached: Option<u64>) -> bool {
@@ -315,14 +337,19 @@ impl Clock {
             // One antenna alone cannot take the time further from a date that agreed with it.
             let is_nearer =
                 self.time_of(believed).abs_diff(self.date()) < self.time_of(rival).abs_diff(self.date());
-            let of_date = usize::from(is_dated(believed) && is_nearer && !self.stands(rival.first.1));
+            let is_measured = believed.proof() >= rate.bytes(RECENT);
+            let of_date =
+                usize::from(is_dated(believed) && is_measured && is_nearer && !self.stands(rival.first.1));
             // Stations that have outvoted it don't take that back by falling silent.
             let is_against = |(station, pace): &(&Station, &Pace)| {
                 pace.last.1 >= rival.first.1 + RECENT
                     && !rival.stations.contains_key(station)
                     && !self.stands(now)
             };
-            return voices(rival) > voices(believed).max(of_date)
+            let is_for = |(station, pace): &(&Station, &Pace)| {
+                pace.last.1 + RECENT >= now || self.routes.get(station).is_some_and(Route::is_on_trial)
+            };
+            return voices(rival) > believed.stations.iter().filter(is_for).count().max(of_date)
                 && voices(rival) >= believed.stations.iter().filter(is_against).count() + of_date
                 && (rival.proof() >= jump || outlasts);
         }
@@ -356,6 +383,10 @@ impl Clock {
     pub fn time(&self, now: Duration) -> Option<u64> {
         let now = now.min(self.reviewed.now).saturating_sub(COAST_AFTER);
         self.running(now.min(self.believed.as_ref()?.heard_at + COAST_FOR))
+    }
+
+    pub fn overdue(&self, now: Duration) -> Option<u64> {
+        Some(self.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
     }
 
     pub fn is_confirmed(&self, Moment { now, date }: Moment) -> bool {

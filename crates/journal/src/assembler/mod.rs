@@ -8,6 +8,7 @@ mod senders;
 mod sheets;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -285,7 +286,7 @@ impl Assembler {
 
     /// Frames below this position should have come by now. It is unknown until the antennas' time is.
     pub fn overdue(&self, now: Duration) -> Option<u64> {
-        Some(self.clock.time(now)?.saturating_sub(self.rate.bytes(self.clock.lateness)))
+        self.clock.overdue(now)
     }
 
     /// The position that the antennas have reached.

@@ -2,7 +2,7 @@
 //!
 //! An arrival shows only the clock's error less the route's delay. But a clock that steps breaks the sequence of
 //! timestamps, and a route that changes does not. So frames are kept while they follow each other, and after a break
-//! only once they come when they are due.
+//! only once they come when they are due, and a [`Trial`] has shown that the quickest of them does.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Arrival;
 use super::pace::Pace;
 use super::senders::MOST_SENDERS;
+use super::trial::Trial;
 
 /// Samples are noise, so this many bytes tell a repeat from another frame for the same time.
 const TELLING_BYTES: usize = 64;
@@ -52,11 +53,29 @@ pub struct Terms {
     pub memory: u64,
 }
 
+impl Terms {
+    /// A hole that is shorter than the jitter is no break.
+    fn is_break(&self, before: Option<Pace>, position: u64) -> bool {
+        before.is_none_or(|it| it.last.0 + (self.jitter as u64) < position)
+    }
+}
+
 /// The frames that have been judged.
 #[derive(Default)]
 pub struct Judged {
     pub kept: Vec<Arrival>,
     pub doubted: Vec<Arrival>,
+    /// Copies of those that have begun to wait, and may tell another time.
+    pub waiting: Vec<Arrival>,
+}
+
+/// Why frames may be late after a break.
+#[derive(Clone, Copy)]
+struct Excuse {
+    /// What holds the others up may hold them up too.
+    lag: i64,
+    /// The lead to which their station had fallen before it.
+    lead: Option<i64>,
 }
 
 /// One sender's frames since a break.
@@ -155,6 +174,8 @@ pub struct Route {
     /// Their positions and checksums, in order.
     notes: VecDeque<(u64, u32)>,
     runs: BTreeMap<SocketAddr, Run>,
+    /// The kept frames that may yet be taken back.
+    trial: Option<Trial>,
 }
 
 impl Route {
@@ -166,45 +187,51 @@ impl Route {
         self.kept.as_ref().map(|(_, sender)| *sender)
     }
 
+    /// That of the frames that are kept for good.
+    fn pace(&self) -> Option<Pace> {
+        self.trial.as_ref().map_or(self.kept.map(|(pace, _)| pace), |it| it.before)
+    }
+
     /// By how much a lead is later than any delay that the route has had, or earlier if that is negative.
-    /// It is 0 within the jitter, and if `lag` explains it.
-    fn offset(&self, lead: i64, lag: i64, terms: &Terms) -> i64 {
+    /// It is 0 within the jitter, and if it is excused.
+    fn offset(&self, lead: i64, excuse: Option<Excuse>, terms: &Terms) -> i64 {
         let (mut slowest, mut quickest) = match self.delay.filter(|_| self.unmeasured == 0) {
             Some(Delay { least, latest }) => (terms.time - least.max(latest), terms.time - least.min(latest)),
             None => terms.first.clone().into_inner(),
         };
-        slowest -= lag;
-        if let Some((pace, _)) = &self.kept {
-            (slowest, quickest) = (slowest.min(pace.latest), quickest.max(pace.quickest));
+        if let Some(Excuse { lag, lead }) = excuse {
+            slowest = (slowest - lag).min(lead.unwrap_or(slowest));
+        }
+        if let Some(pace) = self.pace() {
+            (slowest, quickest) = (slowest.min(pace.quickest), quickest.max(pace.quickest));
         }
         let offset = lead.clamp(slowest, quickest) - lead;
         if offset.abs() <= terms.jitter { 0 } else { offset }
     }
 
-    /// Gives the frame back too, if it has to wait.
-    pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) -> Option<Arrival> {
+    pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
         let (position, end) = (arrival.frame.position, self.kept.as_ref().map(|(pace, _)| pace.last.0));
         let is_behind = Some(position) < end;
         let note = is_behind.then(|| self.notes.binary_search_by_key(&position, |it| it.0).ok()).flatten();
         if note.is_some_and(|at| self.notes[at].1 == checksum(&arrival)) {
-            judged.kept.push(arrival);
-            return None;
+            return self.pass_on(arrival, judged);
         }
         let mut run = self.runs.remove(&arrival.sender);
         run.take_if(|it| it.is_ended_by(&arrival, terms)).into_iter().for_each(|it| it.doubt(judged));
         let latest = run.as_ref().filter(|it| it.is_latest);
         // One frame of a clock that is ahead may be held up by just as much.
         let own = latest.filter(|it| position >= it.start());
-        // What holds the others up may hold it up too, but that ends no doubt.
-        let lag = if latest.is_none_or(|it| it.is_sound()) && !is_behind { terms.lag } else { 0 };
+        // An excuse ends no doubt.
+        let excuse = (latest.is_none_or(|it| it.is_sound()) && !is_behind)
+            .then(|| Excuse { lag: terms.lag, lead: self.kept.map(|(pace, _)| pace.latest) });
         let is_timely =
-            self.offset(own.map_or(arrival.lead, |it| it.pace.quickest.max(arrival.lead)), lag, terms) == 0;
-        // A hole that is shorter than the jitter is no break.
-        let follows = end
-            .is_some_and(|end| position <= end + terms.jitter as u64 && end <= position + terms.reach)
+            self.offset(own.map_or(arrival.lead, |it| it.pace.quickest.max(arrival.lead)), excuse, terms)
+                == 0;
+        let follows = !terms.is_break(self.kept.map(|(pace, _)| pace), position)
+            && end <= Some(position + terms.reach)
             && note.is_none()
             && !latest.is_some_and(|it| it.has_stepped);
-        let is_early = run.as_ref().is_some_and(|it| self.offset(it.pace.quickest, 0, terms) < 0);
+        let is_early = run.as_ref().is_some_and(|it| self.offset(it.pace.quickest, None, terms) < 0);
         // Its break has been filled by frames that it overtook. An early one must go on, or its clock was just set right.
         let has_overtaken = run.as_ref().filter(|it| it.is_sound() && !is_behind).is_some_and(|it| {
             let is_reached =
@@ -220,17 +247,25 @@ impl Route {
             let mut earlier = Vec::from_iter(runs.flat_map(|it| it.vouched_by(position, terms, judged)));
             let later = Vec::from_iter(earlier.extract_if(.., |it| it.frame.position > position));
             earlier.into_iter().chain([arrival]).chain(later).for_each(|it| self.keep(it, terms, judged));
-            return None;
+            return;
         }
         if note.is_some() && self.sender() != Some(arrival.sender) {
             // Which of two senders is the antenna is not for their clocks to decide.
-            judged.kept.push(arrival.clone());
+            self.pass_on(arrival.clone(), judged);
+        } else if note.is_some() && self.trial.as_ref().is_some_and(|it| it.covers(position)) {
+            // Its clock has gone back, and may have been ahead since the break.
+            judged.doubted.extend(self.take_back());
         }
         run.take_if(|it| is_early && position + (terms.jitter as u64) < it.start())
             .into_iter()
             .for_each(|it| it.doubt(judged));
         let mut run = run.unwrap_or_else(|| Run::new(&arrival));
         run.has_stepped |= is_behind;
+        self.wait(run, arrival, terms, judged);
+    }
+
+    /// Adds a frame to its sender's run, which has been taken out.
+    fn wait(&mut self, mut run: Run, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
         run.add(arrival.clone());
         if self.runs.len() == MOST_SENDERS {
             self.runs.pop_last().into_iter().for_each(|(_, it)| it.doubt(judged));
@@ -241,7 +276,7 @@ impl Route {
             judged,
         );
         self.runs.insert(arrival.sender, run);
-        Some(arrival)
+        judged.waiting.push(arrival);
     }
 
     fn keep(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
@@ -250,6 +285,9 @@ impl Route {
         self.unmeasured = unmeasured.saturating_sub(arrival.frame.samples.len() as u64);
         self.delay.get_or_insert(Delay::steady(terms.time - arrival.lead));
         self.lead.get_or_insert(arrival.lead);
+        if unmeasured == 0 && self.trial.is_none() && terms.is_break(self.pace(), position) {
+            self.trial = Some(Trial::new(self.pace(), terms));
+        }
         if self.notes.back().is_none_or(|last| last.0 < position) {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);
@@ -260,12 +298,65 @@ impl Route {
         } else if let Err(at) = self.notes.binary_search_by_key(&position, |it| it.0) {
             self.notes.insert(at, note);
         }
-        judged.kept.push(arrival);
+        self.pass_on(arrival, judged);
+    }
+
+    fn pass_on(&mut self, arrival: Arrival, judged: &mut Judged) {
+        match self.trial.as_mut().filter(|it| it.covers(arrival.frame.position)) {
+            Some(trial) => trial.add(arrival),
+            None => judged.kept.push(arrival),
+        }
+    }
+
+    /// Judges the frames on trial, break by break, as far as they have shown their delay or can wait no longer.
+    pub fn settle(&mut self, now: Duration, overdue: u64, terms: &Terms, judged: &mut Judged) {
+        let mut cost: u64 = self.trial.iter().flat_map(|it| &it.frames).map(|it| it.frame.cost()).sum();
+        while let Some(trial) = &self.trial {
+            let Arrival { frame, at, .. } = &trial.frames[0];
+            let can_wait = frame.position >= overdue && now < *at + terms.patience && cost <= terms.memory;
+            // The frames that fill a break may be those of a clock that was set right, and go on over this one.
+            if can_wait && trial.last < frame.position {
+                break;
+            }
+            if terms.is_break(trial.before, frame.position) {
+                let envelope = trial.envelope(terms);
+                // The break may have cut a burst short, which would have risen as these do.
+                let lead = trial.before.map(|it| it.latest.max(it.slowest + envelope.rise));
+                let offset = self.offset(envelope.quickest, Some(Excuse { lag: trial.lag, lead }), terms);
+                if can_wait && !envelope.is_known && offset >= 0 {
+                    break;
+                }
+                if offset != 0 {
+                    for arrival in self.take_back() {
+                        let mut run = self.runs.remove(&arrival.sender).unwrap_or_else(|| Run::new(&arrival));
+                        run.has_lasted |= offset > 0;
+                        self.wait(run, arrival, terms, judged);
+                    }
+                    break;
+                }
+            }
+            cost -= frame.cost();
+            judged.kept.extend(self.trial.as_mut().and_then(Trial::pass));
+            self.trial.take_if(|it| it.frames.is_empty());
+        }
+        self.trial.iter_mut().for_each(|it| it.lag = it.lag.min(terms.lag));
+    }
+
+    /// Ends the trial as if its frames had not come.
+    pub fn take_back(&mut self) -> VecDeque<Arrival> {
+        let Some(trial) = self.trial.take() else { return VecDeque::new() };
+        self.notes.retain(|it| !trial.covers(it.0));
+        self.kept = trial.before.zip(self.sender());
+        trial.frames
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        self.trial.is_some()
     }
 
     /// Follows a change of route, if it has been heard `since` then, and doubts the frames that have waited too long.
     pub fn review(&mut self, since: Duration, now: Duration, terms: &Terms, judged: &mut Judged) {
-        if let (Some(delay), Some((pace, _))) = (&mut self.delay, &self.kept) {
+        if let (Some(pace), Some(delay)) = (self.pace(), &mut self.delay) {
             let latest = terms.time - pace.quickest;
             // The time is made of the delays, and would wander if they followed every tremor.
             if pace.last.1 >= since && (latest - delay.latest).abs() > terms.jitter / 4 {
@@ -287,7 +378,7 @@ impl Route {
     /// The runs that no passing delay explains, each with its [offset](Route::offset).
     pub fn doubts(&self, terms: &Terms) -> impl Iterator<Item = (SocketAddr, &Pace, i64)> {
         self.runs.iter().filter_map(move |(&sender, run)| {
-            let offset = self.offset(run.pace.quickest, 0, terms);
+            let offset = self.offset(run.pace.quickest, None, terms);
             (offset < 0 || !run.is_sound()).then_some((sender, &run.pace, offset))
         })
     }

@@ -1,3 +1,4 @@
+mod bursts;
 mod routes;
 
 use std::ops::Range;

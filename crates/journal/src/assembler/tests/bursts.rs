@@ -1,0 +1,134 @@
+//! Random nights of senders whose frames come unevenly.
+
+use super::*;
+
+const LENGTH: i64 = 16 * SECOND;
+
+/// Numbers are frames. The first antenna's clock is the one that steps.
+#[derive(Debug)]
+struct Plan {
+    stations: Station,
+    lateness: i64,
+    burst: i64,
+    /// How many times quicker than the sky a burst is sent.
+    pace: i64,
+    jitter: i64,
+    /// Whether some frames come 50 ms late, or again by then.
+    reorders: bool,
+    /// Whether the other antennas have the same bursts, and the same losses.
+    shares: (bool, bool),
+    losses: Vec<Range<i64>>,
+    /// The listener reads what came meanwhile at its end.
+    pause: Range<i64>,
+    step: i64,
+    fault: Range<i64>,
+}
+
+impl Plan {
+    fn new(random: &mut fastrand::Rng) -> Self {
+        let lateness = [40, SECOND, 2 * SECOND][random.usize(..3)];
+        let (from, paused) = (random.i64(400..600), random.i64(300..700));
+        let loss = |second| {
+            let first = second * SECOND + random.i64(0..SECOND);
+            random.bool().then(|| first..first + random.i64(1..60))
+        };
+        Self {
+            losses: (3..13).step_by(2).filter_map(loss).collect(),
+            stations: [1, 3, 4][random.usize(..3)],
+            lateness,
+            burst: [1, random.i64(2..12), random.i64(4..(lateness / 2).min(45))][random.usize(..3)],
+            pace: [2, 5, 1000, 1000][random.usize(..4)],
+            jitter: [0, 0, 1, 2][random.usize(..4)],
+            reorders: random.u8(..4) == 0,
+            shares: (random.bool(), random.bool()),
+            pause: paused..paused + random.i64(-300..300),
+            step: random.i64(7..60) * if random.bool() { 1 } else { -1 },
+            fault: from..from + random.i64(300..600),
+        }
+    }
+
+    fn is_lost(&self, station: Station, sent: i64) -> bool {
+        (station == 0 || self.shares.1) && self.losses.iter().any(|it| it.contains(&sent))
+    }
+
+    fn night(&self, random: &mut fastrand::Rng) -> Night {
+        let (mut night, mut on_the_way) =
+            (Night::new(self.stations, 0, true), BTreeMap::<i64, Vec<_>>::new());
+        night.assembler.set_lateness(span(self.lateness), 1 << 20);
+        for now in 0..LENGTH {
+            for station in (0..self.stations).filter(|&it| !self.is_lost(it, now)) {
+                let burst = if station == 0 || self.shares.0 { self.burst } else { 1 };
+                let at =
+                    now + burst - 1 - now % burst + now % burst / self.pace + random.i64(0..=self.jitter);
+                let error = self.step * i64::from(station == 0 && self.fault.contains(&now));
+                let position = (DUSK + now + error) as u64 * FRAME;
+                let frame = Frame { station, position, samples: samples(now, 1).to_vec().into() };
+                let delays = match random.u8(..30) {
+                    0 if self.reorders => &[5][..],
+                    1 if self.reorders => &[0, 5],
+                    _ => &[0],
+                };
+                delays.iter().for_each(|it| on_the_way.entry(at + it).or_default().push(frame.clone()));
+            }
+            if self.pause.contains(&now) {
+                night.now += 1;
+                continue;
+            }
+            for (at, frames) in on_the_way.extract_if(..=now, |_, _| true) {
+                for frame in frames {
+                    _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(at));
+                }
+            }
+            night.step();
+        }
+        night
+    }
+}
+
+/// No frame is at a wrong time, and none that came is a gap unless it is `near` a fault.
+fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
+    let mut bad = vec![];
+    for seed in 0..3000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut plan = Plan::new(&mut random);
+        change(&mut plan, &mut random);
+        let night = plan.night(&mut random);
+        for station in 0..plan.stations {
+            let (mut gaps, wrong) = night.flaws(station);
+            let near = plan.fault.start - plan.lateness..plan.fault.end + plan.lateness;
+            gaps.retain(|it| {
+                !(plan.is_lost(station, *it) || station == 0 && plan.step != 0 && near.contains(it))
+            });
+            let is_short = night.journal[&station].len() as u64 <= (LENGTH - SECOND) as u64 * FRAME;
+            if !gaps.is_empty() || !wrong.is_empty() || is_short {
+                let [gaps, wrong] = [gaps, wrong].map(|it| (it.len(), it.first().copied()));
+                bad.push(format!("seed {seed}, station {station}: lost {gaps:?}, wrong {wrong:?}, {plan:?}"));
+            }
+        }
+    }
+    assert!(bad.is_empty(), "{} failed:\n{}", bad.len(), bad.join("\n"));
+}
+
+#[test]
+fn an_uneven_sender_loses_only_its_lost_packets() {
+    check(|plan, _| plan.step = 0);
+}
+
+#[test]
+fn an_uneven_senders_step_is_a_gap() {
+    check(|plan, _| plan.losses.clear());
+}
+
+#[test]
+fn an_uneven_senders_step_is_a_gap_among_losses() {
+    check(|plan, _| {
+        // A step back by as much as is lost with it leaves the timestamps of a route that got slower.
+        let (from, back) = (plan.fault.start, -plan.step);
+        plan.losses.retain(|it| {
+            back < 0
+                || it.end + back < from
+                || it.start > from + back
+                || it.contains(&from) && it.end - it.start > back + 3
+        });
+    });
+}
