@@ -43,9 +43,8 @@ comes within 30 ms of a delay that the station has had. The delay is measured at
 A clock that is wrong at first hearing, within the lateness; a step that a change of delay hides at the same moment; and an antenna that returns from a silence a little behind,
 and is set right within the lateness and 0.5 s, which is also how a stall with lost packets looks.
 
-A sender's bursts are such a change of delay. With bursts of 0.1 s, a step forward of 0.1 s was saved at a wrong time for good, as by d23b0ef. Catching it would take holding
-every run for a burst's length before it is judged. `a_step_forward_by_no_more_than_a_senders_burst_is_a_gap` is an expected failure.
-A program could tell, since a burst's last frame comes early after a step, and on time after a loss. Three tries failed:
+A sender's bursts are such a change of delay. With bursts of 0.1 s, a step forward of 0.1 s was saved at a wrong time for good, as by d23b0ef.
+A program could tell, since a burst's last frame comes early after a step, and on time after a loss. Three tries failed before [one worked](judging-bursts.md):
 
 | tried | result |
 | --- | --- |

@@ -98,8 +98,7 @@ impl Listener {
             .into_iter()
             .for_each(|it| tell(it.station, Heard::SetAside(it)));
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
-        let Some(overdue) = self.assembler.overdue(moment.now).filter(|_| !self.assembler.stands(moment.now))
-        else {
+        let Some(overdue) = self.assembler.overdue().filter(|_| !self.assembler.stands(moment.now)) else {
             self.assembler.doubted_since(since).for_each(|(station, _)| tell(station, Heard::Doubted));
             self.assembler.stations().for_each(|station| tell(station, Heard::NoTime));
             return dropped;

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::inbox::Inbox;
-use crate::packets::moment;
 use crate::{Complaints, wire};
 
 const SETTLE_EVERY: Duration = Duration::from_millis(20);
@@ -105,7 +104,7 @@ pub async fn settle(inbox: &Inbox, mut peer: Option<Peer>) -> Result<()> {
     let stations: Vec<_> = inbox.lock().stations().collect();
     loop {
         sleep(SETTLE_EVERY).await;
-        let overdue = inbox.lock().overdue(moment().now).unwrap_or(0);
+        let overdue = inbox.lock().overdue().unwrap_or(0);
         // One failure stands for the whole round, which would otherwise take a timeout for each stream.
         let mut has_failed = false;
         for &station in &stations {

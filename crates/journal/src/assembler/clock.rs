@@ -125,6 +125,8 @@ pub struct Clock {
     /// Those of the believed time.
     terms: Option<Terms>,
     pub judged: Judged,
+    /// Frames below this position were due at the last review, and none of them waited on after it.
+    pub overdue: Option<u64>,
     first: Option<u64>,
     reviewed: Moment,
 }
@@ -139,6 +141,7 @@ impl Clock {
             routes: BTreeMap::new(),
             terms: None,
             judged: Judged::default(),
+            overdue: None,
             is_one_of_many: false,
             believed: None,
             rivals: Vec::new(),
@@ -162,17 +165,18 @@ impl Clock {
         };
         let route = self.routes.get_mut(&station)?;
         let had_run = route.has_run_of(sender);
-        route.hear(arrival, terms, &mut self.judged);
-        let waits = !self.judged.waiting.is_empty();
-        let offset = route.doubts(terms).find(|it| waits && it.0 == sender).map(|it| it.2);
-        if had_run && !waits {
-            self.rivals.retain_mut(|rival| rival.forget(station));
+        let waiting = route.hear(arrival, terms, &mut self.judged);
+        let offset = route.doubts(terms).find(|it| waiting.is_some() && it.0 == sender).map(|it| it.2);
+        match waiting {
+            Some(arrival) => self.hear_rival(arrival),
+            None if had_run => self.rivals.retain_mut(|rival| rival.forget(station)),
+            None => {}
         }
         self.advance(before);
         offset
     }
 
-    /// Tells the time by the frames that were kept, from this one on, and its rivals' by those that wait.
+    /// Tells the time by the frames that were kept, from this one on.
     fn advance(&mut self, from: usize) {
         let Some(believed) = &mut self.believed else { return };
         for arrival @ Arrival { frame, .. } in &self.judged.kept[from..] {
@@ -180,18 +184,22 @@ impl Clock {
                 believed.hear(arrival);
             }
         }
-        std::mem::take(&mut self.judged.waiting).into_iter().for_each(|it| self.hear_rival(it));
     }
 
     /// [Settles](Route::settle) every route. What one keeps moves the time on, and may make another's frames overdue.
-    fn settle(&mut self, now: Duration) {
-        while let Some((terms, overdue)) = self.terms.as_ref().zip(self.overdue(now)) {
-            let before = self.judged.kept.len();
+    fn settle(&mut self) {
+        let now = self.reviewed.now;
+        while let Some((terms, time)) = self.terms.as_ref().zip(self.time(now)) {
+            let (before, overdue) = (self.judged.kept.len(), time.saturating_sub(terms.lateness));
+            self.overdue = Some(overdue);
             self.routes.values_mut().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
-            self.advance(before);
             if self.judged.kept.len() == before {
                 break;
             }
+            for Arrival { frame, .. } in &self.judged.kept[before..] {
+                self.rivals.retain_mut(|rival| rival.forget(frame.station));
+            }
+            self.advance(before);
         }
     }
 
@@ -269,9 +277,11 @@ impl Clock {
         Terms {
             time,
             lag: (time - self.median(timeline, |pace| pace.latest)).max(0),
+            heard_at: timeline.heard_at,
             first: time - if is_ahead { near } else { lateness }..=time + quickest,
             measured_over: rate.bytes(RECENT),
             jitter: rate.signed(JITTER),
+            lateness: rate.bytes(self.lateness),
             reach: rate.bytes(self.lateness.max(FAR_BACK)),
             patience: self.lateness + RECENT,
             memory: self.memory / self.routes.len().max(1) as u64,
@@ -282,14 +292,14 @@ impl Clock {
     /// ends, if that is known.
     pub fn review(&mut self, moment: Moment, reached: Option<u64>) -> bool {
         let since = std::mem::replace(&mut self.reviewed, moment).now;
-        self.settle(moment.now);
         let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
         best.into_iter().for_each(|index| self.believe(index));
         self.terms = self.believed.as_ref().map(|it| self.terms_of(it));
         if let Some(terms) = &self.terms {
-            self.routes.values_mut().for_each(|it| it.review(since, moment.now, terms, &mut self.judged));
+            self.routes.values_mut().for_each(|it| it.review(since, terms));
         }
+        self.settle();
         best.is_some()
     }
 
@@ -308,16 +318,15 @@ impl Clock {
     fn believe(&mut self, rival: usize) {
         let mut frames =
             Vec::from_iter(self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting)));
-        frames.extend(self.routes.values_mut().flat_map(Route::take_back));
+        frames.extend(self.routes.values_mut().flat_map(Route::restart));
         frames.sort_by_key(|it| it.at);
         let mut timeline = std::mem::take(&mut self.rivals).swap_remove(rival);
         timeline.stations.values_mut().for_each(|pace| pace.typical = pace.quickest);
-        self.routes.values_mut().for_each(|route| *route = Route::new(route.delay));
         self.first.get_or_insert(timeline.first.0);
         self.terms = Some(self.terms_of(&timeline));
         self.believed = Some(Timeline { waiting_bytes: 0, ..timeline });
         frames.into_iter().for_each(|it| _ = self.hear(it));
-        self.settle(self.reviewed.now);
+        self.settle();
     }
 
     fn is_proved(&self, index: usize, Moment { now, date }: Moment, reached: Option<u64>) -> bool {
@@ -326,18 +335,28 @@ impl Clock {
         let is_dated = |timeline: &Timeline| {
             timeline.running(rate, now).abs_diff(rate.bytes(date)) <= rate.bytes(DATE_WITHIN)
         };
-        let voices = |timeline: &Timeline| timeline.heard_since(now.saturating_sub(RECENT)).count();
         if let Some(believed) = &self.believed {
+            // A station stays with the believed time until its frames have shown another.
+            let is_open = |station| self.routes.get(station).is_some_and(Route::is_open);
+            let is_heard = |pace: &Pace| pace.last.1 + RECENT >= now;
+            let voices =
+                rival.stations.iter().filter(|(station, pace)| is_heard(pace) && !is_open(*station)).count();
+            let loyal = believed
+                .stations
+                .iter()
+                .filter(|(station, pace)| is_heard(pace) || is_open(*station))
+                .count();
             if is_dated(rival) && !is_dated(believed) {
-                return has(PROOF_WITH_DATE) && voices(rival) > 0 && voices(rival) >= voices(believed);
+                return has(PROOF_WITH_DATE) && voices > 0 && voices >= loyal;
             }
             let jump = rival.running(rate, now).abs_diff(believed.running(rate, now));
             // Between two times that nothing confirms, the one that was kept for longer is the better guess.
             let outlasts = !is_dated(believed) && has(3 * LONGEST_PROOF) && rival.proof() > believed.proof();
             // One antenna alone cannot take the time further from a date that agreed with it.
-            let is_nearer =
-                self.time_of(believed).abs_diff(self.date()) < self.time_of(rival).abs_diff(self.date());
-            let is_measured = believed.proof() >= rate.bytes(RECENT);
+            let (time, other) = (self.time_of(believed), self.time_of(rival));
+            let is_nearer = time.abs_diff(self.date()) < other.abs_diff(self.date());
+            let is_measured =
+                self.first.is_some_and(|it| it.abs_diff(believed.reading()) >= rate.bytes(RECENT));
             let of_date =
                 usize::from(is_dated(believed) && is_measured && is_nearer && !self.stands(rival.first.1));
             // Stations that have outvoted it don't take that back by falling silent.
@@ -346,11 +365,9 @@ impl Clock {
                     && !rival.stations.contains_key(station)
                     && !self.stands(now)
             };
-            let is_for = |(station, pace): &(&Station, &Pace)| {
-                pace.last.1 + RECENT >= now || self.routes.get(station).is_some_and(Route::is_on_trial)
-            };
-            return voices(rival) > believed.stations.iter().filter(is_for).count().max(of_date)
-                && voices(rival) >= believed.stations.iter().filter(is_against).count() + of_date
+            return time.abs_diff(other) > rate.bytes(JITTER)
+                && voices > loyal.max(of_date)
+                && voices >= believed.stations.iter().filter(is_against).count() + of_date
                 && (rival.proof() >= jump || outlasts);
         }
         if reached.is_some_and(|reached| rival.reading() <= reached) {
@@ -383,10 +400,6 @@ impl Clock {
     pub fn time(&self, now: Duration) -> Option<u64> {
         let now = now.min(self.reviewed.now).saturating_sub(COAST_AFTER);
         self.running(now.min(self.believed.as_ref()?.heard_at + COAST_FOR))
-    }
-
-    pub fn overdue(&self, now: Duration) -> Option<u64> {
-        Some(self.time(now)?.saturating_sub(self.rate.bytes(self.lateness)))
     }
 
     pub fn is_confirmed(&self, Moment { now, date }: Moment) -> bool {

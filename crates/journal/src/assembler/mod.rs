@@ -4,11 +4,11 @@ mod clock;
 mod held;
 mod pace;
 mod route;
+mod run;
 mod senders;
 mod sheets;
 #[cfg(test)]
 mod tests;
-mod trial;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -229,8 +229,7 @@ impl Assembler {
         // Another listener may have journalled a frame that is in good time here.
         let is_late = end <= closed
             && closed < u64::MAX
-            && end
-                <= self.overdue(now).unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
+            && end <= self.overdue().unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         if is_late { Err(Dropped::Late(station)) } else { outcome }
     }
 
@@ -284,9 +283,9 @@ impl Assembler {
         self.clock.judged.kept.drain(..).filter_map(keep).collect()
     }
 
-    /// Frames below this position should have come by now. It is unknown until the antennas' time is.
-    pub fn overdue(&self, now: Duration) -> Option<u64> {
-        self.clock.overdue(now)
+    /// Frames below this position should have come by the last tick. It is unknown until the antennas' time is.
+    pub fn overdue(&self) -> Option<u64> {
+        self.clock.overdue
     }
 
     /// The position that the antennas have reached.

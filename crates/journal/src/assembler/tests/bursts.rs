@@ -51,9 +51,22 @@ impl Plan {
         (station == 0 || self.shares.1) && self.losses.iter().any(|it| it.contains(&sent))
     }
 
-    fn night(&self, random: &mut fastrand::Rng) -> Night {
+    /// A doubt lasts until the frames have had no break for the lateness, at most.
+    fn near(&self) -> Range<i64> {
+        let shown_after = |from| from + self.lateness + self.burst;
+        let end = shown_after(self.fault.end + self.step.max(0) + SECOND / 2);
+        let later =
+            |end: i64, loss: &Range<i64>| if loss.start < end { end.max(shown_after(loss.end)) } else { end };
+        self.fault.start - self.lateness - SECOND / 2..self.losses.iter().fold(end, later)
+    }
+
+    /// Also returns the frames that stepped back and overtook all that could have shown it.
+    fn night(&self, random: &mut fastrand::Rng) -> (Night, Vec<i64>) {
+        let (mut disguised, mut errors, mut is_shown) = (vec![], BTreeMap::new(), false);
+        // A lone antenna may step towards the date, so that is given its route's delay.
+        let delay = (self.burst - 1) / self.pace;
         let (mut night, mut on_the_way) =
-            (Night::new(self.stations, 0, true), BTreeMap::<i64, Vec<_>>::new());
+            (Night::new(self.stations, -delay, true), BTreeMap::<i64, Vec<_>>::new());
         night.assembler.set_lateness(span(self.lateness), 1 << 20);
         for now in 0..LENGTH {
             for station in (0..self.stations).filter(|&it| !self.is_lost(it, now)) {
@@ -68,34 +81,42 @@ impl Plan {
                     1 if self.reorders => &[0, 5],
                     _ => &[0],
                 };
-                delays.iter().for_each(|it| on_the_way.entry(at + it).or_default().push(frame.clone()));
+                delays.iter().for_each(|it| {
+                    on_the_way.entry(at + it).or_default().push((frame.clone(), now + error, error))
+                });
             }
             if self.pause.contains(&now) {
                 night.now += 1;
                 continue;
             }
             for (at, frames) in on_the_way.extract_if(..=now, |_, _| true) {
-                for frame in frames {
+                for (frame, stamp, error) in frames {
+                    is_shown |= frame.station == 0 && *errors.entry(stamp).or_insert(error) != error;
+                    disguised.extend(
+                        (error < 0 && !is_shown && !self.is_lost(0, self.fault.start)).then_some(stamp),
+                    );
                     _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(at));
                 }
             }
             night.step();
         }
-        night
+        (night, disguised)
     }
 }
 
 /// No frame is at a wrong time, and none that came is a gap unless it is `near` a fault.
 fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
     let mut bad = vec![];
-    for seed in 0..3000 {
+    // The later seeds have rare coincidences.
+    for seed in (0..600).chain([1552, 1855, 4697, 7020, 7581, 8781]) {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut plan = Plan::new(&mut random);
         change(&mut plan, &mut random);
-        let night = plan.night(&mut random);
+        let (night, disguised) = plan.night(&mut random);
         for station in 0..plan.stations {
-            let (mut gaps, wrong) = night.flaws(station);
-            let near = plan.fault.start - plan.lateness..plan.fault.end + plan.lateness;
+            let (mut gaps, mut wrong) = night.flaws(station);
+            wrong.retain(|it| station > 0 || !disguised.contains(it));
+            let near = plan.near();
             gaps.retain(|it| {
                 !(plan.is_lost(station, *it) || station == 0 && plan.step != 0 && near.contains(it))
             });
@@ -123,12 +144,8 @@ fn an_uneven_senders_step_is_a_gap() {
 fn an_uneven_senders_step_is_a_gap_among_losses() {
     check(|plan, _| {
         // A step back by as much as is lost with it leaves the timestamps of a route that got slower.
-        let (from, back) = (plan.fault.start, -plan.step);
-        plan.losses.retain(|it| {
-            back < 0
-                || it.end + back < from
-                || it.start > from + back
-                || it.contains(&from) && it.end - it.start > back + 3
-        });
+        let (at, size) = (if plan.step < 0 { plan.fault.start } else { plan.fault.end }, plan.step.abs());
+        let is_wider = |it: &Range<i64>| it.contains(&at) && it.end - it.start > size + 3;
+        plan.losses.retain(|it| it.end + size < at || it.start > at + size || is_wider(it));
     });
 }

@@ -57,7 +57,7 @@ impl Night {
             self.origin.or(self.assembler.first().map(|first| first - first % RATE.bytes(span(SECOND))));
         let Some(origin) = self.origin else { return };
         self.assembler.start_at(origin);
-        let overdue = self.assembler.overdue(moment.now).unwrap_or(0);
+        let overdue = self.assembler.overdue().unwrap_or(0);
         for station in Vec::from_iter(self.assembler.stations()) {
             let (held, bytes) =
                 (self.assembler.stream_mut(station), self.journal.entry(station).or_default());

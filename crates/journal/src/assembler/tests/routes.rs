@@ -308,26 +308,32 @@ fn a_first_frame_that_was_held_up_does_not_set_the_delay() {
     }
 }
 
-/// A night of 40 s. `plan` gives the delay and the clock's error of each station's frames, or nothing for a lost one.
+impl Night {
+    /// Runs for 40 s. `plan` gives the delay and the clock's error of each station's frames, or nothing for a lost one.
+    fn planned(mut self, mut plan: impl FnMut(Station, i64) -> Option<(i64, i64)>) -> Self {
+        let mut on_the_way = BTreeMap::<i64, Vec<_>>::new();
+        for now in 0..40 * SECOND {
+            for station in Vec::from_iter(self.assembler.stations()) {
+                let Some((delay, error)) = plan(station, now) else { continue };
+                let (position, samples) =
+                    ((DUSK + now + error) as u64 * FRAME, samples(now, 1).to_vec().into());
+                on_the_way.entry(now + delay).or_default().push(Frame { station, position, samples });
+            }
+            for frame in on_the_way.remove(&now).unwrap_or_default() {
+                _ = self.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now));
+            }
+            self.step();
+        }
+        self
+    }
+}
+
 fn planned_night(
     stations: Station,
     date_error: i64,
-    mut plan: impl FnMut(Station, i64) -> Option<(i64, i64)>,
+    plan: impl FnMut(Station, i64) -> Option<(i64, i64)>,
 ) -> Night {
-    let (mut night, mut on_the_way) =
-        (Night::new(stations, date_error, true), BTreeMap::<i64, Vec<_>>::new());
-    for now in 0..40 * SECOND {
-        for station in 0..stations {
-            let Some((delay, error)) = plan(station, now) else { continue };
-            let (position, samples) = ((DUSK + now + error) as u64 * FRAME, samples(now, 1).to_vec().into());
-            on_the_way.entry(now + delay).or_default().push(Frame { station, position, samples });
-        }
-        for frame in on_the_way.remove(&now).unwrap_or_default() {
-            _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now));
-        }
-        night.step();
-    }
-    night
+    Night::new(stations, date_error, true).planned(plan)
 }
 
 #[test]
@@ -444,6 +450,68 @@ fn a_step_forward_by_no_more_than_a_senders_burst_is_a_gap() {
     let night = planned_night(4, 0, |station, sent| {
         Some((9 - sent % 10, 10 * i64::from(station == 0 && (500..3000).contains(&sent))))
     });
-    night.assert_lacks(0, 500..3000);
+    night.assert_lacks(0, 500..3010);
     night.assert_lacks(1, 0..0);
+}
+
+#[test]
+fn a_listener_that_knows_the_delay_doubts_a_stepped_clocks_first_burst() {
+    for pace in [2, 5, 1000] {
+        let mut night = Night::new(4, 0, true);
+        night.state(1, Some(19 / pace));
+        let night = night.planned(|station, sent| {
+            Some(if station == 0 { (19 - sent % 20 + sent % 20 / pace, 8) } else { (0, 0) })
+        });
+        assert_eq!(night.flaws(0), (Vec::from_iter(0..3970), vec![]), "{pace}");
+    }
+}
+
+#[test]
+fn a_step_forward_during_a_stall_is_a_gap() {
+    let night = planned_night(4, 0, |station, sent| match (station, sent) {
+        (0, 500..3000) => Some(((520 - sent).max(0), 15)),
+        _ => Some((0, 0)),
+    });
+    night.assert_lacks(0, 500..3000);
+}
+
+#[test]
+fn a_step_back_does_not_fill_the_hole_of_a_lost_packet() {
+    let night = planned_night(4, 0, |station, sent| match (station, sent) {
+        (0, 480..483) => None,
+        (0, 500..3000) => Some((0, -20)),
+        _ => Some((0, 0)),
+    });
+    assert_eq!(night.flaws(0), ((480..483).chain(500..3000).collect(), vec![]));
+}
+
+#[test]
+fn an_even_senders_frames_do_not_wait_after_a_break() {
+    let mut night = Night::new(4, 0, true);
+    for now in 0..600 {
+        night.run(1, |station, now| (station > 0 || !(500..510).contains(&now)).then_some(0));
+        let is_kept = night.assembler.stream_mut(0).last_end() == (DUSK + now + 1) as u64 * FRAME;
+        assert!(is_kept || now < 10 || (500..510).contains(&now), "{now}");
+    }
+}
+
+/// Each pair of nights gives the same timestamps at the same moments.
+#[test]
+fn a_route_that_returns_with_another_delay_looks_like_a_step_and_is_doubted() {
+    for change in [-6, 6] {
+        let route =
+            |sent: i64| (!(500..510).contains(&sent)).then_some((10 + change * i64::from(sent > 500), 0i64));
+        let step = |sent: i64| {
+            (!(500..510 + change).contains(&sent)).then_some((10, -change * i64::from(sent > 500)))
+        };
+        let [by_route, by_step] = [&route as &dyn Fn(i64) -> Option<(i64, i64)>, &step].map(|plan| {
+            let night =
+                planned_night(4, 0, |station, sent| if station == 0 { plan(sent) } else { Some((0, 0)) });
+            assert_eq!(night.flaws(0), (Vec::from_iter(500..3970), vec![]));
+            let packets =
+                (0..).filter_map(|sent| plan(sent).map(|(delay, error)| (sent + delay, sent + error)));
+            Vec::from_iter(packets.take(3900))
+        });
+        assert_eq!(by_route, by_step);
+    }
 }

@@ -1,0 +1,42 @@
+# Judging the frames after a break together
+
+## The problem
+
+[The clock rule](clocks-and-routes.md) believed a run at its first frame that came on time. A burst's first frame has waited, so after a step forward it is on time,
+and the rest follow it. With three workers, bursts of 0.2 s and a step of 0.1 s, e6578c90 saved 3 s at a wrong time (`holders/step_within_a_burst_is_saved`).
+
+## The rule
+
+One frame on time proves that a clock is not behind. No one frame proves that it is not ahead. So frames after a break wait, and each tick judges them a stretch at a time,
+by the quickest. A stretch has shown its delay once it lasts four times as long as its delays differ, or the lateness. That has no time scale of its own: a burst
+that is sent at over 4/3 of the sky's pace cannot pass before its end, and an even route that goes on as before passes at its first frame.
+Frames that fall due are judged by what has come. It is in `assembler/run.rs` and `route.rs`, and is some 300 lines longer than the rule before it.
+
+## Options
+
+`assembler/tests/bursts.rs` draws bursts of up to 0.44 s at three paces, jitter, reordering, losses, pauses, and steps of 70 to 590 ms either way.
+
+| option | result |
+| --- | --- |
+| hold every run for 0.5 s, or until it is due (argued) | simplest, but it slows even senders |
+| a second stage that takes kept frames back (the commit "Put frames on trial after a break…") | catches the first case, but 1,023 failures in 9,000 nights. Most were steps with reordered packets, which the first stage judged one by one |
+| **one stage, judged at ticks** | 280 failures at first. After the changes below, none in the 27,000 nights that they were made on |
+| the same, with at least 30 ms of evidence for every sender | a listener that loses 90% never has that much. A simulated job's median lag was 1.3 s, where under 1 s is wanted |
+
+## What the random nights found
+
+- **A rival with the same time was believed,** just as a lone antenna was set right. Its doubted frames were then heard again as a sound run, and kept. A rival must now differ by over 30 ms,
+  and a station does not vote for it until its frames have shown their delay.
+- **A delay was first taken from a burst's first frame,** which put the time ahead by a burst, and a step back nearer to the date.
+- **A clock that steps back can land in the hole of a lost or late packet.** A late frame for a hole now waits until its sender has gone on for 30 ms.
+- **Frames of the wrong clock can come after it is set right.** Holes from before that are not filled, and an uneven sender loses the stretch that both clocks have stamped.
+- **The time wandered** by 36 ms between two stations with bursts of 0.42 s, until a third's step of 80 ms passed. A wrong guess: choosing the middle nearest to the last time,
+  in place of the date, made three such nights out of one. A delay now ignores changes of under a quarter of its route's unevenness.
+
+## What still looks alike
+
+- A frame that steps back, and overtakes every packet that could show it, comes in its turn and is kept. That was 1 to 4 frames in about 18 of 18,000 nights with steps, all with
+  shuffled bursts. Only holding every frame would catch it. The test excuses just those frames.
+- A route that drops 100 ms and returns 60 ms slower gives the same timestamps at the same moments as a loss of 160 ms with a step back of 60 ms. Samples are noise, so they don't tell either.
+  d23b0ef kept both; now both are doubted (`a_route_that_returns_with_another_delay_looks_like_a_step_and_is_doubted`).
+- A lone antenna that steps towards its listener's date is followed, as before, though its route's delay may be all that separated them.
