@@ -1,4 +1,4 @@
-# The seeded sky's bytes are those of e50675bb
+# The seeded sky's bytes are those of 6f42679e
 
 All speed work is compared with that commit. `crates/radio/tests/observation/frozen.txt` has the length and the CRC-32 of every stage of sinks, for six nights of 4 to 130
 antennas, 64 to 1,024 channels, one and two polarisations, and five seeds. The manifest is left out, as it may gain fields.
