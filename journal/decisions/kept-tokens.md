@@ -59,6 +59,16 @@ another message that goes the same way, for as long as its channel's messages ma
 The plan had each message name both lives, and a later life be news of it. But a worker never has two lives in one run, so the receiver's
 is known. And a message cannot say where to answer. So only the leader tells of a life, once it is ready, and its early messages wait for that.
 
+## What random histories found
+
+`shard/tests/lives` gives real shards up to eight new lives from their floors, while half of the old lives run on. The first rules failed in three ways:
+
+| histories | what happened | the rule now |
+| --- | --- | --- |
+| 61 of 400 | A closed reader attached behind its writer's floor, which looked like dropped tokens | One that has released everything only closes |
+| 6 of 20,000 | A deadlock never broke, since growth was sized for the writer's queue, and the next kept token was larger | What is to be sent again counts towards a growth |
+| 1 of 40,000 | A reader closed before it had heard of its writer's life, which then waited for ever | A closed end tells every new life, even before the start |
+
 ## Limits
 
 A durable checkpoint never counts on kept tokens. One that would have to, because a new reader has no room for them yet, is abandoned.

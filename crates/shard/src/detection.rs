@@ -285,6 +285,7 @@ impl Waits for View<'_> {
             let each = queue.weigh(len);
             excess += each * (over - excess).div_ceil(each).min(count as u64);
         }
+        excess += self.channels.weigh_sent_again(index);
         let far = end.far_place().map(|far| (far.slot, end.far_share()));
         Some(Overfull { excess, far, since: self.processes[end.writer?].blocked_since })
     }

@@ -43,7 +43,7 @@ impl Shard {
             }
             if matches!(self.channels[queue].far, Far::Reader(_)) {
                 self.channels.detach(queue);
-            } else if matches!(self.phase, Phase::Running { .. }) {
+            } else if self.channels[queue].closed || matches!(self.phase, Phase::Running { .. }) {
                 self.channels.attach(queue, &mut self.outbox);
             }
             self.older.meet_again(queue, &self.channels, &mut self.outbox);

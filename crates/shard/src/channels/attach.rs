@@ -62,7 +62,8 @@ impl Channels {
         let Far::Writer(inbound) = &mut end.far else { panic!("a reader's end attaches") };
         let had = if end.closed { inbound.had_at_close } else { Some((queue.pushed(), queue.ending())) };
         let (released, is_closed) = (inbound.released, end.closed);
-        if let Some((received, ending)) = had {
+        // The floor of its writer may have passed a reader that has released everything.
+        if let Some((received, ending)) = had.filter(|_| released < u64::MAX) {
             let credit = inbound.first_credit(queue, end.share, !is_closed && ending.is_none());
             let attach = Attach { received, checksum, has_ended: ending == Some(Ending::Ended) };
             self.tell(index, ChannelMessage::Attach(Box::new((attach, credit)), self.keeps), outbox);

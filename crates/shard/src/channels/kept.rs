@@ -137,6 +137,11 @@ impl Kept {
         Ok(Some(batch.into_part(0..fitting as u64)))
     }
 
+    /// The weight of the messages that have tokens from this index on.
+    pub fn weight_from(&self, first: u64) -> u64 {
+        self.having(first..u64::MAX).map(|entry| entry.weight).sum()
+    }
+
     /// The length of a token, if it is kept.
     pub fn length(&self, index: u64) -> Option<usize> {
         let entry = self.having(index..index + 1).next()?;

@@ -109,6 +109,13 @@ impl Channels {
         (outbound.credit, outbound.awaits_close) = (None, is_closed);
     }
 
+    /// At least the weight of the kept tokens that a reader must take before any leaves its writer's queue.
+    pub fn weigh_sent_again(&self, index: QueueIndex) -> u64 {
+        let end = &self.ends[index];
+        let Far::Reader(Outbound { again: Some(next), kept, .. }) = &end.far else { return 0 };
+        kept.weight_from(*next).max(end.footprint.sizes.heaviest())
+    }
+
     /// Whether a writer's end has kept tokens that its reader lacks.
     pub fn sends_again(&self, index: QueueIndex) -> bool {
         matches!(self.ends[index].far, Far::Reader(Outbound { again: Some(_), .. }))
