@@ -19,7 +19,7 @@ use crate::ledger::{Extent, SinkPosition};
 pub const CHECKPOINT_VERSION: u8 = 1;
 
 /// A process at one of its firing boundaries.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Snapshot {
     /// Set if it will never fire again, in which case it has no state.
     pub ending: Option<Ending>,

@@ -68,3 +68,8 @@ const _: () = {
 
 /// A job stands still for a mend no longer than this.
 pub const LONGEST_PAUSE: Time = 60 * SECOND;
+
+/// A shard takes snapshots for its floor at least this often, unless that would take a tenth of its time.
+pub const FLOOR_PERIOD: Time = 2 * SECOND;
+/// It gives up a floor that durable checkpoints have passed, and that has not risen for this long.
+pub const OLDEST_FLOOR: Time = 12 * SECOND;

@@ -14,6 +14,7 @@
 //! | `capacity` | each queue's share, and the memory behind it |
 //! | `spill` | the tokens that are on the worker's disk |
 //! | `snapshots` | the checkpoints under way, and older snapshots |
+//! | `floors` | the snapshots from which it could start again by itself |
 //! | `staging` | who waits for room on the way to the store |
 //! | `permits` | the request for leave to write outside the store |
 //! | `repeating` | who is needed, in a run that only repeats |
@@ -31,6 +32,7 @@ mod alarms;
 mod capacity;
 mod channels;
 mod detection;
+mod floors;
 mod flush;
 mod index;
 mod inspect;
@@ -73,6 +75,7 @@ use self::alarms::{Alarm, Alarms};
 use self::capacity::Capacity;
 use self::channels::{Channels, Far};
 use self::detection::Detection;
+use self::floors::Floors;
 use self::flush::Flush;
 use self::index::ProcessIndex;
 pub use self::inspect::{ProcessView, QueueView, WaitView};
@@ -139,6 +142,7 @@ pub struct Shard {
     spills: Spills,
     snapshots: Homes,
     older: Older,
+    floors: Floors,
     staging: Staging,
     detection: Detection,
     alarms: Alarms,
@@ -170,6 +174,7 @@ impl Shard {
             agenda: Agenda::new(processes.len()),
             staging: Staging::new(budget.clone()),
             older: Older::new(&processes, &channels, budget.clone()),
+            floors: Floors::default(),
             capacity: Capacity::new(&plan, account),
             snapshots: Homes::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
@@ -229,7 +234,9 @@ impl Shard {
             (Order::SaveAgain { committed, from }, _) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.save_again(cx, committed, &from))
             }
-            (Order::FloorKept(_) | Order::RaiseFloor | Order::DropFloor, _) => {}
+            (Order::FloorKept(number), _) => self.with_floors(|floors, cx| floors.note_kept(cx, number)),
+            (Order::RaiseFloor, _) => self.floors.urge(),
+            (Order::DropFloor, _) => self.with_floors(Floors::drop_all),
             (Order::Disk(reply), _) => self.take_disk_reply(reply),
             (Order::Saved(saving), _) => self.end_saving(*saving),
             (Order::Permit(permit), _) => self.take_permit(permit),

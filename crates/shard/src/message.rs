@@ -250,6 +250,8 @@ pub struct Rise {
     pub is_whole: bool,
     /// Each replaces all that the floor had of its process.
     pub processes: Vec<ProcessFloor>,
+    /// They pay for it on its way. The worker drops them before it charges what it holds.
+    pub charges: Vec<Staged>,
 }
 
 /// One process's part of a floor.

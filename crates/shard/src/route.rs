@@ -213,12 +213,24 @@ impl Shard {
             outbox,
             snapshots,
             older,
+            floors,
             spills,
             ..
         } = self;
         let result = call(
             snapshots.of(home),
-            &mut Context { now: *now, processes, channels, capacity, staging, older, spills, alarms, outbox },
+            &mut Context {
+                now: *now,
+                processes,
+                channels,
+                capacity,
+                staging,
+                older,
+                floors,
+                spills,
+                alarms,
+                outbox,
+            },
         );
         while let Some(effect) = self.snapshots.of(home).pop_effect() {
             match effect {

@@ -72,8 +72,8 @@ impl Shard {
             return Turn::Idle;
         }
         self.agenda.set_idle(self.now, false);
-        if self.older.is_due(self.now) {
-            self.take_older_snapshots(&entering);
+        if self.now >= self.older.due_at() || self.floors.is_urged() {
+            self.take_round(clock, &entering);
         }
         let until = self.now + SLICE;
         let mut turn = Turn::Busy;
@@ -129,7 +129,6 @@ impl Shard {
         let Phase::Restoring(restore) = &mut self.phase else { return };
         while let Some((process, snapshot, _staged)) = restore.pop_snapshot() {
             restore.place_ports(process, &self.processes[process], &snapshot, &mut self.channels);
-            self.older.seed(self.now, process, &self.processes[process], &snapshot);
             entering(self.processes[process].id);
             if snapshot.ending.is_none()
                 && let Err(error) = (self.processes.restore(process, &snapshot.state))

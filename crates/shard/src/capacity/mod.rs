@@ -113,7 +113,7 @@ impl Capacity {
         }
     }
 
-    pub fn budget(&self) -> &Budget {
+    pub fn budget(&self) -> &std::sync::Arc<Budget> {
         self.account.budget()
     }
 

@@ -50,7 +50,6 @@ impl Channels {
     }
 
     /// For a reader's end: its floor owes the tokens below this index, since they were there at the start.
-    #[allow(dead_code)]
     pub fn began_with(&self, index: QueueIndex) -> u64 {
         self.ends[index].replay.began.below
     }
@@ -104,7 +103,6 @@ impl Channels {
     }
 
     /// Lets the writer of a reader's end drop the tokens below this index. Only a floor that its keeper has may do that.
-    #[allow(dead_code)]
     pub fn release(&mut self, now: Time, index: QueueIndex, below: u64, outbox: &mut Outbox) {
         if let Far::Writer(Inbound { writer, released, .. }) = &mut self.ends[index].far
             && below > *released

@@ -181,7 +181,6 @@ impl KeptMemory {
     }
 }
 
-#[allow(dead_code)]
 impl Channels {
     fn kept(&self, index: QueueIndex) -> &Kept {
         let Far::Reader(outbound) = &self.ends[index].far else { panic!("it is not a writer's end") };

@@ -78,6 +78,11 @@ impl JournalEnd {
 pub(crate) struct Diverged;
 
 impl End {
+    /// Where a live source's token with this index lies in the journal.
+    pub fn offset_of(&self, index: u64) -> u64 {
+        index.saturating_mul(self.footprint.sizes.heaviest())
+    }
+
     pub fn sink(&self) -> Option<&SinkEnd> {
         if let Far::Store(sink) = &self.far { Some(sink) } else { None }
     }

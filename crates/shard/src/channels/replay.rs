@@ -103,7 +103,6 @@ impl Channels {
     }
 
     /// Whether any two snapshots of a channel's ends can be compared. If not, only those of one checkpoint can.
-    #[allow(dead_code)]
     pub fn has_running_sum(&self, index: QueueIndex) -> bool {
         self.ends[index].replay.is_running
     }

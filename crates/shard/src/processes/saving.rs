@@ -2,8 +2,7 @@
 
 use std::fmt;
 
-use anyhow::{Result, ensure};
-use bytesize::ByteSize;
+use anyhow::Result;
 use kahn_network::ProcessId;
 use kahn_process::engine::{Oversized, Process, guarded};
 use kahn_protocol::budget::{Budget, Staged};
@@ -15,14 +14,14 @@ use crate::index::ProcessIndex;
 /// A process on its way to a thread that serializes its state, or back.
 pub struct Saving {
     pub(crate) process: ProcessIndex,
-    /// The checkpoint that it is for.
-    pub(crate) checkpoint: (Home, u64),
+    /// The checkpoint that it is for, unless it is for a floor.
+    pub(crate) checkpoint: Option<(Home, u64)>,
     id: ProcessId,
     instance: Option<Box<dyn Process>>,
     /// A copy of this size is paid for.
     covered: u64,
     charge: Option<Staged>,
-    state: Result<Vec<u8>>,
+    state: Result<Result<Vec<u8>, Oversized>>,
 }
 
 impl Saving {
@@ -34,15 +33,12 @@ impl Saving {
     /// Runs the kind's code.
     pub fn save(&mut self) {
         let Self { instance: Some(instance), charge: Some(charge), .. } = self else { return };
-        self.state = guarded(|| instance.save_within(self.covered)).or_else(|error| {
+        self.state = guarded(|| instance.save_within(self.covered)).map(Ok).or_else(|error| {
             let Oversized(size) = error.downcast()?;
-            ensure!(
-                charge.reserve_more(size - self.covered),
-                "its state has grown to {}, and its worker has no room for a copy of that. Give the workers more \
-                 `--memory`, and submit it again",
-                ByteSize(size)
-            );
-            guarded(|| instance.save_within(size))
+            match charge.reserve_more(size - self.covered) {
+                true => guarded(|| instance.save_within(size)).map(Ok),
+                false => Ok(Err(Oversized(size))),
+            }
         });
     }
 }
@@ -90,21 +86,29 @@ impl Processes {
     pub fn begin_saving(
         &mut self,
         index: ProcessIndex,
-        checkpoint: (Home, u64),
+        checkpoint: Option<(Home, u64)>,
         (charge, covered): (Staged, u64),
     ) -> Saving {
         let process = &mut self.all[index];
         process.is_away = true;
         let (id, instance) = (process.id, process.instance.take());
-        Saving { process: index, checkpoint, id, instance, covered, charge: Some(charge), state: Ok(vec![]) }
+        Saving {
+            process: index,
+            checkpoint,
+            id,
+            instance,
+            covered,
+            charge: Some(charge),
+            state: Ok(Ok(vec![])),
+        }
     }
 
-    /// Takes a process back. Returns its state, and the charge for that.
-    pub fn end_saving(&mut self, mut saving: Saving) -> Result<(Vec<u8>, Staged)> {
+    /// Takes a process back. Returns its state, if there was room for a copy, and the charge for that.
+    pub fn end_saving(&mut self, mut saving: Saving) -> Result<(Result<Vec<u8>, Oversized>, Staged)> {
         let process = &mut self.all[saving.process];
         (process.instance, process.is_away) = (saving.instance.take(), false);
-        let state = std::mem::replace(&mut saving.state, Ok(vec![]))?;
-        process.saved_bytes = state.len() as u64;
+        let state = std::mem::replace(&mut saving.state, Ok(Ok(vec![])))?;
+        process.saved_bytes = state.as_ref().map_or_else(|&Oversized(size)| size, |state| state.len() as u64);
         Ok((state, saving.charge.take().expect("it returns once")))
     }
 }

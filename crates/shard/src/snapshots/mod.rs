@@ -32,11 +32,13 @@ use self::allowance::Allowance;
 pub(crate) use self::homes::{HOMES, Homes};
 pub(crate) use self::older::Older;
 use self::process::ProcessState;
+pub(crate) use self::process::describe;
 pub(crate) use self::rewindable::LARGEST_OLDER_STATE;
 use self::tokens::{Pending, QueueState};
 use crate::alarms::{Alarm, Alarms};
 use crate::capacity::Capacity;
 use crate::channels::Channels;
+use crate::floors::Floors;
 use crate::flush::Urgency;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{ChannelMessage, CheckpointMessage, Report};
@@ -63,6 +65,7 @@ pub(crate) struct Context<'a> {
     pub capacity: &'a Capacity,
     pub staging: &'a mut Staging,
     pub older: &'a mut Older,
+    pub floors: &'a mut Floors,
     pub spills: &'a mut Spills,
     pub alarms: &'a mut Alarms,
     pub outbox: &'a mut Outbox,

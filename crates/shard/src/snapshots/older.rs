@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kahn_protocol::budget::{Budget, Staged};
-use kahn_protocol::checkpoint::Snapshot;
 use kahn_protocol::light::Home;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -47,6 +46,7 @@ pub(crate) struct OlderSnapshot {
     at: Time,
     /// How long the process had fired in this run, and the weight that it had written.
     busy: Time,
+    pub firings: u64,
     written: u64,
     _charge: Staged,
 }
@@ -150,19 +150,9 @@ impl Older {
         asked.map_or(own, |asked| own.min(asked[home as usize]))
     }
 
-    /// Starts a history with a restored snapshot, since the backlog that it left out is about to come back.
-    pub fn seed(&mut self, now: Time, index: ProcessIndex, process: &Process, snapshot: &Snapshot) {
-        if snapshot.ending.is_none() && self.is_seeded && is_small(process) {
-            let positions = [&snapshot.inputs, &snapshot.outputs]
-                .map(|ports| ports.iter().map(|port| port.position).collect());
-            self.histories.insert(index, History { wanted_at: now, ..History::default() });
-            self.push(now, index, positions, (0, 0), Bytes::copy_from_slice(&snapshot.state));
-        }
-    }
-
     #[inline]
-    pub fn is_due(&self, now: Time) -> bool {
-        now >= self.due_at
+    pub fn due_at(&self) -> Time {
+        self.due_at
     }
 
     /// Tells writers in other shards how far back to go, and forgets what is no longer needed. Returns the
@@ -247,29 +237,16 @@ impl Older {
         channels: &Channels,
         state: Bytes,
     ) {
-        let inputs = process.inputs().map(|queue| channels.queue(queue).head()).collect();
-        let outputs = process.outputs().map(|queue| channels.queue(queue).pushed()).collect();
-        self.push(
-            now,
-            index,
-            [inputs, outputs],
-            (process.load.nanoseconds, written_weight(process, channels)),
-            state,
-        );
-    }
-
-    fn push(
-        &mut self,
-        at: Time,
-        index: ProcessIndex,
-        [inputs, outputs]: [Vec<u64>; 2],
-        (busy, written): (Time, u64),
-        state: Bytes,
-    ) {
+        let inputs = Vec::from_iter(process.inputs().map(|queue| channels.queue(queue).head()));
+        let outputs = Vec::from_iter(process.outputs().map(|queue| channels.queue(queue).pushed()));
+        let (firings, written) = (process.load.firings, written_weight(process, channels));
+        let busy = process.load.nanoseconds;
         let snapshots = &mut self.histories.get_mut(&index).expect("it has a history").snapshots;
         let bytes = state.len() + 8 * (inputs.len() + outputs.len()) + 2 * size_of::<OlderSnapshot>();
         if let Some(_charge) = self.budget.stage_light(bytes as u64) {
-            snapshots.push_back(OlderSnapshot { inputs, outputs, state, at, busy, written, _charge }.into());
+            snapshots.push_back(
+                OlderSnapshot { inputs, outputs, state, at: now, firings, busy, written, _charge }.into(),
+            );
         }
     }
 

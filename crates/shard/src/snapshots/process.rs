@@ -10,9 +10,11 @@ use kahn_protocol::light::Home;
 use super::older::OlderSnapshot;
 use super::tokens::Pending;
 use super::{Context, Effect, Snapshots};
-use crate::channels::Far;
+use crate::capacity::Capacity;
+use crate::channels::{Channels, Far};
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::CheckpointMessage;
+use crate::processes::Process;
 use crate::staging::Waiter;
 
 /// Saving this little is cheaper than waiting for it to be read.
@@ -42,6 +44,31 @@ impl ProcessState {
 
     pub fn may_be_held(&self) -> bool {
         self.awaits_staging || self.saving > 0
+    }
+}
+
+/// A process between two firings, but for its state.
+pub(crate) fn describe(process: &Process, channels: &Channels, capacity: &Capacity) -> Snapshot {
+    let input = |queue: QueueIndex| PortSnapshot {
+        position: channels.queue(queue).head(),
+        grown_share: capacity.grown_share(channels, queue),
+        checksum: Some(channels.reader_checksum(Home::Durable, queue)),
+        closed_at: channels[queue].closed_at,
+    };
+    let output = |queue: QueueIndex| PortSnapshot {
+        position: channels.queue(queue).pushed(),
+        checksum: channels.writer_checksum(queue),
+        closed_at: 0,
+        grown_share: if channels[queue].reader.is_none() { capacity.grown_share(channels, queue) } else { 0 },
+    };
+    let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
+    Snapshot {
+        ending: process.ending(),
+        is_first: false,
+        inputs: process.inputs().map(input).collect(),
+        outputs: process.outputs().map(output).collect(),
+        written: sink.map(|sink| sink.written).unwrap_or_default(),
+        state: Bytes::new(),
     }
 }
 
@@ -282,31 +309,13 @@ impl Snapshots {
             cx.older.note_durable(index, older.as_ref());
         }
         let (process, channels, capacity) = (&cx.processes[index], cx.channels, cx.capacity);
-        let input = |queue: QueueIndex| PortSnapshot {
-            position: channels.queue(queue).head(),
-            grown_share: capacity.grown_share(channels, queue),
-            checksum: Some(channels.reader_checksum(self.home, queue)),
-            closed_at: channels[queue].closed_at,
-        };
-        let output = |queue: QueueIndex| PortSnapshot {
-            position: channels.queue(queue).pushed(),
-            checksum: channels.writer_checksum(queue),
-            closed_at: 0,
-            grown_share: if channels[queue].reader.is_none() {
-                capacity.grown_share(channels, queue)
-            } else {
-                0
-            },
-        };
-        let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
-        let mut snapshot = Snapshot {
-            ending: process.ending(),
-            is_first: false,
-            inputs: process.inputs().map(input).collect(),
-            outputs: process.outputs().map(output).collect(),
-            written: sink.map(|sink| sink.written).unwrap_or_default(),
-            state,
-        };
+        if self.home == Home::Durable {
+            cx.floors.note_durable(index, older.as_ref().map_or(process.load.firings, |older| older.firings));
+        }
+        let mut snapshot = Snapshot { state, ..describe(process, channels, capacity) };
+        for (port, queue) in snapshot.inputs.iter_mut().zip(process.inputs()) {
+            port.checksum = Some(channels.reader_checksum(self.home, queue));
+        }
         if let Some(older) = &older {
             snapshot.ending = None;
             let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);
@@ -344,8 +353,7 @@ impl Snapshots {
             let end = &channels[queue];
             self.effects.push_back(Effect::SumReadsFrom(queue, u64::MAX));
             if !end.is_channel() {
-                let offset = position.saturating_mul(end.footprint.sizes.heaviest());
-                self.checkpoint.fed.push((process.id, offset));
+                self.checkpoint.fed.push((process.id, end.offset_of(position)));
             } else if !end.closed && older.is_none() {
                 self.processes[index].saving += 1;
                 self.checkpoint.unfinished += 1;

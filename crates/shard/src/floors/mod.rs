@@ -1,0 +1,250 @@
+//! The shard's *floor*: a snapshot of each process from which it could start again, whatever the other shards' floors are.
+//!
+//! It needs no markers. The shard takes snapshots now and then (`pace`), keeps them as candidates (`history`), and picks the
+//! newest whose tokens the readers' floors have passed, or that are few enough to go with it (`candidate`, `choice`). Once a
+//! keeper has the floor, the shard releases the input before it, which lets its writers' floors rise in turn.
+//!
+//! The design is explained in `journal/decisions/floors.md`.
+
+mod candidate;
+mod choice;
+mod history;
+mod pace;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use index_vec::IndexVec;
+use kahn_protocol::budget::Staged;
+use kahn_protocol::limits::OLDEST_FLOOR;
+use kahn_protocol::time::Time;
+
+use self::candidate::Candidate;
+use self::choice::{Allowance, Choice};
+use self::history::History;
+use self::pace::Pace;
+use crate::capacity::Capacity;
+use crate::channels::{Channels, Far};
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::message::{Report, Rise};
+use crate::outbox::Outbox;
+use crate::processes::{Process, Processes};
+use crate::snapshots::LARGEST_OLDER_STATE;
+
+/// While so many floors wait for their keeper, the last of them takes in the next.
+const MOST_UNANSWERED: usize = 8;
+
+/// What floors read of the shard, and where their results go.
+pub(crate) struct Context<'a> {
+    pub now: Time,
+    pub processes: &'a Processes,
+    pub channels: &'a mut Channels,
+    pub capacity: &'a Capacity,
+    pub outbox: &'a mut Outbox,
+}
+
+#[derive(Default)]
+pub(crate) struct Floors {
+    /// Empty until the first round.
+    histories: IndexVec<ProcessIndex, History>,
+    /// What the worker last heard: whether there is a floor.
+    told: Option<bool>,
+    number: u64,
+    /// By floor: how far it releases inputs once it is kept.
+    unanswered: VecDeque<(u64, BTreeMap<QueueIndex, u64>)>,
+    /// For the processes that are cheap to save, with all owed tokens, and for those that are [dear](Floors::is_dear).
+    paces: [Pace; 2],
+    /// It takes no candidates before this time, since its memory was needed.
+    rests_until: Time,
+    /// The worker wants a round at once...
+    is_urged: bool,
+    /// ...and to hear how that went.
+    owes_answer: bool,
+    /// The candidates of this round whose states other threads are serializing.
+    awaited: BTreeMap<ProcessIndex, Candidate>,
+}
+
+impl Floors {
+    fn has_floor(&self) -> bool {
+        self.told == Some(true)
+    }
+
+    fn is_dear(&self, index: ProcessIndex, process: &Process) -> bool {
+        process.is_open()
+            && (process.runs_users_code || self.histories[index].state_bytes > LARGEST_OLDER_STATE)
+    }
+
+    pub fn urge(&mut self) {
+        self.is_urged = true;
+    }
+
+    #[inline]
+    pub fn is_urged(&self) -> bool {
+        self.is_urged && self.awaited.is_empty()
+    }
+
+    /// Begins a round, if one is due. Returns the processes to [add](Floors::add), before any fires, and then to
+    /// [raise](Floors::raise).
+    pub fn begin_round(&mut self, cx: &mut Context) -> Option<Vec<ProcessIndex>> {
+        let [is_due, takes_all] = self.paces.map(|pace| self.is_urged || pace.is_due(cx.now));
+        if !cx.channels.keeps() {
+            self.is_urged = false;
+            return None;
+        } else if !is_due || !self.awaited.is_empty() {
+            return None;
+        }
+        self.owes_answer |= std::mem::take(&mut self.is_urged);
+        self.histories.raw.resize_with(cx.processes.len(), History::default);
+        self.paces[..=usize::from(takes_all)].fill(Pace::starting(cx.now));
+        let (is_resting, has_floor) = (cx.now < self.rests_until, self.has_floor());
+        let is_wanted = |&index: &ProcessIndex| {
+            let process = &cx.processes[index];
+            if is_resting || !takes_all && self.is_dear(index, process) {
+                return false;
+            }
+            let history = &mut self.histories[index];
+            let is_forgotten =
+                !has_floor && history.candidates.back().is_some_and(|last| last.state.is_none());
+            // A sink's position is only known once its queue to the store is empty.
+            let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
+            (history.lacks_present(cx.now, process) || is_forgotten) && !process.is_away && !has_output
+        };
+        Some(cx.processes.indexes().filter(is_wanted).collect())
+    }
+
+    fn candidate(&self, cx: &Context, index: ProcessIndex) -> Option<Candidate> {
+        Candidate::new(cx, index, Allowance::new(cx).widened_if(self.histories[index].candidates.is_empty()))
+    }
+
+    /// Adds a process as it is now, whose state took so long to save.
+    pub fn add(&mut self, cx: &Context, index: ProcessIndex, state: Bytes, took: Time) {
+        let candidate = self.candidate(cx, index);
+        self.complete(cx, index, candidate, state, took);
+    }
+
+    fn complete(
+        &mut self,
+        cx: &Context,
+        index: ProcessIndex,
+        candidate: Option<Candidate>,
+        state: Bytes,
+        took: Time,
+    ) {
+        let (process, bytes) = (&cx.processes[index], state.len() as u64);
+        self.histories[index].state_bytes = bytes;
+        self.paces[usize::from(self.is_dear(index, process))]
+            .spend(took, bytes + Candidate::bookkeeping(process));
+        if let Some((mut candidate, charge)) = candidate.zip(cx.capacity.budget().stage_light(bytes)) {
+            candidate.state = Some((state, charge));
+            self.histories[index].push(candidate);
+        }
+    }
+
+    /// Notes where a process is whose large state is to be serialized elsewhere. Returns the charge for a copy of so many
+    /// bytes, if there is room. The memory that is set aside for a copy may be a durable checkpoint's.
+    pub fn await_state(&mut self, cx: &Context, index: ProcessIndex) -> Option<(Staged, u64)> {
+        let process = &cx.processes[index];
+        let bytes = if process.saved_bytes > 0 { process.saved_bytes } else { process.reserved_copy() };
+        self.histories[index].state_bytes = bytes;
+        let charge = cx.capacity.budget().stage_light(bytes)?;
+        self.awaited.insert(index, self.candidate(cx, index)?);
+        Some((charge, bytes))
+    }
+
+    /// Takes such a state, or none if it has outgrown the room.
+    pub fn take_state(&mut self, cx: &Context, index: ProcessIndex, state: Option<Bytes>) {
+        if let Some((candidate, state)) = self.awaited.remove(&index).zip(state) {
+            self.complete(cx, index, Some(candidate), state, 0);
+        }
+    }
+
+    /// A durable checkpoint has a process as it was after so many firings.
+    pub fn note_durable(&mut self, index: ProcessIndex, firings: u64) {
+        if let Some(history) = self.histories.get_mut(index) {
+            history.durable = firings;
+        }
+    }
+
+    /// Ends a round, unless a state is still to come. An error is that of a process whose packed tokens cannot be read.
+    pub fn raise(&mut self, cx: &mut Context) -> Result<(), (ProcessIndex, anyhow::Error)> {
+        if !self.awaited.is_empty() {
+            return Ok(());
+        }
+        let choice = self.choose(cx);
+        // Tokens take at most half as much again as they weigh.
+        let charge = choice.is_floor.then(|| cx.capacity.budget().stage_light(choice.owed * 3 / 2)).flatten();
+        if let Some(charge) = charge {
+            self.report(cx, &choice, charge)?;
+        } else if !self.has_floor() {
+            // Its writers' floors need these releases, and its own may need theirs.
+            self.rise(&choice);
+            for (queue, &position) in choice.read.iter_enumerated() {
+                cx.channels.release(cx.now, queue, position, cx.outbox);
+            }
+        }
+        let mut is_stale = false;
+        for history in self.histories.iter_mut().filter(|history| history.left_behind_for() >= OLDEST_FLOOR) {
+            history.rise_to(history.level_with_durable());
+            is_stale = true;
+        }
+        if is_stale && self.has_floor() || self.told.is_none() || self.owes_answer {
+            (self.told, self.owes_answer) = (Some(false), false);
+            cx.outbox.reports.push(Report::NoFloor);
+        }
+        Ok(())
+    }
+
+    fn rise(&mut self, choice: &Choice) {
+        let chosen = self.histories.iter_mut().zip(&choice.places);
+        chosen.filter(|(_, place)| **place > 0).for_each(|(history, &place)| history.rise_to(place));
+    }
+
+    /// Tells the worker what is new in a floor.
+    fn report(
+        &mut self,
+        cx: &mut Context,
+        choice: &Choice,
+        charge: Staged,
+    ) -> Result<(), (ProcessIndex, anyhow::Error)> {
+        self.rise(choice);
+        let (number, is_whole) = (self.number + 1, !self.has_floor());
+        let mut rise = Rise { number, is_whole, processes: vec![], charges: vec![charge] };
+        let mut inputs = vec![];
+        for index in cx.processes.indexes().filter(|&index| is_whole || choice.places[index] > 0) {
+            let (process, candidate) = (&cx.processes[index], &mut self.histories[index].candidates[0]);
+            let (floor, charge) = candidate
+                .hand_over(process, cx.channels, |queue| choice.read[queue])
+                .map_err(|error| (index, error))?;
+            rise.processes.push(floor);
+            rise.charges.push(charge);
+            inputs.extend(process.inputs().filter(|&queue| matches!(cx.channels[queue].far, Far::Writer(_))));
+        }
+        if std::mem::take(&mut self.owes_answer) || is_whole || !rise.processes.is_empty() {
+            let is_full = self.unanswered.len() == MOST_UNANSWERED;
+            let (_, mut releases) = self.unanswered.pop_back_if(|_| is_full).unwrap_or_default();
+            releases.extend(inputs.into_iter().map(|queue| (queue, choice.read[queue])));
+            self.unanswered.push_back((number, releases));
+            self.paces[0].spend(0, choice.owed);
+            (self.number, self.told) = (number, Some(true));
+            cx.outbox.reports.push(Report::Floor(rise));
+        }
+        Ok(())
+    }
+
+    /// See [`crate::Order::FloorKept`].
+    pub fn note_kept(&mut self, cx: &mut Context, kept: u64) {
+        while let Some((_, releases)) = self.unanswered.pop_front_if(|(number, _)| *number <= kept) {
+            releases
+                .into_iter()
+                .for_each(|(queue, below)| cx.channels.release(cx.now, queue, below, cx.outbox));
+        }
+    }
+
+    /// See [`crate::Order::DropFloor`].
+    pub fn drop_all(&mut self, cx: &mut Context) {
+        self.histories.iter_mut().for_each(|history| history.rise_to(history.candidates.len()));
+        self.awaited.clear();
+        (self.told, self.rests_until) = (Some(false), cx.now + OLDEST_FLOOR);
+        cx.channels.drop_kept();
+    }
+}
