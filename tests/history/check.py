@@ -36,8 +36,8 @@ def print_paths_taken(logs: Path) -> None:
     text = "".join(path.read_text(errors="replace") for path in logs.glob("*.log"))
     for words in (
         "is adopted",
-        "is restored from a light checkpoint",
-        "has lost a part of its light checkpoint",
+        "is restored from its floors",
+        "cannot use its floors",
     ):
         print(f"{text.count(words)} times a run {words}")
 

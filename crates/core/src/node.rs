@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, News, Profile, Status, Timings};
+use kahn_protocol::floors::{FloorId, Height};
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT};
 use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
@@ -107,9 +108,9 @@ impl Node {
         let io = &mut self.io;
         match (input, &mut self.role) {
             (Input::Received(link, Control::Transfer(message)), _) => {
-                self.worker.parts.receive(io, link, message)
+                self.worker.keeper.receive(io, link, message)
             }
-            (Input::Closed { link, .. }, _) if self.worker.parts.closed(link) => {}
+            (Input::Closed { link, .. }, _) if self.worker.keeper.closed(link) => {}
             (Input::Answer(ticket, result), _) if self.worker.owns(ticket) => {
                 self.worker.take_answer(io, ticket, result)
             }
@@ -168,7 +169,7 @@ impl Node {
             if let Role::Leader(leader) = &mut self.role {
                 next = next.min(leader.advance(&mut self.io));
                 if leader.take_need_for_memory() {
-                    self.worker.drop_light(&mut self.io);
+                    self.worker.drop_floors(&mut self.io);
                     self.worker.reclaim(&mut self.io, true, None);
                 }
                 if leader.is_deposed() {
@@ -201,6 +202,11 @@ impl Node {
     /// The most memory that any run on its worker waits for, in order to start.
     pub fn awaited_memory(&self) -> u64 {
         self.worker.awaited_memory()
+    }
+
+    /// The floors that its worker holds, as their owner or their keeper.
+    pub fn floors(&self) -> impl Iterator<Item = (FloorId, Height)> {
+        self.worker.keeper.floors()
     }
 
     /// The next thing for the driver to do.
@@ -241,8 +247,8 @@ impl Node {
         let starting = self.starts.folders();
         let has_new_starts = std::mem::replace(&mut self.profile.starting, starting) != self.profile.starting;
         if std::mem::replace(&mut self.greeted, link) != link && link.is_some() {
-            let (runs, parts) = (self.worker.rejoin(self.io.now), self.worker.parts.rejoin());
-            messages.push(Control::Hello(self.profile.clone().into(), runs, parts));
+            let (runs, floors) = (self.worker.rejoin(self.io.now), self.worker.keeper.rejoin());
+            messages.push(Control::Hello(self.profile.clone().into(), runs, floors));
             self.status_at = 0;
         }
         if std::mem::take(&mut self.has_new_listening) {
@@ -259,7 +265,7 @@ impl Node {
                 ..self.worker.status(self.io.now)
             }));
         }
-        messages.extend(self.worker.parts.take_changes());
+        messages.extend(self.worker.keeper.take_news());
         messages.extend(self.worker.take_news());
         for message in messages {
             match (&mut self.role, link) {

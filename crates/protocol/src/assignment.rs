@@ -18,7 +18,6 @@ pub struct Assignment {
     checkpoint: Option<(u64, Directive)>,
     urged: u64,
     abandoned: u64,
-    light: u64,
     stuck: BTreeMap<ProcessId, Epoch>,
     has_source_ends: bool,
 }
@@ -38,7 +37,6 @@ impl Assignment {
             Directive::Lives(lives) => raise(&mut self.epoch, lives.epoch().into()),
             Directive::Urge(number) => raise(&mut self.urged, *number),
             Directive::Abandon(number) => raise(&mut self.abandoned, *number),
-            Directive::Light { number, .. } => raise(&mut self.light, *number),
             Directive::Stick(processes) => {
                 let new =
                     Vec::from_iter(processes.iter().filter(|&(id, epoch)| self.stuck.get(id) < Some(epoch)));
@@ -54,11 +52,6 @@ impl Assignment {
         self.checkpoint.as_ref().map_or(0, |(number, _)| *number).max(self.abandoned)
     }
 
-    /// The same for light checkpoints, of which a new leader finishes none.
-    pub fn last_light(&self) -> u64 {
-        self.light
-    }
-
     /// Whether the latest durable checkpoint has been given up.
     pub fn is_abandoned(&self) -> bool {
         self.abandoned >= self.last_checkpoint()
@@ -66,7 +59,6 @@ impl Assignment {
 
     /// Adds what another worker of the run has been told.
     pub fn merge(&mut self, other: &Self) {
-        self.light = self.light.max(other.light);
         for directive in other.directives() {
             self.apply(&directive);
         }

@@ -17,8 +17,8 @@ use crate::budget::FileSystem;
 use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
 use crate::finding::Chain;
+use crate::floors::{FloorId, Holding, Outline, Transfer};
 use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
-use crate::light::{PartId, PartSummary, Transfer};
 use crate::load::MachineTime;
 use crate::plan::{Contact, WorkerPlan};
 use crate::time::Time;
@@ -27,11 +27,12 @@ use crate::usage::Usage;
 /// A message on a link to or from the leader.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Control {
-    /// From a worker: it joins, with these runs and these parts of light checkpoints. The runs' news that it has not
-    /// seen committed follows.
-    Hello(Box<Profile>, Vec<RunReport>, Vec<PartSummary>),
-    /// From a worker: it has gained these parts, and lost those.
-    Holds(Vec<PartSummary>, Vec<PartId>),
+    /// From a worker: it joins, with these runs and these floors. The runs' news that it has not seen committed follows.
+    Hello(Box<Profile>, Vec<RunReport>, Vec<Holding>),
+    /// From a worker: it has gained these floors, and lost those.
+    Holds(Vec<Holding>, Vec<FloorId>),
+    /// From a worker: its answer to [`Control::Seal`], with `None` for a floor that it lacks.
+    Sealed(#[serde(with = "packed")] Vec<(FloorId, Option<Outline>)>),
     /// From a worker: it is alive.
     Status(Status),
     /// From a worker: this part of its profile has changed.
@@ -58,8 +59,10 @@ pub enum Control {
     Warm(Vec<Contact>),
     /// To a worker: drop a run.
     Stop(RunId),
-    /// To a worker: no job needs these parts.
-    DropParts(Vec<PartId>),
+    /// To a worker: let these floors rise no more, and say what they hold.
+    Seal(Vec<FloorId>),
+    /// To a worker: no job needs these floors.
+    DropFloors(Vec<FloorId>),
     /// Between two workers, on a link of their own.
     Transfer(Transfer),
     /// From a client to any worker: leave. The link closes when it has.
@@ -242,10 +245,10 @@ pub enum News {
     Output(Option<SavedObject>, Vec<(ProcessId, SinkPosition, Ending)>),
     /// Its part of a checkpoint is durable, and so is its sinks' output up to their snapshots.
     Part(Part),
-    /// Its part of a light checkpoint has its copy.
-    LightPart(LightPart),
-    /// It cannot restore the light checkpoint, for this reason.
-    LightLost(String),
+    /// The answer to [`Directive::RaiseFloors`]: its keeper has them.
+    Raised,
+    /// It cannot restore its floors, for this reason.
+    FloorsLost(String),
     /// From one of its shards.
     Notice(Notice),
     /// It cannot reach this worker, whose life may be over already.
@@ -284,17 +287,6 @@ pub struct Part {
     /// The objects that hold them.
     pub objects: Vec<String>,
     /// Bytes written for it.
-    pub bytes: u64,
-    /// Where its live sources were at their snapshots.
-    pub fed: Vec<(ProcessId, u64)>,
-}
-
-/// One worker's part of a light checkpoint.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LightPart {
-    /// The checkpoint.
-    pub number: u64,
-    /// Its size.
     pub bytes: u64,
     /// Where its live sources were at their snapshots.
     pub fed: Vec<(ProcessId, u64)>,

@@ -31,17 +31,10 @@ pub enum Directive {
     Urge(u64),
     /// Give up this checkpoint.
     Abandon(u64),
-    /// Take a light checkpoint. These are numbered apart from durable ones.
-    Light {
-        /// Its number in the run, from 1.
-        number: u64,
-        /// The earlier ones that are still needed.
-        kept: crate::light::Kept,
-        /// The worker that gets this one's copy, unless no other is up.
-        partner: Option<crate::plan::Contact>,
-    },
-    /// Give up this light checkpoint.
-    AbandonLight(u64),
+    /// This worker keeps the seat's floors from now on, unless no other is up.
+    Keeper(Option<crate::plan::Contact>),
+    /// A move waits for fresh floors.
+    RaiseFloors,
     /// Before the start: the job has turned out not to follow the clock, so keep no tokens and raise no floors.
     KeepNothing,
     /// These processes are in a true deadlock, or can reach no sink that is still running. Each was seen so in

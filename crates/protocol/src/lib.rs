@@ -10,6 +10,7 @@ pub mod checkpoint;
 pub mod control;
 pub mod directive;
 pub mod finding;
+pub mod floors;
 pub mod graph;
 pub mod ledger;
 pub mod light;

@@ -269,12 +269,7 @@ impl Shard {
             Directive::Abandon(number) => {
                 self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.abandon(cx.now, number))
             }
-            Directive::Light { number, .. } => {
-                self.with_snapshots(Home::Light, |snapshots, cx| snapshots.begin_light(cx, number))
-            }
-            Directive::AbandonLight(number) => {
-                self.with_snapshots(Home::Light, |snapshots, cx| snapshots.abandon(cx.now, number))
-            }
+            Directive::Keeper(_) | Directive::RaiseFloors => unreachable!("its worker obeys these"),
             Directive::KeepNothing => self.channels.keep_nothing(),
             Directive::ReportLoad => self.outbox.notify(Notice::Load(load::measure(self))),
             Directive::Stick(processes) => self.stick(&processes),

@@ -24,13 +24,13 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "checkpoints that keep earlier tokens",
         "jobs failed by a panic",
         "restores",
-        "light checkpoints with unsaved output",
-        "light checkpoints spoiled",
-        "restores of light checkpoints",
-        "restores that had lost a light part",
+        "floors that owe tokens",
+        "floors given up",
+        "floors with unsaved output",
+        "restores of floors",
+        "restores that had lost a floor",
         "large states saved",
-        "older snapshots: durable",
-        "older snapshots: light",
+        "older snapshots",
         "runs adopted",
         "outages measured",
         "replays for a lost checkpoint",
@@ -71,7 +71,7 @@ fn seeds_that_once_stalled_in_silence_do_not() {
 }
 
 #[test]
-fn a_light_restore_on_full_workers_loses_no_run_for_nothing() {
+fn a_restore_from_floors_on_full_workers_loses_no_run_for_nothing() {
     // Under an eighth is free; under a sixteenth; too little for the part; the holders have dropped it.
     for seed in [71235454, 71337952, 71181116, 71658095, 71984811, 71111649] {
         summary(seed);
@@ -79,7 +79,7 @@ fn a_light_restore_on_full_workers_loses_no_run_for_nothing() {
 }
 
 #[test]
-fn a_mended_job_restores_no_light_checkpoint_of_its_old_network() {
+fn a_mended_job_restores_no_floors_of_its_old_network() {
     [510338, 522986].into_iter().for_each(|seed| drop(summary(seed)));
 }
 

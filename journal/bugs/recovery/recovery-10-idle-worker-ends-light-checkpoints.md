@@ -6,4 +6,4 @@
 
 **Fix.** The leader names each worker's partner with every checkpoint, among workers that are up. A spare takes a lost idle worker's place (`Layout::with_live_idlers`).
 
-**Test.** `tests/bugs/recovery/idle_worker_loss_ends_light_checkpoints.py`.
+**Test.** `tests/bugs/recovery/idle_worker_loss_ends_floors.py`.

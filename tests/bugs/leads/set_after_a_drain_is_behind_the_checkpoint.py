@@ -36,11 +36,7 @@ def network(site, size):
 def trial(drains, kills):
     with Site() as site:
         site.kahn("submit", network(site, "1MiB"), "--workers", 3)
-        workers = [
-            site.worker(memory="256MiB", env={"KAHN_LOG": "info,kahn_core::leader::job::light=debug"})
-            for _ in range(3)
-        ]
-        logs = lambda: "".join(worker.log.read_text() for worker in workers)
+        workers = [site.worker(memory="256MiB") for _ in range(3)]
         busy = lambda: next(
             (
                 worker["address"]
@@ -50,13 +46,6 @@ def trial(drains, kills):
             None,
         )
         first = until(busy, "the job runs")
-        with contextlib.suppress(TimeoutError):
-            until(
-                lambda: logs().count("a light checkpoint took") >= 2,
-                "the light checkpoints that the balancer asks for",
-                8,
-                0.005,
-            )
         if drains:
             site.kahn("drain", first)
         said = site.kahn("set", "job", "scale", "mul=3", check=False).stdout.decode().strip()
@@ -81,7 +70,7 @@ def trial(drains, kills):
             )
             fault = f"the change is logged at token {logged}, and the output is that of a change at {made}"
         print(
-            f"drained: {drains}, killed: {kills}; {said!r}; light restores: {logs().count('restored from a light')}; wait exits {wait.returncode}; {fault or 'right'}",
+            f"drained: {drains}, killed: {kills}; {said!r}; wait exits {wait.returncode}; {fault or 'right'}",
             flush=True,
         )
         return fault

@@ -41,8 +41,6 @@ pub(super) enum OnCommit {
     Stick(BTreeMap<ProcessId, kahn_protocol::lives::Epoch>),
     /// A checkpoint is committed, which needs these objects.
     FollowCheckpoint(BTreeSet<String>),
-    /// A light checkpoint is committed.
-    FollowLight,
     /// A worker need not keep its news up to this number.
     Acknowledge(Link, u64),
 }

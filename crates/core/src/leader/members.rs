@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
+use kahn_protocol::floors::{FloorId, Holding, Outline};
 use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
-use kahn_protocol::light::{PartId, PartSummary};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
@@ -28,6 +28,14 @@ pub(super) struct Share {
     pub has_turn: bool,
 }
 
+/// A floor that a worker holds.
+pub(super) struct HeldFloor {
+    pub is_copy: bool,
+    is_sealed: bool,
+    /// Once it is sealed, and the worker has answered.
+    pub outline: Option<Outline>,
+}
+
 pub(super) struct Member {
     pub profile: Profile,
     /// As last reported, without the counters.
@@ -37,8 +45,7 @@ pub(super) struct Member {
     pub disk: u64,
     pub most_disk: Option<u64>,
     pub runs: BTreeMap<RunId, Share>,
-    /// The parts of light checkpoints that it holds.
-    pub parts: BTreeMap<PartId, PartSummary>,
+    pub floors: BTreeMap<FloorId, HeldFloor>,
     /// When a run last let go of its memory here.
     pub released_at: Time,
     /// Until then, a client that has been told that it may drain this worker is taken to do so.
@@ -88,6 +95,8 @@ pub(super) struct Members {
     released_at: Time,
     /// The memory that the leader's own worker holds for each job's graph.
     pub leading: BTreeMap<String, u64>,
+    /// It rises whenever a worker joins, begins to leave or is lost, or gains or loses a floor.
+    pub changes: u64,
 }
 
 impl Members {
@@ -105,6 +114,7 @@ impl Members {
             arrivals: Arrivals::new(now),
             released_at: now,
             leading: BTreeMap::new(),
+            changes: 0,
         }
     }
 
@@ -161,13 +171,14 @@ impl Members {
         self.lost.remove(&profile.contact.id);
         self.lost_starting.retain(|(lost, until)| lost.contact != profile.contact && now < *until);
         self.links.insert(profile.contact.id, link);
+        self.changes += 1;
         let share =
             |report: &RunReport| (report.run, Share { reserved: report.reserved, ..Share::default() });
         let member = Member {
             status: Status { room: profile.memory, ..Status::default() },
             profile,
             runs: runs.iter().map(share).collect(),
-            parts: BTreeMap::new(),
+            floors: BTreeMap::new(),
             released_at: now,
             may_leave_until: 0,
             heard_at: now,
@@ -186,6 +197,7 @@ impl Members {
         self.lost_starting.extend((!profile.starting.is_empty()).then_some((profile, now + SILENCE)));
         self.standby.take_if(|standby| *standby == link);
         self.links.remove(&contact.id);
+        self.changes += 1;
         self.lost.retain(|_, (_, at)| now < *at + LOSS_MEMORY);
         self.lost.insert(contact.id, (loss, now));
         Some(contact)
@@ -241,6 +253,7 @@ impl Members {
         }
         member.disk = status.disk;
         member.most_disk = member.most_disk.max(Some(member.disk));
+        self.changes += u64::from(member.status.is_leaving != status.is_leaving);
         member.status = status;
         for (run, usage) in usages {
             if let Some(share) = member.runs.get_mut(run) {
@@ -249,17 +262,41 @@ impl Members {
         }
     }
 
-    pub fn note_parts(&mut self, link: Link, gained: Vec<PartSummary>, lost: &[PartId]) {
-        let parts = &mut self.by_link.get_mut(&link).expect("only members report").parts;
-        parts.retain(|id, _| !lost.contains(id));
-        parts.extend(gained.into_iter().map(|summary| (summary.id, summary)));
+    pub fn note_floors(&mut self, link: Link, gained: Vec<Holding>, lost: &[FloorId]) {
+        let floors = &mut self.by_link.get_mut(&link).expect("only members report").floors;
+        floors.retain(|id, _| !lost.contains(id));
+        let held = |Holding { id, is_copy }| (id, HeldFloor { is_copy, is_sealed: false, outline: None });
+        floors.extend(gained.into_iter().map(held));
+        self.changes += 1;
     }
 
-    pub fn drop_parts(&mut self, io: &mut Io, is_needed: impl Fn(&PartId) -> bool) {
+    pub fn note_sealed(&mut self, link: Link, outlines: Vec<(FloorId, Option<Outline>)>) {
+        let floors = &mut self.by_link.get_mut(&link).expect("only members report").floors;
+        for (id, outline) in outlines {
+            if let Some(held) = floors.remove(&id).filter(|_| outline.is_some()) {
+                floors.insert(id, HeldFloor { outline, ..held });
+            }
+        }
+    }
+
+    /// Asks for the outlines of these floors. The log must have ended their run or life.
+    pub fn seal_floors(&mut self, io: &mut Io, is_meant: impl Fn(&FloorId) -> bool) {
         for (&link, member) in &mut self.by_link {
-            let ids: Vec<_> = member.parts.extract_if(.., |id, _| !is_needed(id)).map(|(id, _)| id).collect();
+            let meant = member.floors.iter_mut().filter(|(id, _)| is_meant(id));
+            let ids =
+                meant.filter_map(|(&id, held)| (!std::mem::replace(&mut held.is_sealed, true)).then_some(id));
+            let ids = Vec::from_iter(ids);
             if !ids.is_empty() {
-                io.send(link, Control::DropParts(ids));
+                io.send(link, Control::Seal(ids));
+            }
+        }
+    }
+
+    pub fn drop_floors(&mut self, io: &mut Io, is_meant: impl Fn(&FloorId) -> bool) {
+        for (&link, member) in &mut self.by_link {
+            let ids = Vec::from_iter(member.floors.extract_if(.., |id, _| is_meant(id)).map(|(id, _)| id));
+            if !ids.is_empty() {
+                io.send(link, Control::DropFloors(ids));
             }
         }
     }

@@ -138,11 +138,12 @@ impl Leader {
         let is_member = self.members.hear(link, io.now);
         match message {
             // A worker that has a dead leader's address dials itself, and may have won by the time it hears that.
-            Control::Hello(profile, runs, parts) if link == Link::Own || profile.contact != self.contact => {
+            Control::Hello(profile, runs, floors) if link == Link::Own || profile.contact != self.contact => {
                 self.admit(io, link, *profile, runs);
-                self.members.note_parts(link, parts, &[]);
+                self.members.note_floors(link, floors, &[]);
             }
-            Control::Holds(gained, lost) if is_member => self.members.note_parts(link, gained, &lost),
+            Control::Holds(gained, lost) if is_member => self.members.note_floors(link, gained, &lost),
+            Control::Sealed(outlines) if is_member => self.members.note_sealed(link, outlines),
             Control::Standby => io.send(link, Control::Elected(self.contact, self.log.ledger().index)),
             Control::Ask(question) => self.answer(io, link, question),
             Control::Listening(listening) if is_member => self.members.note_listening(link, listening),
@@ -270,6 +271,14 @@ impl Leader {
         self.members.stop_runs(io, |run| run <= ledger.last_run && !current.contains(&run));
     }
 
+    /// A leader that has been replaced doesn't know the latest runs, so it leaves their floors alone.
+    fn drop_needless_floors(&mut self, io: &mut Io) {
+        let ledger = self.log.ledger();
+        let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
+        let needed = BTreeSet::from_iter(live.flat_map(|job| job.floors.keys().chain([&job.run])));
+        self.members.drop_floors(io, |id| id.run <= ledger.last_run && !needed.contains(&id.run));
+    }
+
     /// Whether it should stay the leader: the log and the store answer it, and no job needs a better one.
     fn is_able(&self, now: Time) -> bool {
         self.log.is_answering(now)
@@ -297,10 +306,7 @@ impl Leader {
                 self.lose(io, link, Loss::Silent);
             }
             self.health.review(io.now, &self.members);
-            // A leader that has been replaced doesn't know the latest runs.
-            let (ledger, is_needed) =
-                (self.log.ledger(), job::is_part_needed(self.log.ledger().jobs.values()));
-            self.members.drop_parts(io, |id| id.run > ledger.last_run || is_needed(id));
+            self.drop_needless_floors(io);
             let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);
             let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
             let needed = self.jobs.values().map(Job::memory_lacked_to_lead).max().unwrap_or(0);

@@ -431,7 +431,7 @@ impl Planner<'_> {
             overdraft: 0,
             restore: vec![],
             is_of_mend: manifests.iter().any(|manifest| is_of_mend(&manifest.object)),
-            parts: vec![],
+            floors: vec![],
         };
         let mut plans: Vec<WorkerPlan> = (0..).zip(&peers).map(plan).collect();
         for piece in self.pieces {

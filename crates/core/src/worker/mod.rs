@@ -2,8 +2,8 @@
 //! leader. A run goes on while there is no leader, and keeps what the next one must be told.
 
 mod access;
+mod floors;
 mod kept;
-mod light;
 mod outbox;
 mod pacing;
 mod pack;
@@ -22,7 +22,6 @@ use kahn_protocol::budget::{Account, Budget, Claim};
 use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
-use kahn_protocol::light::Home;
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
 use kahn_protocol::plan::{ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
@@ -30,7 +29,7 @@ use kahn_protocol::usage::Usage;
 use kahn_shard::{JournalRead, Order, Output, Report, ShardSeed};
 
 use self::access::Access;
-use self::light::{Parts, Restoring, Taking};
+use self::floors::{Keeper, Raising, Restoring};
 use self::outbox::Outbox;
 pub(crate) use self::outbox::{MOST_GROWTHS, awaits_commit, lasting_part};
 use self::restore::{Fetch, Restore};
@@ -42,8 +41,8 @@ use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
 const POLL: Time = 5 * MILLISECOND;
 /// How long a run waits for its memory.
 const RESERVING_TIMEOUT: Time = 3 * SECOND;
-/// How long it waits for the last run's memory, before it takes that of light checkpoints.
-const LIGHT_GRACE: Time = SECOND;
+/// How long it waits for the last run's memory, before it takes that of floors.
+const FLOORS_GRACE: Time = SECOND;
 
 enum Purpose {
     Fetch(Fetch),
@@ -67,7 +66,7 @@ enum Phase {
         reclaim_at: Time,
     },
     Restoring(Restore),
-    RestoringLight(Restoring),
+    RestoringFloors(Restoring),
     /// It cannot be restored, and has said so.
     Lost,
     /// This many shards have yet to say that they are ready.
@@ -81,9 +80,9 @@ struct Run {
     usage: BTreeMap<u32, Usage>,
     overhead: Option<Account>,
     uploads: Uploads,
-    light: Taking,
-    is_from_light: bool,
-    /// The unsaved output of a light checkpoint. A run puts nothing in the store before it starts.
+    floors: Raising,
+    is_from_floors: bool,
+    /// The unsaved output of floors. A run puts nothing in the store before it starts.
     restored_output: Vec<Output>,
     /// Set while the leader believes that it waits for the store.
     complained_at: Option<Time>,
@@ -107,7 +106,7 @@ pub(crate) struct Worker {
     runs: BTreeMap<RunId, Run>,
     requests: RunRequests,
     access: Access,
-    pub parts: Parts,
+    pub keeper: Keeper,
     /// When a leader was last heard.
     led_at: Time,
     output_gap: Time,
@@ -118,7 +117,7 @@ impl Worker {
     pub fn new(id: WorkerId, budget: Arc<Budget>) -> Self {
         let (runs, requests) = Default::default();
         Self {
-            parts: Parts::new(budget.clone()),
+            keeper: Keeper::new(budget.clone()),
             budget,
             runs,
             requests,
@@ -195,12 +194,12 @@ impl Worker {
             }
             Control::Direct(id, directive) => {
                 if let Some(run) = self.runs.get_mut(&id) {
-                    run.direct(io, id, directive, &mut self.parts);
+                    run.direct(io, id, directive, &self.keeper);
                 }
             }
             Control::Committed(id, number) => {
                 if let Some(run) = self.runs.get_mut(&id) {
-                    run.outbox.output_until(number).for_each(|segment| run.light.note_saved(segment));
+                    run.outbox.output_until(number).for_each(|segment| run.floors.note_saved(segment));
                     for permit in run.outbox.permits_until(number) {
                         io.act(Action::Order(id, permit.thread, Order::Permit(permit.clone())));
                     }
@@ -209,7 +208,8 @@ impl Worker {
             }
             Control::Warm(workers) => io.act(Action::Warm(workers)),
             Control::Stop(run) => self.stop(io, run),
-            Control::DropParts(ids) => self.parts.drop_parts(&ids),
+            Control::Seal(ids) => self.keeper.seal(ids),
+            Control::DropFloors(ids) => self.keeper.drop_floors(&ids),
             _ => {}
         }
     }
@@ -217,7 +217,7 @@ impl Worker {
     fn stop(&mut self, io: &mut Io, id: RunId) {
         if self.runs.remove(&id).is_some() {
             self.requests.cancel(io, |(run, _)| *run == id);
-            self.parts.end_run(id);
+            self.keeper.end_run(id);
             io.act(Action::StopRun(id));
         }
     }
@@ -233,28 +233,22 @@ impl Worker {
                     }
                 }
             }
-            Report::Output(output) => run.add_output(&self.parts, output),
-            Report::Piece { home: Home::Light, number, process, tokens, piece, staged } => {
-                run.light.add_piece(number, (process, thread), tokens, &piece, staged)
-            }
-            Report::Piece { home: Home::Durable, number, process, tokens, piece, staged } => {
+            Report::Output(output) => run.add_output(io.now, &self.keeper, output),
+            Report::Piece { number, process, tokens, piece, staged, .. } => {
                 run.uploads.add_piece(io, number, process, tokens, piece, staged)
             }
             Report::Save(saving) => io.act(Action::Save(id, thread, saving)),
             Report::Keep { number, process, channel, tokens } => {
                 run.uploads.keep(number, process, channel, tokens)
             }
-            Report::CheckpointDone { home: Home::Light, number, fed } => run.light.finish_shard(number, fed),
-            Report::CheckpointDone { home: Home::Durable, number, fed } => {
-                run.uploads.finish_shard(number, fed)
-            }
+            Report::CheckpointDone { number, fed, .. } => run.uploads.finish_shard(number, fed),
             Report::ReadJournal(read) => run.read_journal(io, id, thread, read, &mut self.requests),
             Report::ShortOfMemory { squeeze } => {
-                self.drop_light(io);
+                self.drop_floors(io);
                 self.reclaim(io, squeeze, Some((id, thread)));
             }
-            Report::Floor(rise) => io.act(Action::Order(id, thread, Order::FloorKept(rise.number))),
-            Report::NoFloor => {}
+            Report::Floor(rise) => run.floors.take_rise(io, &mut self.keeper, thread, rise),
+            Report::NoFloor => run.floors.give_up(io, &mut self.keeper, thread),
             Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
             Report::Notice(notice) => {
                 // A checkpoint frees the journal of a source that is over, so its last read may fail for ever.
@@ -288,11 +282,11 @@ impl Worker {
         self.runs.values().map(awaited).max().unwrap_or(0)
     }
 
-    /// Gives back the memory of light checkpoints, as something else needs it.
-    pub fn drop_light(&mut self, io: &mut Io) {
+    /// Gives back the memory of floors and kept tokens, as something else needs it.
+    pub fn drop_floors(&mut self, io: &mut Io) {
         if self.budget.light() > 0 {
-            self.parts.drop_all(io);
-            self.runs.values_mut().for_each(|run| run.light.drop_all());
+            self.keeper.drop_all(io);
+            self.runs.values_mut().for_each(|run| run.floors.drop_all(io, &mut self.keeper));
         }
     }
 
@@ -347,7 +341,7 @@ impl Worker {
         let last = self.last_to_fetch;
         for is_later in [true, false] {
             for (&id, run) in self.runs.iter_mut().filter(|(id, _)| (**id > last) == is_later) {
-                if run.restore_light(io, id, &mut self.parts) {
+                if run.restore_floors(io, id, &mut self.keeper) {
                     self.last_to_fetch = id;
                 }
                 let Phase::Restoring(restore) = &mut run.phase else { continue };
@@ -371,15 +365,15 @@ impl Worker {
             |(run, purpose): &(RunId, Purpose)| matches!(purpose, Purpose::Upload(_)).then_some(*run);
         let mut next = self.requests.retry_in_order(io, upload_of);
         let mut is_short = false;
-        // Until such a run starts, some worker may be fetching parts. They yield only to what asks for their memory.
-        let is_restoring = self.runs.values().any(|run| run.is_from_light && run.started.is_none());
+        // Until such a run starts, some worker may be fetching floors. They yield only to what asks for their memory.
+        let is_restoring = self.runs.values().any(|run| run.is_from_floors && run.started.is_none());
         let is_low = self.budget.room() < self.budget.limit() / 16;
-        let mut needs_light = (is_low && !is_restoring) || io.now >= self.led_at + ORPHAN_TIMEOUT;
+        let mut needs_memory = (is_low && !is_restoring) || io.now >= self.led_at + ORPHAN_TIMEOUT;
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;
                 *reclaim_at = if is_short { io.now + 20 * POLL } else { *reclaim_at };
-                needs_light |= io.now >= since.saturating_add(LIGHT_GRACE);
+                needs_memory |= io.now >= since.saturating_add(FLOORS_GRACE);
                 if io.now >= since.saturating_add(RESERVING_TIMEOUT) {
                     *since = NEVER;
                     run.outbox.push(News::NoRoom);
@@ -389,13 +383,21 @@ impl Worker {
         }
         self.fetch_in_turn(io);
         for (&id, run) in &mut self.runs {
-            run.advance_light(io, &mut self.parts);
+            next = next.min(run.floors.advance(io, &mut self.keeper));
+            if run.floors.take_raised() {
+                run.outbox.push(News::Raised);
+            }
             if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);
             }
             run.uploads.pacing.gap = self.output_gap;
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
-            run.uploads.take_news().for_each(|news| run.outbox.push(news));
+            for mut news in run.uploads.take_news() {
+                if let News::Part(part) = &mut news {
+                    run.floors.keep_input(io.now, &mut part.fed);
+                }
+                run.outbox.push(news);
+            }
             if let Some(complaint) = run.complaint(io, id, &self.requests, &self.access) {
                 run.outbox.push(complaint);
             }
@@ -404,8 +406,8 @@ impl Worker {
             self.access.doubt(io.now);
         }
         self.access.advance(io);
-        if needs_light {
-            self.drop_light(io);
+        if needs_memory {
+            self.drop_floors(io);
         }
         if is_short {
             self.reclaim(io, true, None);
@@ -443,8 +445,8 @@ impl Run {
             usage: BTreeMap::new(),
             overhead: None,
             uploads: Uploads::new(&plan, budget.staging_limit()),
-            light: Taking::new(&plan),
-            is_from_light: !plan.parts.is_empty(),
+            floors: Raising::new(&plan),
+            is_from_floors: !plan.floors.is_empty(),
             restored_output: vec![],
             complained_at: None,
             report,
@@ -455,7 +457,7 @@ impl Run {
         }
     }
 
-    fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive, parts: &mut Parts) {
+    fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive, keeper: &Keeper) {
         if !self.report.assignment.apply(&directive) {
             return;
         }
@@ -463,11 +465,12 @@ impl Run {
             Directive::Go(age) => {
                 self.started = Some((age, io.now));
                 for output in std::mem::take(&mut self.restored_output) {
-                    self.add_output(parts, output);
+                    self.add_output(io.now, keeper, output);
                 }
             }
-            Directive::Light { number, kept, partner } => self.light.begin(io, parts, number, kept, partner),
-            Directive::AbandonLight(number) => self.light.abandon(number),
+            Directive::KeepNothing => self.floors = Raising::default(),
+            Directive::Keeper(keeper) => return self.floors.set_keeper(keeper),
+            Directive::RaiseFloors => return self.floors.urge(io),
             Directive::Checkpoint { number, committed, .. } => {
                 self.outbox.note_checkpoint(number);
                 self.uploads.begin_part(number, committed);
@@ -485,15 +488,15 @@ impl Run {
         self.order(io, id, || Order::Directive(directive.clone()));
     }
 
-    fn add_output(&mut self, parts: &Parts, output: Output) {
-        self.light.note_written(parts, &output);
+    fn add_output(&mut self, now: Time, keeper: &Keeper, output: Output) {
+        self.floors.note_written(now, keeper, &output);
         self.uploads.add_output(output);
     }
 
-    /// Returns whether it has given its shards any piece of a light checkpoint.
-    fn restore_light(&mut self, io: &mut Io, id: RunId, parts: &mut Parts) -> bool {
-        let Phase::RestoringLight(restoring) = &mut self.phase else { return false };
-        match restoring.advance(io, id, parts) {
+    /// Returns whether it has given its shards any piece of a floor.
+    fn restore_floors(&mut self, io: &mut Io, id: RunId, keeper: &mut Keeper) -> bool {
+        let Phase::RestoringFloors(restoring) = &mut self.phase else { return false };
+        match restoring.advance(io, id, keeper) {
             Ok(has_given) => {
                 if restoring.is_delivered() {
                     self.restored_output = std::mem::take(&mut restoring.outputs);
@@ -503,15 +506,9 @@ impl Run {
             }
             Err(error) => {
                 self.phase = Phase::Lost;
-                self.outbox.push(News::LightLost(format!("{error:#}")));
+                self.outbox.push(News::FloorsLost(format!("{error:#}")));
                 false
             }
-        }
-    }
-
-    fn advance_light(&mut self, io: &mut Io, parts: &mut Parts) {
-        while let Some(news) = self.light.advance(io, parts) {
-            self.outbox.push(news);
         }
     }
 
@@ -534,10 +531,10 @@ impl Run {
         account.overdraw(plan.overdraft);
         account.note_transient(plan.transient);
         io.act(Action::StartRun(id, std::mem::take(&mut plan.workers)));
-        let phase = if plan.parts.is_empty() {
+        let phase = if plan.floors.is_empty() {
             Phase::Restoring(Restore::new(plan, budget.staging_limit()))
         } else {
-            Phase::RestoringLight(Restoring::new(plan))
+            Phase::RestoringFloors(Restoring::new(plan))
         };
         for plan in plan.shards.drain(..) {
             self.usage.insert(plan.slot.thread, Usage::default());

@@ -31,7 +31,7 @@ fn keep(news: &News) -> Keep {
         News::Output(Some(_), _) | News::Hung(_) | News::Notice(Notice::AskFor(_)) => Keep::UntilCommitted,
         News::Part(part) => Keep::ForCheckpoint(part.number),
         News::StillStalled(..) => Keep::Not,
-        News::StoreWait(_) | News::LightPart(_) | News::Notice(Notice::LightSpoiled(_)) => Keep::Not,
+        News::StoreWait(_) | News::Raised => Keep::Not,
         News::Notice(Notice::Consumed(_)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
         News::Notice(Notice::Load(_) | Notice::Setting(..) | Notice::Surveyed(_) | Notice::Replaying(..)) => {

@@ -43,11 +43,11 @@ fn a_paced_night_restarts_from_memory_in_mid_integration() {
     const NIGHT: &str = "observe --antennas 6 --seed 3 --seconds 8 --integration 96 --beams 2";
     let mut scene = crate::scene("");
     scene.expect(0, &format!("{NIGHT} --reference right"));
-    scene.set_variable("KAHN_LOG", "kahn_core::leader::job=debug".into());
+    scene.set_variable("KAHN_LOG", "kahn_core=debug".into());
     let run = scene.start(&format!("{NIGHT} --workers 4 --threads 1 --pace 1"));
-    run.await_logged("a light checkpoint took");
+    run.await_logged("every floor of observation is kept");
     signal(run.workers()[0], Signal::KILL);
-    run.expect(0).complains_of(&["is restored from a light checkpoint"]);
+    run.expect(0).complains_of(&["is restored from its floors"]);
     scene.assert_right("observation");
 }
 

@@ -273,7 +273,7 @@ fn a_job_whose_checkpoint_is_lost_replays_from_its_beginning() {
 
 /// The branch that `both` reads last piles up on a third worker, at 2.6 MB a second.
 #[test]
-fn a_light_checkpoint_leaves_out_a_backlog_whose_writers_are_on_other_workers() {
+fn floors_leave_out_a_backlog_whose_writers_are_on_other_workers() {
     let mut scene = scene(
         r#"name = "job"
         channels = [
@@ -287,13 +287,13 @@ fn a_light_checkpoint_leaves_out_a_backlog_whose_writers_are_on_other_workers() 
         both = { kind = "zip", counts = [320, 320], group = "c" }
         out = { kind = "sink", group = "c" }"#,
     );
-    scene.set_variable("KAHN_LOG", "info,kahn_core::leader::job::light=debug".into());
+    scene.set_variable("KAHN_LOG", "info,kahn_core::worker::floors=debug".into());
     scene.expect(0, "reference network.toml right");
     let run = scene.start("run network.toml --workers 3 --threads 1 --memory 512MiB --no-balancing");
     let log = run.expect(0).error;
     let sizes =
-        log.split("with parts up to ").skip(1).map(|rest| rest.split(' ').next().unwrap().parse().unwrap());
+        log.split("a floor has ").skip(1).map(|rest| rest.split(' ').next().unwrap().parse().unwrap());
     let sizes: Vec<u64> = sizes.collect();
-    assert!(sizes.iter().filter(|&&bytes| bytes < 64 << 10).count() >= 3, "{sizes:?}");
+    assert!(sizes.len() >= 9 && sizes.iter().all(|&bytes| bytes < 1100 << 10), "{sizes:?}");
     scene.assert_right("job");
 }

@@ -2,6 +2,7 @@
 
 pub(super) mod given_up;
 pub(super) mod losses;
+pub(super) mod restore_points;
 
 use std::collections::BTreeMap;
 
@@ -95,12 +96,9 @@ pub struct Job {
     /// Whether a run has started and ended since its last checkpoint.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_missed_checkpoint: bool,
-    /// Its last light checkpoint, if that is the better one to restore.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub light: Option<LightCheckpoint>,
-    /// The one before that in its run, whose copies are on other workers.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub earlier_light: Option<LightCheckpoint>,
+    /// The runs whose floors are among its [restore points](Job::restore_points).
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub floors: BTreeMap<RunId, Lives>,
     /// Whether one of its sources follows the clock.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_paced: bool,
@@ -295,8 +293,7 @@ impl Job {
             checkpoint: None,
             spare_checkpoint: None,
             has_missed_checkpoint: false,
-            light: None,
-            earlier_light: None,
+            floors: BTreeMap::new(),
             is_paced: false,
             reached: BTreeMap::new(),
             settings_reached: BTreeMap::new(),
@@ -476,21 +473,6 @@ impl Job {
         }
     }
 
-    /// The light checkpoints that it may restore, the latest first.
-    pub fn lights(&self) -> impl Iterator<Item = &LightCheckpoint> {
-        self.light.iter().chain(&self.earlier_light)
-    }
-
-    pub(super) fn forget_lights(&mut self) {
-        self.set_lights([None, None]);
-    }
-
-    fn set_lights(&mut self, lights: [Option<LightCheckpoint>; 2]) {
-        let improves =
-            |light: &LightCheckpoint| self.checkpoint.as_ref().is_none_or(|last| light.improves_on(last));
-        [self.light, self.earlier_light] = lights.map(|light| light.filter(improves));
-    }
-
     fn apply_in_run(&mut self, change: &RunChange, time: f64) {
         self.place_given_up_before(change, time);
         match change {
@@ -500,6 +482,9 @@ impl Job {
                 self.most_workers = self.most_workers.max(workers.len() as u32);
                 (self.workers, self.started_run, self.paused_at) = (workers.clone(), self.run, None);
                 self.strays.entry(self.run).or_default();
+                if workers.len() > 1 && self.may_follow_clock() {
+                    self.floors.entry(self.run).or_default();
+                }
             }
             &RunChange::Life(seat, worker) => {
                 self.unseated.push(std::mem::replace(&mut self.workers[seat as usize], worker).id);
@@ -511,16 +496,10 @@ impl Job {
             RunChange::Heard(worker, number) => _ = self.heard.insert(*worker, *number),
             RunChange::WorkerDied => self.deaths += 1,
             RunChange::DropCheckpoint => {
-                (self.checkpoint, self.spare_checkpoint, self.light, self.earlier_light) = Default::default()
+                (self.checkpoint, self.spare_checkpoint, self.floors) = Default::default()
             }
-            RunChange::Light(light) => {
-                self.deaths = if light.is_some() { 0 } else { self.deaths };
-                let earlier = self
-                    .light
-                    .take()
-                    .filter(|last| light.as_ref().is_some_and(|light| light.run == last.run));
-                self.set_lights([light.clone(), earlier]);
-            }
+            RunChange::DropFloors(run) => _ = self.floors.remove(run),
+            RunChange::Light(_) => {}
             RunChange::Standing => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = true);
                 self.apply_in_run(&RunChange::Hold("it stands still, to be mended".into()), time);
@@ -584,6 +563,7 @@ impl Job {
                 if checkpoint.run == self.run {
                     self.strays.entry(self.run).or_default().note_checkpoint(checkpoint.number);
                     self.has_missed_checkpoint = false;
+                    self.drop_earlier_floors();
                 }
                 let last = self.checkpoint.replace(checkpoint.clone());
                 if let Some(last) = last.filter(|last| id_of(last) != id_of(checkpoint) && !self.can_replay())
@@ -591,7 +571,6 @@ impl Job {
                     self.spare_checkpoint = Some(last);
                 }
                 self.deaths = 0;
-                self.set_lights([self.light.clone(), self.earlier_light.clone()]);
             }
             RunChange::Reached(reached) => raise(&mut self.reached, reached),
             RunChange::Taken(taken) => {
@@ -605,15 +584,13 @@ impl Job {
             RunChange::DurableAtEnd(bytes) => self.durable_at_end = Some(*bytes),
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
             RunChange::SettingAt(number, at) => {
-                // This run may not have restored it, and so may be behind it.
-                if self.lights().any(|light| light.run != self.run) {
-                    self.forget_lights();
-                }
+                self.drop_others_floors();
                 if let Some(change) = self.settings.get_mut(*number) {
                     change.at.get_or_insert_with(|| at.clone());
                 }
             }
             RunChange::EndSourcesAt(positions) => {
+                self.drop_others_floors();
                 if let Some(stopping) = &mut self.stopping {
                     stopping.positions.get_or_insert_with(|| positions.clone());
                 }
@@ -625,7 +602,7 @@ impl Job {
             RunChange::Stop { state, cause, usage } => {
                 (self.state, self.cause, self.stopped_at) =
                     (*state, cause.clone().map(Into::into), Some(time));
-                (self.usage, self.light, self.earlier_light) = (Some(usage.clone()), None, None);
+                (self.usage, self.floors) = (Some(usage.clone()), BTreeMap::new());
                 if state.is_final() {
                     let reached =
                         |(source, _): &(ProcessId, _)| self.reached.get(source).copied().unwrap_or(0);

@@ -104,7 +104,7 @@ impl Job {
                 .collect();
         }
         self.end_pause(time);
-        self.forget_lights();
+        self.floors.clear();
         self.spare_checkpoint = None;
         // The new network may never read what the old one had, beyond the checkpoint.
         self.taken.clear();

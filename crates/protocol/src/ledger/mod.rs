@@ -24,6 +24,7 @@ pub use self::archive::Archive;
 pub use self::cause::{Cause, Reason, SinkWait};
 pub use self::copies::Copies;
 pub use self::event::*;
+pub use self::job::restore_points::RestorePoint;
 pub use self::job::{Chapter, Job, Sink};
 pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;

@@ -160,8 +160,10 @@ pub enum RunChange {
     },
     /// A checkpoint is complete.
     Checkpoint(Checkpoint),
-    /// A light checkpoint is complete, or with `None`, none can be restored.
-    Light(Option<LightCheckpoint>),
+    /// The floors of this earlier run cannot be restored, or are no longer needed.
+    DropFloors(RunId),
+    /// In logs before format 7, about a checkpoint in the memory of workers that are gone.
+    Light(serde_json::Value),
     /// It stands still at its checkpoint, as a user has asked.
     Standing,
     /// The objects of these [tails](super::Tail), by number, are deleted up to these offsets.
@@ -534,33 +536,6 @@ impl From<StoredSegment> for Segment {
 impl From<Segment> for StoredSegment {
     fn from(Segment { sink, from, to }: Segment) -> Self {
         (sink, from.bytes, from.crc, to.bytes - from.bytes, to.crc)
-    }
-}
-
-/// A complete checkpoint in the workers' memory. Only they know whether they still hold it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LightCheckpoint {
-    /// The run that took it.
-    pub run: RunId,
-    /// Its number in that run.
-    #[serde(rename = "wave")]
-    pub number: u64,
-    /// The number of the run's last durable checkpoint that had begun before it.
-    pub after: u64,
-    /// The offset from which each live source reads after a restore.
-    pub fed: Vec<(ProcessId, u64)>,
-}
-
-impl LightCheckpoint {
-    /// Whether it began later than a durable one.
-    pub fn began_after(&self, durable: &Checkpoint) -> bool {
-        (self.run, self.after) >= (durable.run, durable.number)
-    }
-
-    /// Whether it is the better one to restore, and reads no live input that the other has freed.
-    pub fn improves_on(&self, durable: &Checkpoint) -> bool {
-        let kept = BTreeMap::from_iter(durable.fed.iter().copied());
-        self.began_after(durable) && self.fed.iter().all(|(source, offset)| kept.get(source) <= Some(offset))
     }
 }
 

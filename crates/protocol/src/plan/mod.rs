@@ -11,8 +11,8 @@ use kahn_process::engine::Ending;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::PieceEntry;
+use crate::floors::FloorSource;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
-use crate::light::PartSource;
 use crate::lives::Epoch;
 use crate::usage::StageId;
 
@@ -59,8 +59,8 @@ pub struct WorkerPlan {
     pub restore: Vec<(u32, u32, PieceEntry)>,
     /// Whether a [mend](crate::checkpoint::is_of_mend) has made that checkpoint.
     pub is_of_mend: bool,
-    /// What to read instead, if the checkpoint is a light one.
-    pub parts: Vec<PartSource>,
+    /// What to read instead, if it starts from floors.
+    pub floors: Vec<FloorSource>,
 }
 
 /// One thread's part of a run.

@@ -162,6 +162,7 @@ impl Snapshots {
     }
 
     /// Takes the leader's order for a light checkpoint, which saves every state at once.
+    #[allow(dead_code)]
     pub fn begin_light(&mut self, cx: &mut Context, number: u64) {
         if self.join(cx.now, number) {
             let checkpoint = &mut self.checkpoint;

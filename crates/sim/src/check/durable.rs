@@ -58,7 +58,7 @@ impl Checker<'_> {
                     if *run == self.job().run && !self.job().state.has_stopped() =>
                 {
                     self.check_change(now, change, objects);
-                    has_checkpoint |= matches!(change, RunChange::Checkpoint(_) | RunChange::Light(_));
+                    has_checkpoint |= matches!(change, RunChange::Checkpoint(_));
                 }
                 Change::Job(_, JobChange::InRun(..)) => before_stale = Some(ledger::encode(self.job())),
                 _ => {}
@@ -92,9 +92,9 @@ impl Checker<'_> {
                 assert_eq!((at.bytes, Some(*ending)), right, "{name} ends wrongly");
             }
             // Once every sink has ended nothing is restored, and the objects may be gone already.
-            RunChange::Checkpoint(_) | RunChange::Light(_) if self.has_ended() => {}
-            RunChange::Light(Some(light)) => self.check_light(now, light),
-            RunChange::Light(None) => self.tally.add("light checkpoints that could not be restored", 1),
+            RunChange::Checkpoint(_) if self.has_ended() => {}
+            RunChange::Light(_) => panic!("only old logs have this record"),
+            RunChange::DropFloors(_) => {}
             RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects, false),
             RunChange::Event(event) => match &event.kind {
                 EventKind::Deadlock { cycle, .. } => {

@@ -89,7 +89,8 @@ impl Floors {
 }
 
 impl Checker<'_> {
-    pub fn note_rise(&mut self, id: FloorId, rise: &Rise) {
+    pub fn note_rise(&mut self, now: Time, id: FloorId, rise: &Rise) {
+        self.shortages.note_rise(now, rise);
         let tenancy = self.floors.of(id);
         assert!(tenancy.floors.range(rise.number..).next().is_none(), "a floor's number goes back");
         let last = tenancy.floors.values().next_back().unwrap_or(&tenancy.restored).clone();
@@ -117,6 +118,10 @@ impl Checker<'_> {
                 self.floors.of_run(id.run).filter(|&(&other, _)| other != id && self.is_current(other));
             let others = Vec::from_iter(others.flat_map(|(_, tenancy)| tenancy.usable()).chain([&floor]));
             assert_fits(self.graphs[&id.run], &floor, &others);
+            let mut sinks = rise.processes.iter().filter(|risen| risen.snapshot.written.bytes > 0);
+            let is_ahead =
+                sinks.any(|it| it.snapshot.written.bytes > self.job().sink(it.process).position.bytes);
+            self.tally.add("floors with unsaved output", is_ahead.into());
         }
         self.tally.add("floors", 1);
         self.tally.add("floors that owe tokens", floor.values().any(|stand| !stand.owed.is_empty()).into());

@@ -10,7 +10,7 @@
 //! - `durable`: what the log and the store hold is right, and stays so.
 //! - `input`: a job that finishes frees the live input that it has used.
 //! - `course`: a stop or a change of settings alters nothing that is saved.
-//! - `restores`: light checkpoints are right, and a run restores just what a checkpoint had.
+//! - `restores`: a run restores just what a checkpoint had.
 //! - `floors`: the floors are always a checkpoint, and nothing that one needs is released.
 //! - `lives`: which life of each seat counts.
 //! - `tokens`: which tokens a checkpoint must hold.

@@ -1,23 +1,28 @@
 //! A run may be ended for lack of memory only if the checker has seen that lack for itself.
 
+use std::collections::BTreeMap;
+
+use kahn_network::ProcessId;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::time::{SECOND, Time};
+use kahn_shard::Rise;
 
 use super::Checker;
 use crate::scenario::AMPLE_MEMORY;
 
-/// A worker that has dropped its parts takes no others for this long.
+/// A worker that has dropped its floors takes no others for this long.
 const ABSTENTION: Time = 10 * SECOND;
 /// Time for a shortage to come into the log.
 const NEWS: Time = 2 * SECOND;
-/// More than a worker is charged for a piece of a part, beyond its bytes.
+/// More than a worker is charged for a piece of a floor, beyond its bytes.
 const PIECE_BYTES: u64 = 256;
 
 #[derive(Default)]
 pub(super) struct Shortages {
-    /// When the last light checkpoint was committed, and the memory for all of its parts.
-    light: (Time, u64),
+    /// The memory for each process's last floor, and for all of them.
+    floors: (BTreeMap<ProcessId, u64>, u64),
+    risen_at: Time,
     /// When a worker last had too little for them, or for something that they must yield to.
     short_at: Option<Time>,
     /// When one last had too little to start a run.
@@ -25,8 +30,14 @@ pub(super) struct Shortages {
 }
 
 impl Shortages {
-    pub fn note_light(&mut self, now: Time, pieces: impl Iterator<Item = u64>) {
-        self.light = (now, pieces.map(|bytes| bytes + PIECE_BYTES).sum());
+    pub fn note_rise(&mut self, now: Time, rise: &Rise) {
+        self.risen_at = now;
+        for floor in &rise.processes {
+            let pieces =
+                floor.owed.iter().map(|(span, _)| span.weight).chain([floor.snapshot.state.len() as u64]);
+            let bytes = pieces.map(|bytes| bytes + PIECE_BYTES).sum();
+            self.floors.1 = self.floors.1 + bytes - self.floors.0.insert(floor.process, bytes).unwrap_or(0);
+        }
     }
 }
 
@@ -36,25 +47,25 @@ impl Checker<'_> {
         if budget.room() < awaited {
             self.shortages.unstartable_at = Some(now);
         }
-        if budget.room() < wanted.max(self.shortages.light.1).max(budget.limit() / 16) {
+        if budget.room() < wanted.max(self.shortages.floors.1).max(budget.limit() / 16) {
             self.shortages.short_at = Some(now);
         }
     }
 
     /// Whether this cause of a failure is a lack of memory, and is true.
     pub fn lacks_memory_for(&self, now: Time, cause: &Cause) -> bool {
-        let Shortages { light: (committed_at, _), short_at, unstartable_at } = self.shortages;
+        let Shortages { risen_at, short_at, unstartable_at, .. } = self.shortages;
         let is_tight = self.least_memory < AMPLE_MEMORY;
         if matches!(cause.reason, Reason::NoRoomToGrow | Reason::QueuesTooLarge) {
             self.runs.last_key_value().is_some_and(|(_, picture)| picture.was_out_of_memory)
         } else if cause.reason == Reason::NoRoomToStart {
             is_tight && self.scenario.workloads.len() > 1 && unstartable_at.is_some_and(|at| now < at + NEWS)
-        } else if cause.contains("no memory for one of its parts") {
-            short_at.is_some_and(|at| committed_at < at + ABSTENTION)
+        } else if cause.contains("no memory for one of them") {
+            short_at.is_some_and(|at| risen_at < at + ABSTENTION)
         } else {
             is_tight
                 && short_at.is_some()
-                && cause.starts_with("its light checkpoint cannot be restored")
+                && cause.starts_with("its floors cannot be restored")
                 && cause.contains("--memory")
         }
     }

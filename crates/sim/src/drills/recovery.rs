@@ -89,9 +89,9 @@ fn a_restore_does_not_wait_for_the_whole_of_another() {
     super::simulate(1, &scenario);
 }
 
-/// The same, for a job that is restored from a light checkpoint, and so fetches nothing from the store.
+/// The same, for a job that is restored from its floors, and so fetches nothing from the store.
 #[test]
-fn a_light_restore_does_not_wait_for_the_whole_of_another() {
+fn a_restore_from_floors_does_not_wait_for_the_whole_of_another() {
     let small = Pipelines { tokens_a_second: 1, ..Pipelines::light(2, 25) };
     let large = Pipelines { count: 100, tokens_a_second: 1, ..Pipelines::light(1, 25) };
     let restored = |seed| {
@@ -101,7 +101,7 @@ fn a_light_restore_does_not_wait_for_the_whole_of_another() {
         super::simulate(seed, &super::Scenario { store_time: 100 * MILLISECOND, ..scenario })
     };
     let tally = (0..6).map(restored).fold(Tally::default(), Tally::merge);
-    assert!(tally.count("restores of light checkpoints") > 0, "{tally}");
+    assert!(tally.count("restores of floors") > 0, "{tally}");
 }
 
 /// Only one worker could hold the graph, and it has less than twice the memory of the others.

@@ -291,19 +291,19 @@ impl World<'_> {
             match &report {
                 Report::Ready => self.occasion(Occasion::Ready, Some(index)),
                 Report::Output(_) => self.occasion(Occasion::Output, Some(index)),
-                Report::Piece { home, number, process, piece, .. } => {
-                    self.checker(run).note_reported(run, *home, *number, *process, piece);
+                Report::Piece { process, piece, .. } => {
+                    self.checker(run).note_reported(run, *process, piece);
                     self.checkers.iter_mut().for_each(|checker| checker.note_piece(self.now));
                     self.occasion(Occasion::Piece, Some(index));
                 }
                 Report::Floor(rise) => {
-                    self.checker(run).note_rise(*id, rise);
+                    let now = self.now;
+                    self.checker(run).note_rise(now, *id, rise);
                     self.occasion(Occasion::Floor, Some(index));
                 }
                 Report::NoFloor => self.checker(run).note_no_floor(*id),
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
-                Report::Notice(Notice::LightSpoiled(_)) => self.tally.add("light checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => {
                     assert!(error.contains(MISHAP), "process {process} failed: {error}")
                 }

@@ -1,10 +1,7 @@
 """Jobs that make a restart hard: they need every worker, have nothing to save, or have lost their checkpoint."""
 
-import json
 import subprocess
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from random import Random
@@ -14,7 +11,6 @@ from ..cluster import Server
 from ..evidence import Evidence, Findings, at_most
 from ..hosts import Hosts
 from ..limits import REPLACE_SECONDS, RESUME_SECONDS, UNTOUCHED_SECONDS
-from ..record import Entry
 from ..workload import KIB, Job
 from .crowd import killed, paused
 from .damage import flip_a_bit
@@ -150,48 +146,8 @@ def a_job_outlasts_a_wave_of_deaths(kahn: str, hosts: Hosts, folder: Path) -> Fi
     yield from stops_right(site)
 
 
-def run_changes(site: Site) -> Iterator[Entry]:
-    """What the runs of the site's job have committed, as far back as the log has records."""
-    for path in sorted((site.store / "log/records").iterdir()):
-        framed = path.read_bytes().decode(errors="replace")
-        record, _ = json.JSONDecoder().raw_decode(framed, framed.index('{"version"'))
-        for change in record["body"]["changes"]:
-            match change:
-                case {"Job": [_, {"InRun": [_, made]}]}:
-                    yield made if isinstance(made, dict) else {made: None}
-
-
-def has_both_checkpoints(site: Site) -> bool:
-    """A durable checkpoint replaces a light one that began before it, or that needs input which it frees."""
-    light = durable = None
-    for change in run_changes(site):
-        light, durable = change.get("Light", light), change.get("Checkpoint", durable)
-        if "DropCheckpoint" in change:
-            durable = None
-        if light and durable:
-            freed = dict(durable["fed"])
-            is_later = (light["run"], light["after"]) >= (durable["run"], durable["wave"])
-            if not is_later or any(offset < freed.get(source, 0) for source, offset in light["fed"]):
-                light = None
-    return bool(light and durable)
-
-
-@contextmanager
-def paused_with_a_light_checkpoint(site: Site, workers: list[Server]) -> Iterator[None]:
-    """A job has none for part of each second."""
-    deadline = time.time() + RESUME_SECONDS
-    while time.time() < deadline:
-        with paused(workers):
-            time.sleep(0.05)
-            if has_both_checkpoints(site):
-                yield
-                return
-        time.sleep(0.13)
-    raise TimeoutError("the job takes no light checkpoint")
-
-
 def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) -> Findings:
-    """First the leader dies, and the next must find the light checkpoint. Then all are lost, and the job must replay."""
+    """First the leader dies, and the next must find the floors. Then all are lost, and the job must replay."""
     job = Job("skewed", SOURCE_SECONDS, rate=200, workers=3)
     workload.skewed(job, Random(10))
     site = Site(kahn, hosts, folder, job)
@@ -206,7 +162,7 @@ def damaged_checkpoints_cost_only_time(kahn: str, hosts: Hosts, folder: Path) ->
         time.sleep(3)
         yield Evidence(comes_true(checkpoints), "there is no checkpoint to damage")
         victims = workers[:count]
-        with paused_with_a_light_checkpoint(site, workers):
+        with paused(workers):
             for path in checkpoints():
                 if path.stat().st_size:
                     flip_a_bit(path)

@@ -1,6 +1,6 @@
 //! Going back to an earlier restore point, when the latest cannot be restored.
 
-use kahn_protocol::ledger::RunChange;
+use kahn_protocol::ledger::{RunChange, RunId};
 
 use super::lifecycle::Interruption;
 use super::state::Job;
@@ -65,12 +65,9 @@ impl Job {
         self.restart(scope, Interruption::Failure(cause.into()));
     }
 
-    /// Falls back on the durable checkpoint.
-    pub(super) fn lose_light(&mut self, scope: &mut Scope, why: &str) {
-        scope.commit(RunChange::Light(None));
-        self.restart(
-            scope,
-            Interruption::Failure(format!("its light checkpoint cannot be restored: {why}").into()),
-        );
+    /// Goes back from a run's floors to the next restore point. A new leader doesn't know whose they were, and tries again.
+    pub(super) fn lose_floors(&mut self, scope: &mut Scope, of: Option<RunId>, why: &str) {
+        of.into_iter().for_each(|run| scope.commit(RunChange::DropFloors(run)));
+        self.restart(scope, Interruption::Failure(format!("its floors cannot be restored: {why}").into()));
     }
 }

@@ -8,7 +8,7 @@ use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::candidates;
 use super::fitting::search;
-use super::light::Whole;
+use super::floors::Whole;
 use super::placement::{Lack, Placement};
 use super::planning::{Plans, Shortage};
 use super::roster::Roster;
@@ -22,7 +22,7 @@ pub(super) fn launch(
     scope: &mut Scope,
     placement: &mut Placement,
     pieces: &[PieceEntry],
-    light: Option<&Whole>,
+    floors: Option<&Whole>,
 ) -> Result<Roster, Shortage> {
     let now = scope.io.now;
     if placement
@@ -50,7 +50,7 @@ pub(super) fn launch(
     let mut links = BTreeMap::new();
     for (index, (link, reserved, mut plan)) in parts.into_iter().enumerate() {
         if !plan.shards.is_empty() {
-            light.inspect(|light| light.restore_in(&mut plan));
+            floors.inspect(|floors| floors.restore_in(&mut plan));
             scope.members.add_run(link, scope.run, Share { reserved, queued: 0, has_turn });
             scope.io.send(link, Control::Prepare(Box::new(plan)));
             links.insert(link, index);

@@ -28,7 +28,7 @@ pub(super) struct Manifests {
     /// Where the processes were when a checkpoint that was read had been taken.
     pub layout: Option<Layout>,
     reads: Reads,
-    /// Why the checkpoint cannot be read. That matters only if there is no light one.
+    /// Why the checkpoint cannot be read. That matters only if there are no floors.
     pub damage: Option<String>,
     /// The store has only just said so.
     pub is_damage_new: bool,

@@ -15,7 +15,6 @@ use super::findings::Describer;
 use super::placement::Placement;
 use super::run::{Outcome, Run};
 use crate::io::Link;
-use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 /// A broken path usually means a dead worker, which the leader learns of a moment later.
@@ -57,11 +56,8 @@ impl Run {
             News::Part(part) => {
                 return self.checkpoints.take_part(scope.run, link, part).map(Outcome::Checkpoint);
             }
-            News::LightPart(part) => {
-                let light = self.lights.take_part(scope.run, link, part)?;
-                self.frontier.cover(RunChange::Light(Some(light)), Some(OnCommit::FollowLight));
-            }
-            News::LightLost(why) => return Some(Outcome::LightLost(why)),
+            News::Raised => return self.keepers.as_mut()?.note_raised(link).map(Outcome::Raised),
+            News::FloorsLost(why) => return Some(Outcome::FloorsLost(why)),
             News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
             News::PeerLost(peer) => {
                 let peer = *self.roster.layout.workers.iter().find(|worker| worker.id == peer)?;
@@ -175,7 +171,7 @@ impl Run {
                     self.roster.direct(scope.io, &Directive::Abandon(checkpoint));
                 }
             }
-            Notice::LightSpoiled(number) => self.roster.direct(scope.io, &self.lights.abandon(now, number)?),
+            Notice::LightSpoiled(_) => {}
             Notice::Paced => {
                 if !std::mem::replace(&mut self.is_known_paced, true) {
                     scope.commit(RunChange::Paced);

@@ -14,7 +14,7 @@ use super::placement::Lack;
 use super::purpose::Purpose;
 use super::run::Outcome;
 use super::state::{Job, State};
-use super::{findings, light, moves, news, spreading};
+use super::{findings, moves, news, spreading};
 use crate::io::Link;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
@@ -111,8 +111,7 @@ impl Job {
                 run.stand.miss_checkpoint(complete.checkpoint.number);
                 run.roster.direct(scope.io, &Directive::Abandon(complete.checkpoint.number));
             }
-            Outcome::Checkpoint(Complete { mut checkpoint, objects, pieces }) => {
-                light::keep_input(scope.job, &mut checkpoint);
+            Outcome::Checkpoint(Complete { checkpoint, objects, pieces }) => {
                 self.manifests.note_complete((checkpoint.run, checkpoint.number), pieces);
                 let (number, then) = (checkpoint.number, OnCommit::FollowCheckpoint(objects));
                 run.frontier.cover(RunChange::Checkpoint(checkpoint), Some(then));
@@ -162,7 +161,14 @@ impl Job {
                 self.stop(scope, JobState::OutOfMemory, Some(cause));
             }
             Outcome::Unreadable(error) => self.lose_checkpoint(scope, &error),
-            Outcome::LightLost(why) => self.lose_light(scope, &why),
+            Outcome::FloorsLost(why) => {
+                let of = run.floors_of;
+                self.lose_floors(scope, of, &why)
+            }
+            Outcome::Raised(began) => {
+                let planned = run.move_after(scope, placement, &[], began);
+                self.make_move(scope, planned);
+            }
             Outcome::Failed { cause, is_temporary, is_sink }
                 if !self.purpose.is_audit()
                     && (is_temporary || is_sink && self.retries.may_be_locked(now, run.is_started())) =>
@@ -199,6 +205,13 @@ impl Job {
             }
             Outcome::Diverged(_) if let Purpose::Audit { until, .. } = &mut self.purpose => {
                 *until = (now + SECOND).min(*until)
+            }
+            // A floor may hold what was made of input that has since been given up, though nothing saved does.
+            Outcome::Diverged(divergence)
+                if let of @ Some(_) = run.floors_of
+                    && !scope.job.lost.is_empty() =>
+            {
+                self.lose_floors(scope, of, &divergence)
             }
             Outcome::Diverged(divergence) => {
                 placement.is_audit = true;

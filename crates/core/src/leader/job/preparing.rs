@@ -6,9 +6,10 @@ use kahn_protocol::time::Time;
 
 use super::adoption::Adopted;
 use super::balance::History;
+use super::floors::{Search, Whole};
 use super::launch::launch;
 use super::lifecycle::Interruption;
-use super::light::Whole;
+use super::placement::Placement;
 use super::planning::Shortage;
 use super::run::Run;
 use super::state::{Job, State};
@@ -52,11 +53,16 @@ impl Job {
             return self.lifecycle.wait(scope, Wait::Start);
         }
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
-        let is_damage_new = std::mem::take(&mut self.manifests.is_damage_new);
         // An audit must pass again the firing that went wrong.
-        let processes = self.placement.as_ref().filter(|_| !self.purpose.is_audit());
-        let light = processes.and_then(|placement| Whole::find(scope, placement.graph().processes.len()));
-        if let Some(wait) = wait.or(self.manifests.advance(scope.io).filter(|_| light.is_none())) {
+        let graph = self.placement.as_ref().filter(|_| !self.purpose.is_audit()).map(Placement::graph);
+        let (floors, flaw) = match graph.and_then(|graph| Whole::find(scope, graph)) {
+            Some(Search::Pending) => return,
+            Some(Search::Found(floors)) => (Some(floors), None),
+            Some(Search::Missing(flaw)) => (None, Some(flaw)),
+            None => (None, None),
+        };
+        let is_damage_new = std::mem::take(&mut self.manifests.is_damage_new);
+        if let Some(wait) = wait.or(self.manifests.advance(scope.io).filter(|_| floors.is_none())) {
             return self.wait(scope, wait, since);
         }
         if let Some(lacks) = unlike::what_workers_lack(scope) {
@@ -67,7 +73,7 @@ impl Job {
             return self.lifecycle.wait(scope, Wait::Retry(cause));
         }
         let absent = attendance::awaited(scope, since);
-        if light.is_none()
+        if floors.is_none()
             && absent.is_none()
             && let Some(damage) = self.manifests.damage.clone().or(self.loss.cause(scope.job))
         {
@@ -78,9 +84,9 @@ impl Job {
             }
             return self.lose_checkpoint(scope, &damage);
         }
-        let light_layout = || light.as_ref()?.layout(scope.job);
-        placement.last = placement.last.take().or_else(light_layout).or(self.manifests.layout.take());
-        let pieces = light.as_ref().map(|light| &light.pieces[..]).or(self.manifests.pieces());
+        let floors_layout = || floors.as_ref()?.layout(scope.job);
+        placement.last = placement.last.take().or_else(floors_layout).or(self.manifests.layout.take());
+        let pieces = floors.as_ref().map(|floors| &floors.pieces[..]).or(self.manifests.pieces());
         if let Some(wait) = absent.or_else(|| attendance::old_start(scope, placement.graph())) {
             return self.lifecycle.wait_for_workers(scope, wait, since);
         }
@@ -88,27 +94,28 @@ impl Job {
         if let Some(wait) = self.deaths.awaited(scope, placement.graph()) {
             return self.lifecycle.wait(scope, wait);
         }
-        match launch(scope, placement, pieces, light.as_ref()) {
+        match launch(scope, placement, pieces, floors.as_ref()) {
             Ok(roster) => {
-                if light.is_some() {
-                    tracing::info!("{} is restored from a light checkpoint", scope.name);
+                let mut run = Run::new(scope, roster);
+                if let Some(floors) = floors {
+                    tracing::info!("{} is restored from its floors", scope.name);
                     self.manifests.cancel(scope.io);
-                } else if scope.job.light.is_some() && !self.purpose.is_audit() {
-                    tracing::warn!(
-                        "{} has lost a part of its light checkpoint, and replays more",
-                        scope.name
-                    );
+                    run.floors_of = Some(floors.run);
+                    run.frontier.go_back();
+                } else if let Some(flaw) = flaw {
+                    let flaw = flaw.describe(placement.graph());
+                    tracing::warn!("{} cannot use its floors, and replays more: {flaw}", scope.name);
                 }
                 self.deaths.tried_at = scope.io.now;
-                self.enter(State::Placed(Run::new(scope, roster).into()));
+                self.enter(State::Placed(run.into()));
                 self.lifecycle.note_placed();
             }
             Err(Shortage::Unknown) => {}
             // The durable checkpoint may hold fewer tokens, and so fit.
             Err(Shortage::Lasting(why) | Shortage::Passing(Wait::TooFewWorkers(_, why)))
-                if light.is_some() =>
+                if let Some(floors) = floors =>
             {
-                self.lose_light(scope, &why)
+                self.lose_floors(scope, Some(floors.run), &why)
             }
             Err(Shortage::Passing(wait)) => self.lifecycle.wait(scope, wait),
             Err(Shortage::Lasting(why)) => {

@@ -1,18 +1,13 @@
 //! The leader's calls on a job, each passed to the part that its state has for it.
 
-use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::{Control, RunReport};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 
 use super::lifecycle::Interruption;
-use super::light::Whole;
-use super::moves::{self, Move};
 use super::placement::Placement;
 use super::purpose::Purpose;
-use super::run::Run;
 use super::state::{Job, State};
 use super::twins;
 use crate::election::Loss;
@@ -100,16 +95,7 @@ impl Job {
                 run.checkpoints.urged_at = None;
                 run.balance.as_mut().expect("the run has started").note_cycle(scope.io.now);
                 let began = run.checkpoints.began;
-                let planned = after_checkpoint(scope, run, placement, pieces, began);
-                self.make_move(scope, planned);
-            }
-            (OnCommit::FollowLight, State::Placed(run), Some(placement)) => {
-                run.lights.note_committed(scope.io.now, placement.costs.crossing());
-                let Some(Whole { pieces, .. }) = &Whole::find(scope, run.roster.layout.slots.len()) else {
-                    return;
-                };
-                let began = run.lights.began;
-                let planned = after_checkpoint(scope, run, placement, pieces, began);
+                let planned = run.move_after(scope, placement, pieces, began);
                 self.make_move(scope, planned);
             }
             _ => {}
@@ -154,19 +140,4 @@ impl Job {
             State::Placed(_) => self.advance_run(scope),
         }
     }
-}
-
-/// The move to make, now that a checkpoint which began at this time is committed.
-fn after_checkpoint(
-    scope: &Scope,
-    run: &mut Run,
-    placement: &mut Placement,
-    pieces: &[PieceEntry],
-    began: Time,
-) -> Option<Move> {
-    let (roster, balance) = (&run.roster, run.balance.as_mut()?);
-    let may_move = run.headway.allows_move(scope.io.now, scope.job);
-    moves::for_leaver(scope, roster)
-        .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began))
-        .or_else(|| may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?)
 }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
+use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::{Cause, Reason, RunChange, SinkPosition};
+use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{NEVER, SECOND, Time};
@@ -17,9 +18,10 @@ use super::candidates::{Promised, candidates};
 use super::checkpoints::{Checkpoints, Complete};
 use super::endings::Endings;
 use super::findings::{Describer, Findings};
+use super::floors::Keepers;
 use super::frontier::Frontier;
 use super::headway::Headway;
-use super::light::Lights;
+use super::moves::{self, Move};
 use super::placement::Placement;
 use super::room;
 use super::roster::Roster;
@@ -51,7 +53,9 @@ pub(super) enum Outcome {
     /// No sink can get further without more memory. Other jobs hold much of that of these workers.
     OutOfMemory(Vec<Contact>),
     Unreadable(String),
-    LightLost(String),
+    FloorsLost(String),
+    /// Every keeper has the floors that were ordered at this time.
+    Raised(Time),
     /// A process has failed, for this cause.
     Failed {
         cause: String,
@@ -79,7 +83,10 @@ pub(super) struct Run {
     phase: Phase,
     placed_at: Time,
     pub checkpoints: Checkpoints,
-    pub lights: Lights,
+    /// `None` unless it has started, and raises floors.
+    pub keepers: Option<Keepers>,
+    /// The run whose floors it was restored from.
+    pub floors_of: Option<RunId>,
     pub is_known_paced: bool,
     /// As [`Job::gaps_told`](kahn_protocol::ledger::Job::gaps_told), for events that may not be in the log yet.
     pub gaps_told: BTreeMap<ProcessId, u64>,
@@ -117,7 +124,8 @@ impl Run {
             },
             placed_at: now,
             checkpoints: Checkpoints::new(roster.links.len(), processes),
-            lights: Lights::new(roster.links.len(), processes),
+            keepers: None,
+            floors_of: None,
             is_known_paced: scope.job.is_paced,
             gaps_told: BTreeMap::new(),
             branches: BTreeSet::new(),
@@ -156,6 +164,8 @@ impl Run {
         let (now, job) = (scope.io.now, scope.job);
         if !self.is_known_paced && job.submission.live_sources.is_empty() {
             self.roster.direct(scope.io, &Directive::KeepNothing);
+        } else if self.roster.layout.workers.len() > 1 {
+            self.keepers.insert(Keepers::default()).advance(scope, &self.roster);
         }
         self.branches = super::branches::of(placement.graph());
         if !self.branches.is_empty() {
@@ -174,9 +184,6 @@ impl Run {
         self.phase = Phase::Started { age, at: now, logged_at: now };
         self.roster.direct(scope.io, &Directive::Go(age));
         self.checkpoints.start(now);
-        if self.roster.layout.workers.len() > 1 {
-            self.lights.start(now);
-        }
         self.balance = Some(Balance::new(now, placement.graph(), &self.roster, history, start_time));
         tracing::debug!("all workers of {} have restored their part", scope.name);
     }
@@ -188,12 +195,7 @@ impl Run {
         if scope.job.may_follow_clock() {
             self.frontier.go_back();
         }
-        let abandon = self.lights.adopt(assignment.last_light());
-        assignment
-            .directives()
-            .iter()
-            .chain(&abandon)
-            .for_each(|directive| self.roster.direct(scope.io, directive));
+        assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
     }
 
     pub fn end_sinks(&mut self, scope: &Scope, ended: Vec<(ProcessId, SinkPosition, Ending)>) {
@@ -256,9 +258,14 @@ impl Run {
             {
                 self.roster.direct(scope.io, &directive);
             }
-            if now >= self.lights.began + super::checkpoints::least_period(scope.jobs) {
-                let is_for_move = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
-                self.lights.advance(scope, &self.roster, self.checkpoints.last(), is_for_move);
+            if let Some(keepers) = &mut self.keepers {
+                keepers.advance(scope, &self.roster);
+                let is_for_balance = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
+                if is_for_balance
+                    || self.checkpoints.urged_at.and_then(|_| self.roster.leaver(scope)).is_some()
+                {
+                    keepers.urge(scope, &self.roster);
+                }
             }
             self.stop.tell(scope, &self.roster, graph);
             if !self.endings.advance(scope, &mut self.frontier) {
@@ -272,6 +279,23 @@ impl Run {
         let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
         let crowded = self.findings.advance(scope, &describe, &self.endings)?;
         Some(self.out_of_memory(scope, placement, crowded))
+    }
+
+    /// The move to make, now that it could be restored from where it was when a checkpoint or a rise `began`.
+    pub fn move_after(
+        &mut self,
+        scope: &Scope,
+        placement: &mut Placement,
+        pieces: &[PieceEntry],
+        began: Time,
+    ) -> Option<Move> {
+        let (roster, balance) = (&self.roster, self.balance.as_mut()?);
+        let may_move = self.headway.allows_move(scope.io.now, scope.job);
+        moves::for_leaver(scope, roster)
+            .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began))
+            .or_else(|| {
+                may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?
+            })
     }
 
     /// Workers that have joined since it was placed must be tried first.

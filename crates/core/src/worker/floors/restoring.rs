@@ -1,6 +1,6 @@
-//! Restoring a run from a light checkpoint: from this worker's memory, or else from a holder's.
+//! Restoring a run or a life from floors: from this worker's memory, or else from a holder's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -8,22 +8,23 @@ use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
 use kahn_protocol::budget::Budget;
+use kahn_protocol::floors::{FloorSource, Item, Refusal, Transfer};
 use kahn_protocol::ledger::{RunId, SinkPosition};
-use kahn_protocol::light::{Fragment, Item, PartSource};
 use kahn_protocol::plan::WorkerPlan;
 use kahn_shard::{Order, Output};
 
-use super::parts::{Contents, Failed, Parts};
+use super::floor::Entry;
+use super::keeper::Keeper;
 use super::unsaved::saved_positions;
 use crate::io::{Action, Io};
 use crate::worker::restore::Copies;
 
 pub(in crate::worker) struct Restoring {
     copies: Copies,
-    /// The parts that are not here yet, each with the call that asks for it and why earlier tries failed.
-    awaited: Vec<(PartSource, Option<u64>, Option<Failed>)>,
-    /// Those that are, each with its next fragment.
-    arrived: Vec<(Arc<Contents>, usize)>,
+    /// The floors that are not here yet, each with the call that asks for it and why earlier tries failed.
+    awaited: Vec<(FloorSource, Option<u64>, Refusal)>,
+    /// Those that are, as far as no shard has them yet.
+    arrived: VecDeque<Arc<Entry>>,
     /// The thread and index of each process.
     places: BTreeMap<ProcessId, (u32, u32)>,
     /// How much of each sink is saved, or in `outputs`.
@@ -41,49 +42,38 @@ impl Restoring {
             copies: Copies::new(plan),
             places: places.collect(),
             saved: saved_positions(plan).collect(),
-            awaited: plan.parts.drain(..).map(|source| (source, None, None)).collect(),
-            arrived: vec![],
+            awaited: plan.floors.drain(..).map(|source| (source, None, Refusal::Missing)).collect(),
+            arrived: VecDeque::new(),
             outputs: vec![],
         }
     }
 
     /// Gives the shards as many pieces as there is room for. Returns whether it has given any.
-    pub fn advance(&mut self, io: &mut Io, run: RunId, parts: &mut Parts) -> Result<bool> {
-        for (mut source, call, mut failed) in std::mem::take(&mut self.awaited) {
-            let contents = match call.map(|call| parts.poll(io, call)) {
-                Some(None) => {
-                    self.awaited.push((source, call, failed));
-                    continue;
-                }
-                Some(Some(Ok(contents))) => Some(Arc::new(contents)),
-                Some(Some(Err(why))) => {
-                    failed = failed.max(Some(why));
-                    None
-                }
-                None => {
-                    failed = parts.is_abstaining(io.now).then_some(Failed::NoMemory);
-                    parts.get(source.id)
-                }
+    pub fn advance(&mut self, io: &mut Io, run: RunId, keeper: &mut Keeper) -> Result<bool> {
+        for (mut source, call, refusal) in std::mem::take(&mut self.awaited) {
+            let (id, height) = (source.id, source.height);
+            let outcome = match call {
+                Some(call) => keeper.calls.poll(io, call),
+                None => Some(keeper.get(io.now, id, height).map(|floor| floor.entries.clone())),
             };
-            if let Some(contents) = contents {
-                self.arrived.push((contents, 0));
-            } else {
-                let holder = source.holders.pop().context(match failed {
-                    Some(Failed::NoMemory) => "there is no memory for one of its parts",
-                    _ => "no worker delivers one of its parts",
-                })?;
-                let call = parts.fetch(io, run, holder, source.id, source.processes.clone());
-                self.awaited.push((source, Some(call), failed));
+            match outcome {
+                None => self.awaited.push((source, call, refusal)),
+                Some(Ok(entries)) => self.arrived.extend(entries),
+                Some(Err(why)) => {
+                    let holder = source.holders.pop().context(match refusal.max(why) {
+                        Refusal::NoMemory => "there is no memory for one of them",
+                        _ => "no worker delivers one of them",
+                    })?;
+                    let want = |call| Transfer::Want(call, id, height, source.processes.clone());
+                    let call = keeper.calls.call(io, (run, holder), vec![], want);
+                    self.awaited.push((source, Some(call), refusal.max(why)));
+                }
             }
         }
         let mut has_given = false;
-        while let Some((contents, next)) = self.arrived.pop_if(|_| parts.budget().may_fetch()) {
-            let rest = &contents.fragments[next..];
-            if let Some(last) = rest.iter().position(|fragment| fragment.ends.is_some()) {
-                self.deliver(io, run, parts.budget(), &rest[..=last])?;
-                self.arrived.push((contents, next + last + 1));
-                has_given = true;
-            }
+        while let Some(entry) = self.arrived.pop_front_if(|_| keeper.budget().may_fetch()) {
+            self.deliver(io, run, keeper.budget(), &entry)?;
+            has_given = true;
         }
         Ok(has_given)
     }
@@ -92,11 +82,11 @@ impl Restoring {
         self.awaited.is_empty() && self.arrived.is_empty()
     }
 
-    fn deliver(&mut self, io: &mut Io, run: RunId, budget: &Arc<Budget>, item: &[Fragment]) -> Result<()> {
-        let Fragment { process, ends, .. } = item[item.len() - 1];
+    fn deliver(&mut self, io: &mut Io, run: RunId, budget: &Arc<Budget>, entry: &Entry) -> Result<()> {
+        let process = entry.label.process;
         let Some(&(thread, index)) = self.places.get(&process) else { return Ok(()) };
-        let chunks: Vec<&[u8]> = item.iter().map(|fragment| &fragment.bytes[..]).collect();
-        if let Some(Item::Output(written)) = ends {
+        let chunks: Vec<&[u8]> = entry.chunks.iter().map(|chunk| &chunk[..]).collect();
+        if let Item::Output(written) = entry.label.item {
             return self.resume_output(budget, process, written, &chunks);
         }
         let bytes = Bytes::from(chunks.concat());
@@ -115,7 +105,7 @@ impl Restoring {
     ) -> Result<()> {
         let (from, length) = (self.saved[&sink], chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>());
         let unsaved = written.bytes.saturating_sub(from.bytes);
-        let mut saved = length.checked_sub(unsaved).context("a part lacks unsaved output")? as usize;
+        let mut saved = length.checked_sub(unsaved).context("a floor lacks unsaved output")? as usize;
         if unsaved > 0 {
             let staged =
                 budget.stage_fetched_light(unsaved).context("there is no memory for its unsaved output")?;

@@ -1,0 +1,110 @@
+//! Whether some floors can be restored together.
+//!
+//! They should always be. But a copy may be stale, as when its shard has given it up and could not say so. Nothing
+//! records that, so this check is all that safety rests on.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kahn_network::{ChannelId, Graph, ProcessId};
+use kahn_protocol::floors::{Item, Read, Stand};
+use kahn_protocol::ledger::Job;
+
+use crate::leader::job::branches;
+
+/// Why floors cannot be restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::leader::job) enum Flaw {
+    /// No worker holds one of them.
+    Missing,
+    /// Nothing has some tokens that this process has yet to read.
+    LacksTokens(ProcessId),
+    /// This process has ended on tokens that a replay would not write again, so nothing shows how far the job had come.
+    EndsAhead(ProcessId),
+    /// This source would read input that has been freed, or given up.
+    LacksInput(ProcessId),
+}
+
+impl Flaw {
+    pub fn describe(self, graph: &Graph) -> String {
+        let name = |process| &graph.process(process).name;
+        match self {
+            Self::Missing => "no worker holds one of them".into(),
+            Self::LacksTokens(reader) => format!("they lack tokens for `{}`", name(reader)),
+            Self::EndsAhead(reader) => format!("they have yet to pass the end of `{}`", name(reader)),
+            Self::LacksInput(source) => {
+                format!("input that `{}` would read is freed or given up", name(source))
+            }
+        }
+    }
+}
+
+/// A channel counts only if both its ends are among the items. The ends of any other check it when they attach.
+pub(super) fn check<'a>(
+    job: &Job,
+    graph: &Graph,
+    items: impl Iterator<Item = &'a (ProcessId, Item)>,
+) -> Result<(), Flaw> {
+    let mut stands = vec![None; graph.processes.len()];
+    let mut spans = BTreeMap::<ChannelId, Vec<Range<u64>>>::new();
+    for (process, item) in items {
+        match item {
+            Item::Snapshot(stand) => stands[*process as usize] = Some(stand),
+            Item::Tokens(span) => spans.entry(span.channel).or_default().push(span.indexes.clone()),
+            Item::Output(_) => {}
+        }
+    }
+    for (id, channel) in (0..).zip(&graph.channels) {
+        let (Some(writer), Some(reader)) = (stands[channel.writer as usize], stands[channel.reader as usize])
+        else {
+            continue;
+        };
+        let written = writer.outputs[channel.writer_port as usize];
+        match reader.inputs[channel.reader_port as usize] {
+            Read::Open(read)
+                if read < written && reach(read, spans.remove(&id).unwrap_or_default()) < written =>
+            {
+                return Err(Flaw::LacksTokens(channel.reader));
+            }
+            Read::Closed(read) if written < read && !writer.is_over => {
+                return Err(Flaw::EndsAhead(channel.reader));
+            }
+            _ => {}
+        }
+    }
+    check_endings(job, graph, &stands)?;
+    check_input(job, &stands)
+}
+
+/// The first index from this one on that none of the spans has.
+fn reach(from: u64, mut spans: Vec<Range<u64>>) -> u64 {
+    spans.sort_by_key(|span| span.start);
+    spans.iter().fold(from, |reach, span| if span.start <= reach { reach.max(span.end) } else { reach })
+}
+
+/// The ending of a sink on one of the [`branches`] counts only with a checkpoint that has all that led to it.
+fn check_endings(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
+    let is_behind = |&sink: &ProcessId| {
+        job.sink(sink).ending.is_some() && stands[sink as usize].is_some_and(|stand| !stand.is_over)
+    };
+    let branches = std::cell::LazyCell::new(|| branches::of(graph));
+    graph
+        .sinks()
+        .filter(is_behind)
+        .find(|sink| branches.contains(sink))
+        .map(Flaw::EndsAhead)
+        .map_or(Ok(()), Err)
+}
+
+/// A stretch that is given up reads as zeros, though some floor may hold what was made of its samples. One that begins
+/// before a source's floor is no flaw, since a durable checkpoint would only read more of it.
+fn check_input(job: &Job, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
+    let freed = BTreeMap::from_iter(job.checkpoint.iter().flat_map(|last| &last.fed).copied());
+    for (source, name) in &job.submission.live_sources {
+        let Some(offset) = stands[*source as usize].and_then(|stand| stand.fed) else { continue };
+        if freed.get(source) > Some(&offset) || job.lost_of(name).iter().any(|&[from, _]| from >= offset) {
+            return Err(Flaw::LacksInput(*source));
+        }
+    }
+    Ok(())
+}

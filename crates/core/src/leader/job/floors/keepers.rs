@@ -1,0 +1,93 @@
+//! Seeing that each seat of a run has a keeper, and that no floor outlasts its use.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_protocol::directive::Directive;
+use kahn_protocol::floors::FloorId;
+use kahn_protocol::ledger::RunChange;
+use kahn_protocol::limits::FLOOR_PERIOD;
+use kahn_protocol::plan::Contact;
+use kahn_protocol::time::Time;
+
+use super::choice::choose_keepers;
+use crate::io::Link;
+use crate::leader::job::roster::Roster;
+use crate::leader::scope::Scope;
+
+#[derive(Default)]
+pub(in crate::leader::job) struct Keepers {
+    /// What each of the run's workers has been told.
+    told: BTreeMap<Contact, Option<Contact>>,
+    /// The members' count of changes and the run's links, when it last looked.
+    seen: (u64, Vec<Link>),
+    /// When floors were last ordered to rise, and the workers that have yet to say that they have.
+    raised_at: Option<Time>,
+    rising: BTreeSet<Link>,
+}
+
+impl Keepers {
+    pub fn advance(&mut self, scope: &mut Scope, roster: &Roster) {
+        if self.seen.0 != scope.members.changes || !roster.links.keys().eq(&self.seen.1) {
+            self.seen = (scope.members.changes, roster.links.keys().copied().collect());
+            if !self.rising.iter().all(|link| roster.links.contains_key(link)) {
+                self.rising.clear();
+            }
+            self.appoint(scope, roster);
+            drop_replaced(scope, roster);
+        }
+    }
+
+    fn appoint(&mut self, scope: &mut Scope, roster: &Roster) {
+        let (workers, members) = (&roster.layout.workers, || scope.members.iter().map(|(_, member)| member));
+        let own = BTreeSet::from_iter(workers);
+        let fit = members().filter(|member| !member.status.is_leaving && member.profile.can_run(scope.job));
+        let candidates = fit.map(|member| (member.contact(), own.contains(&member.contact()))).collect();
+        let mut keepers =
+            BTreeMap::from_iter(self.told.iter().filter_map(|(&seat, &keeper)| Some((seat, keeper?))));
+        // An earlier leader's choice shows in the copies.
+        for member in members().filter(|_| self.told.is_empty()) {
+            let copies = member.floors.iter().filter(|(id, held)| held.is_copy && is_current(scope, id));
+            keepers.extend(copies.map(|(id, _)| (workers[id.slot.worker as usize], member.contact())));
+        }
+        let seats = Vec::from_iter(roster.links.values().map(|&index| workers[index]));
+        choose_keepers(&mut keepers, &seats, &candidates, |worker| worker.address.ip());
+        let before = std::mem::take(&mut self.told);
+        roster.direct_each(scope.io, |index| {
+            let keeper = keepers.get(&workers[index]).copied();
+            self.told.insert(workers[index], keeper);
+            (before.get(&workers[index]) != Some(&keeper)).then_some(Directive::Keeper(keeper))
+        });
+    }
+
+    /// A move waits for fresh floors.
+    pub fn urge(&mut self, scope: &mut Scope, roster: &Roster) {
+        let now = scope.io.now;
+        if self.rising.is_empty() && self.raised_at.is_none_or(|at| now >= at + FLOOR_PERIOD) {
+            (self.raised_at, self.rising) = (Some(now), roster.links.keys().copied().collect());
+            roster.direct(scope.io, &Directive::RaiseFloors);
+        }
+    }
+
+    /// Once every worker has raised its floors, returns when they were ordered to.
+    pub fn note_raised(&mut self, link: Link) -> Option<Time> {
+        self.raised_at.filter(|_| self.rising.remove(&link) && self.rising.is_empty())
+    }
+}
+
+fn is_current(scope: &Scope, id: &FloorId) -> bool {
+    (id.run, id.life) == (scope.run, scope.job.lives.of(id.slot.worker))
+}
+
+/// The floors of an earlier life or run stay until keepers have those that follow them.
+fn drop_replaced(scope: &mut Scope, roster: &Roster) {
+    let floors = scope.members.iter().flat_map(|(_, member)| &member.floors);
+    let kept = floors.filter(|(id, held)| held.is_copy && is_current(scope, id));
+    let kept = BTreeMap::from_iter(kept.map(|(id, _)| (id.slot, id.life)));
+    scope.members.drop_floors(scope.io, |id| id.run == scope.run && kept.get(&id.slot) > Some(&id.life));
+    if kept.len() == roster.shards.len() {
+        tracing::debug!("every floor of {} is kept", scope.name);
+        for (&run, _) in scope.job.floors.range(..scope.run) {
+            scope.commit(RunChange::DropFloors(run));
+        }
+    }
+}

@@ -1,0 +1,135 @@
+//! Finding floors to start from. Each is sealed first, so that the one that is checked is the one that is restored, and
+//! the life that raised it can release nothing more.
+
+use std::collections::BTreeMap;
+
+use kahn_network::placement::Slot;
+use kahn_network::{Graph, ProcessId};
+use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::floors::{FloorId, FloorSource, Item, Outline};
+use kahn_protocol::ledger::{Extent, Job, RestorePoint, RunId};
+use kahn_protocol::lives::{Lives, Seat};
+use kahn_protocol::plan::WorkerPlan;
+
+use super::check::{Flaw, check};
+use crate::leader::job::roster::Layout;
+use crate::leader::members::{HeldFloor, Member};
+use crate::leader::scope::Scope;
+
+pub(in crate::leader::job) enum Search {
+    /// Some worker has yet to answer.
+    Pending,
+    Missing(Flaw),
+    Found(Whole),
+}
+
+/// Floors that can be restored together.
+pub(in crate::leader::job) struct Whole {
+    pub run: RunId,
+    /// As for a durable checkpoint, but with only what planning needs: the weights of the tokens.
+    pub pieces: Vec<PieceEntry>,
+    floors: Vec<FloorSource>,
+    /// By process: an index into `floors`.
+    places: BTreeMap<ProcessId, usize>,
+}
+
+/// One worker's copy of a shard's floor.
+type Offer<'a> = (FloorId, &'a HeldFloor, &'a Member);
+
+impl Whole {
+    /// The first floors among a job's restore points that are whole, if it has any.
+    pub fn find(scope: &mut Scope, graph: &Graph) -> Option<Search> {
+        let mut first_flaw = None;
+        for point in scope.job.restore_points() {
+            let RestorePoint::Floors(run, lives) = point else { break };
+            match Self::of(scope, graph, (run, lives), None, graph.processes.len()) {
+                Search::Missing(flaw) => first_flaw = first_flaw.or(Some(flaw)),
+                search => return Some(search),
+            }
+        }
+        first_flaw.map(Search::Missing)
+    }
+
+    /// The floors of so many processes: those of one seat, or of all.
+    pub fn of(
+        scope: &mut Scope,
+        graph: &Graph,
+        (run, lives): (RunId, &Lives),
+        seat: Option<Seat>,
+        processes: usize,
+    ) -> Search {
+        let is_meant = |id: &FloorId| {
+            id.run == run
+                && seat.is_none_or(|seat| seat == id.slot.worker)
+                && id.life >= lives.of(id.slot.worker)
+        };
+        scope.members.seal_floors(scope.io, is_meant);
+        let mut offers = BTreeMap::<Slot, Vec<Offer>>::new();
+        for (_, member) in scope.members.iter() {
+            for (&id, held) in member.floors.iter().filter(|(id, _)| is_meant(id)) {
+                offers.entry(id.slot).or_default().push((id, held, member));
+            }
+        }
+        // Most workers of a new run restore their own floors. A seat's last worker is in trouble, or it would stay.
+        let chosen: Option<Vec<_>> =
+            offers.into_values().map(|offers| choose(offers, seat.is_some())).collect();
+        let Some((floors, outlines)) =
+            chosen.map(|chosen| chosen.into_iter().unzip::<_, _, Vec<_>, Vec<_>>())
+        else {
+            return Search::Pending;
+        };
+        let places =
+            floors.iter().enumerate().flat_map(|(at, floor)| floor.processes.iter().map(move |&id| (id, at)));
+        let places = BTreeMap::from_iter(places);
+        let items = || outlines.iter().flat_map(|outline| &outline.items);
+        if places.len() != processes {
+            return Search::Missing(Flaw::Missing);
+        } else if let Err(flaw) = check(scope.job, graph, items()) {
+            return Search::Missing(flaw);
+        }
+        let piece =
+            |process, tokens| PieceEntry { process, tokens, extent: Extent::whole(String::new(), &[]) };
+        let tokens = items().filter_map(|(process, item)| match item {
+            Item::Tokens(span) => Some(piece(*process, Some(span.clone()))),
+            _ => None,
+        });
+        // A job with no pieces would start from its initial tokens.
+        let pieces = tokens.chain([piece(0, None)]).collect();
+        Search::Found(Self { run, pieces, floors, places })
+    }
+
+    /// Where the processes were, if the log still has the workers of their run.
+    pub fn layout(&self, job: &Job) -> Option<Layout> {
+        let slots = self.places.values().map(|&at| self.floors[at].id.slot);
+        (self.run == job.started_run).then(|| Layout { workers: job.workers.clone(), slots: slots.collect() })
+    }
+
+    /// Has a plan that was made from [`Whole::pieces`] restore from the floors.
+    pub fn restore_in(&self, plan: &mut WorkerPlan) {
+        let mut by_floor = BTreeMap::<usize, Vec<ProcessId>>::new();
+        for process in plan.shards.iter().flat_map(|shard| &shard.processes) {
+            by_floor.entry(self.places[&process.id]).or_default().push(process.id);
+        }
+        let source = |(at, processes): (usize, _)| {
+            let FloorSource { id, height, ref holders, .. } = self.floors[at];
+            let others =
+                holders.iter().copied().filter(|&holder| holder != plan.workers[plan.index as usize]);
+            FloorSource { id, height, processes, holders: others.collect() }
+        };
+        (plan.restore, plan.floors) = (vec![], by_floor.into_iter().map(source).collect());
+    }
+}
+
+/// The newest of a shard's floors among those of the best holders, once all of these have answered.
+fn choose<'a>(mut offers: Vec<Offer<'a>>, prefers_copy: bool) -> Option<(FloorSource, &'a Outline)> {
+    // One that is leaving exits as soon as it has no run.
+    let rank =
+        |(id, held, member): &Offer| (!member.status.is_leaving, id.life, held.is_copy == prefers_copy);
+    offers.sort_by_key(|offer| (rank(offer), offer.1.outline.as_ref().map_or(u64::MAX, |it| it.height)));
+    let &(id, held, _) = offers.last()?;
+    let outline = held.outline.as_ref()?;
+    let snapshots = outline.items.iter().filter(|(_, item)| matches!(item, Item::Snapshot(_)));
+    let holders = offers.iter().filter(|offer| offer.0 == id).map(|offer| offer.2.contact());
+    let (processes, holders) = (snapshots.map(|&(process, _)| process).collect(), holders.collect());
+    Some((FloorSource { id, height: outline.height, processes, holders }, outline))
+}
