@@ -43,6 +43,8 @@ pub struct QueueView<'a> {
     pub reader: Option<ProcessId>,
     /// The tokens.
     pub queue: &'a Queue,
+    /// The index and weight of the next token that a writer's end sends, which for a new reader may be a kept one.
+    pub next_to_send: (u64, u64),
     /// This end's share of the capacity.
     pub share: u64,
     /// Its loan of the worker's disk.
@@ -86,6 +88,7 @@ impl Shard {
             writer: end.writer.map(|process| self.processes[process].id),
             reader: end.reader.map(|process| self.processes[process].id),
             queue,
+            next_to_send: self.channels.next_to_send(index).unwrap_or((queue.head(), 0)),
             share: end.share,
             loan: self.spills.loan(index).map_or(0, |loan| loan.bytes()),
             pinned: self.capacity.pinned(index),

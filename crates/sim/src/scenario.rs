@@ -165,8 +165,11 @@ impl Workload {
             draw_pace(random, counted.fired, longest_quick)
         };
         let paces = METER.take().paces[job].iter().zip(&graph.processes).map(pace).collect();
-        let options =
-            JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
+        let options = JobOptions {
+            workers: (random.u32(..8) > 0).then_some(workers),
+            lives: graph.channels.len() % 4 > 0,
+            ..JobOptions::default()
+        };
         Some(Self {
             network,
             graph,

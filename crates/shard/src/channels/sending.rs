@@ -136,7 +136,7 @@ impl Channels {
 
     /// The index and the weight of the next token that a writer's end has for its reader.
     #[inline]
-    fn next_to_send(&self, index: QueueIndex) -> Option<(u64, u64)> {
+    pub fn next_to_send(&self, index: QueueIndex) -> Option<(u64, u64)> {
         let (end, queue) = (&self.ends[index], &self.queues[index]);
         match &end.far {
             &Far::Reader(Outbound { again: Some(next), ref kept, .. }) => {

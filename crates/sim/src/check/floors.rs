@@ -130,7 +130,7 @@ impl Checker<'_> {
 
     pub fn note_no_floor(&mut self, id: FloorId) {
         let tenancy = self.floors.of(id);
-        tenancy.lowest = tenancy.floors.keys().next_back().map_or(0, |last| last + 1);
+        tenancy.lowest = tenancy.floors.keys().next_back().map_or(1, |last| last + 1);
         self.tally.add("floors given up", 1);
     }
 

@@ -174,7 +174,7 @@ impl<'a> Checker<'a> {
             return self.tally.add("steps of a life beside its successor", 1);
         }
         self.note_taken(run, shard);
-        if self.picture(run).observe(now, shard) {
+        if self.picture(run).seats.is_going(id) && self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
         }
     }

@@ -40,6 +40,7 @@ pub struct End {
     pub pushed: u64,
     wanted: u64,
     weight: u64,
+    sent: u64,
     next_weight: u64,
     share: u64,
     loan: u64,
@@ -233,6 +234,7 @@ impl<'a> Picture<'a> {
             awaits_disk,
             reserved,
             is_being_saved,
+            sent: view.next_to_send.0,
             next_weight: 0,
         };
         let channel = view.channel.map(|id| &mut self.channels[id as usize]);
@@ -268,7 +270,7 @@ impl<'a> Picture<'a> {
             // A queue that is closed in the call that grew it is never seen to rise.
             channel.still_rises += u32::from(channel.is_still(now));
         }
-        let end = End { next_weight: queue.first_weight().unwrap_or(0), ..end };
+        let end = End { next_weight: view.next_to_send.1, ..end };
         channel.is_local = view.writer.is_some() && view.reader.is_some();
         if let Some(writer) = view.writer {
             (channel.ends[0], channel.footprints[0]) = (end, Some(footprint));
@@ -418,7 +420,7 @@ impl Channel {
         let has_all_it_asked_for = reader.pushed > reader.head && reader.pushed >= reader.wanted;
         let lacks_room = match self.is_local {
             true => reader.weight > reader.share,
-            false => reader.pushed == writer.head && reader.weight + writer.next_weight > reader.share,
+            false => reader.pushed == writer.sent && reader.weight + writer.next_weight > reader.share,
         };
         has_all_it_asked_for && lacks_room && !reader.awaits_disk
     }

@@ -156,7 +156,8 @@ impl World<'_> {
                 }
             }
             self.checker(run).observe(now, hosted.id, &hosted.shard);
-            self.empty_outbox(index, run, hosted);
+            // The checker runs kinds of its own, to know the right tokens.
+            on_own_thread(|| self.empty_outbox(index, run, hosted));
             let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };
             next = next.min(alarm);
         }
