@@ -31,7 +31,7 @@ impl Flaw {
         match self {
             Self::Missing => "no worker holds one of them".into(),
             Self::LacksTokens(reader) => format!("they lack tokens for `{}`", name(reader)),
-            Self::EndsAhead(reader) => format!("they have yet to pass the end of `{}`", name(reader)),
+            Self::EndsAhead(reader) => format!("`{}` has only just ended", name(reader)),
             Self::LacksInput(source) => {
                 format!("input that `{}` would read is freed or given up", name(source))
             }
@@ -73,6 +73,7 @@ pub(super) fn check<'a>(
         }
     }
     check_endings(job, graph, &stands)?;
+    check_taken(job, graph, &stands)?;
     check_input(job, &stands)
 }
 
@@ -94,6 +95,20 @@ fn check_endings(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<
         .find(|sink| branches.contains(sink))
         .map(Flaw::EndsAhead)
         .map_or(Ok(()), Err)
+}
+
+/// A reader that is restored as over cannot say how much live input it took, so the log must know. A mend forgets that.
+fn check_taken(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
+    let ended_reader = |&id: &ChannelId| {
+        let channel = graph.channel(id);
+        let read = stands[channel.reader as usize]?.inputs[channel.reader_port as usize];
+        matches!(read, Read::Closed(_)).then_some(channel.reader)
+    };
+    let live = job.submission.live_sources.iter();
+    let mut unknown = live.filter(|(_, name)| job.mends == 0 && !job.taken.contains_key(name));
+    let reader =
+        unknown.find_map(|&(source, _)| graph.process(source).outputs.iter().map(ended_reader).min()?);
+    reader.map(Flaw::EndsAhead).map_or(Ok(()), Err)
 }
 
 /// A stretch that is given up reads as zeros, though some floor may hold what was made of its samples. One that begins
