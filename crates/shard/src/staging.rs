@@ -51,7 +51,7 @@ impl Staging {
 
     /// A light checkpoint waits for nothing: it gets memory of its own, or none.
     pub fn charge_light(&self, bytes: u64) -> Option<Staged> {
-        self.budget.stage_light(bytes + BATCH_BYTES)
+        self.budget.stage_floor(bytes + BATCH_BYTES)
     }
 
     pub fn charge_copy(&self) -> Option<Staged> {

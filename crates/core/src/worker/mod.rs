@@ -284,7 +284,7 @@ impl Worker {
 
     /// Gives back the memory of floors and kept tokens, as something else needs it.
     pub fn drop_floors(&mut self, io: &mut Io) {
-        if self.budget.light() > 0 {
+        if self.budget.floors() > 0 {
             self.keeper.drop_all(io);
             self.runs.values_mut().for_each(|run| run.floors.drop_all(io, &mut self.keeper));
         }

@@ -122,8 +122,8 @@ impl Budget {
 
     /// How much a claim may have now.
     pub fn room_for(&self, claim: Claim) -> u64 {
-        // Light checkpoints are dropped before the memory that is left for others runs out.
-        let leaving = |bytes: u64| self.room().min((self.room() + self.light()).saturating_sub(bytes));
+        // Floors are dropped before the memory that is left for others runs out.
+        let leaving = |bytes: u64| self.room().min((self.room() + self.floors()).saturating_sub(bytes));
         match claim {
             Claim::Needed => self.room().max(self.allowance.load(SeqCst)),
             Claim::Predicted => leaving(self.limit / 8),

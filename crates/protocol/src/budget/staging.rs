@@ -13,8 +13,8 @@ pub(super) struct Staging {
     incoming: AtomicU64,
     /// Outgoing bytes that are paid for from the budget instead.
     borrowed: AtomicU64,
-    /// Bytes of light checkpoints, which are paid for from the budget too.
-    light: AtomicU64,
+    /// Bytes of floors and kept tokens, which are paid for from the budget too.
+    floors: AtomicU64,
     is_awaited: AtomicBool,
     /// 1 while a large state has a copy, for which each shard has memory of its own.
     copies: AtomicU64,
@@ -26,7 +26,7 @@ enum Pool {
     Outgoing,
     Incoming,
     Borrowed,
-    Light,
+    Floors,
     Copy,
 }
 
@@ -40,7 +40,7 @@ impl Staging {
             Pool::Outgoing => &self.outgoing,
             Pool::Incoming => &self.incoming,
             Pool::Borrowed => &self.borrowed,
-            Pool::Light => &self.light,
+            Pool::Floors => &self.floors,
             Pool::Copy => &self.copies,
         }
     }
@@ -110,32 +110,32 @@ impl Budget {
         Staged::new(account, bytes, if borrows { Pool::Borrowed } else { Pool::Outgoing })
     }
 
-    /// Charges bytes of a light checkpoint, if that leaves an eighth of the budget. They may have a quarter.
-    pub fn stage_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
+    /// Charges bytes of floors, if that leaves an eighth of the budget. They may have a quarter.
+    pub fn stage_floor(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
         let mut account = Account::new(self);
-        let is_granted = self.light() + bytes <= self.limit / 4
+        let is_granted = self.floors() + bytes <= self.limit / 4
             && bytes + self.limit / 8 <= self.room()
             && account.try_claim(bytes, Claim::Needed);
-        is_granted.then(|| Staged::new(account, bytes, Pool::Light))
+        is_granted.then(|| Staged::new(account, bytes, Pool::Floors))
     }
 
     /// Charges more kept tokens, for a shard that has so many. They leave half as much again for floors, which must rise
     /// before any is released.
     pub fn stage_kept(self: &Arc<Self>, held: u64, more: u64) -> Option<Staged> {
-        (self.light() + more + (held + more) / 2 <= self.limit / 4).then(|| self.stage_light(more))?
+        (self.floors() + more + (held + more) / 2 <= self.limit / 4).then(|| self.stage_floor(more))?
     }
 
-    /// Charges bytes that a run fetches from a light checkpoint. They may have all the room, as they are given back
+    /// Charges bytes that a run fetches from floors. They may have all the room, as they are given back
     /// before it starts, or if they are output, as soon as that is saved.
-    pub fn stage_fetched_light(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
+    pub fn stage_fetched_floor(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
         let mut account = Account::new(self);
         let is_granted = bytes <= self.room() && account.try_claim(bytes, Claim::Needed);
-        is_granted.then(|| Staged::new(account, bytes, Pool::Light))
+        is_granted.then(|| Staged::new(account, bytes, Pool::Floors))
     }
 
-    /// The bytes of light checkpoints, which the worker drops if anything else needs them.
+    /// The bytes of floors and kept tokens, which the worker drops if anything else needs them.
     pub fn light(&self) -> u64 {
-        self.staging.light.load(SeqCst)
+        self.staging.floors.load(SeqCst)
     }
 
     /// Whether a restore may read more. A copy of a large state may be that of a run whose memory has been given

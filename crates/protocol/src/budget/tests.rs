@@ -14,15 +14,15 @@ fn a_restore_leaves_other_jobs_half_of_the_way_to_the_store() {
 }
 
 #[test]
-fn a_light_restore_may_have_the_room_that_a_light_checkpoint_must_leave() {
+fn a_restore_may_have_the_room_that_floors_must_leave() {
     let budget = Arc::new(Budget::new(800, 0));
     let mut run = Account::new(&budget);
     assert!(run.try_reserve(700));
-    assert!(budget.stage_light(1).is_none() && budget.stage_fetched_light(101).is_none());
-    let fetched = budget.stage_fetched_light(100);
-    assert_eq!((budget.room(), budget.light()), (0, 100));
+    assert!(budget.stage_floor(1).is_none() && budget.stage_fetched_floor(101).is_none());
+    let fetched = budget.stage_fetched_floor(100);
+    assert_eq!((budget.room(), budget.floors()), (0, 100));
     drop(fetched);
-    assert_eq!((budget.room(), budget.light()), (100, 0));
+    assert_eq!((budget.room(), budget.floors()), (100, 0));
 }
 
 #[test]

@@ -63,7 +63,7 @@ impl Candidate {
         }
         let is_closed = |&queue: &QueueIndex| channels[queue].closed && channels[queue].reader.is_some();
         let mut candidate = Self {
-            _charge: budget.stage_light(Self::bookkeeping(process))?,
+            _charge: budget.stage_floor(Self::bookkeeping(process))?,
             snapshot,
             firings: process.load.firings,
             state: None,
@@ -75,7 +75,7 @@ impl Candidate {
             end.reader?;
             let weight = weigh_below(queue, tokens.end, allowance.of(end))?;
             let _charge =
-                budget.stage_light(end.footprint.staged(weight) + 2 * size_of::<Queued>() as u64)?;
+                budget.stage_floor(end.footprint.staged(weight) + 2 * size_of::<Queued>() as u64)?;
             let batch = queue.copy(tokens.start, tokens.end, 0, u64::MAX);
             Some(Queued { queue: index, first: tokens.start, batch, weight, _charge })
         };

@@ -134,7 +134,7 @@ impl Floors {
         self.histories[index].state_bytes = bytes;
         self.paces[usize::from(self.is_dear(index, process))]
             .spend(took, bytes + Candidate::bookkeeping(process));
-        if let Some((mut candidate, charge)) = candidate.zip(cx.capacity.budget().stage_light(bytes)) {
+        if let Some((mut candidate, charge)) = candidate.zip(cx.capacity.budget().stage_floor(bytes)) {
             candidate.state = Some((state, charge));
             self.histories[index].push(candidate);
         }
@@ -146,7 +146,7 @@ impl Floors {
         let process = &cx.processes[index];
         let bytes = if process.saved_bytes > 0 { process.saved_bytes } else { process.reserved_copy() };
         self.histories[index].state_bytes = bytes;
-        let charge = cx.capacity.budget().stage_light(bytes)?;
+        let charge = cx.capacity.budget().stage_floor(bytes)?;
         self.awaited.insert(index, self.candidate(cx, index)?);
         Some((charge, bytes))
     }
@@ -172,7 +172,7 @@ impl Floors {
         }
         let choice = self.choose(cx);
         // Tokens take at most half as much again as they weigh.
-        let charge = choice.is_floor.then(|| cx.capacity.budget().stage_light(choice.owed * 3 / 2)).flatten();
+        let charge = choice.is_floor.then(|| cx.capacity.budget().stage_floor(choice.owed * 3 / 2)).flatten();
         if let Some(charge) = charge {
             self.report(cx, &choice, charge)?;
         } else if !self.has_floor() {

@@ -243,7 +243,7 @@ impl Older {
         let busy = process.load.nanoseconds;
         let snapshots = &mut self.histories.get_mut(&index).expect("it has a history").snapshots;
         let bytes = state.len() + 8 * (inputs.len() + outputs.len()) + 2 * size_of::<OlderSnapshot>();
-        if let Some(_charge) = self.budget.stage_light(bytes as u64) {
+        if let Some(_charge) = self.budget.stage_floor(bytes as u64) {
             snapshots.push_back(
                 OlderSnapshot { inputs, outputs, state, at: now, firings, busy, written, _charge }.into(),
             );

@@ -267,6 +267,10 @@ impl World<'_> {
         Hosted { id, shard, workers, connections, .. }: &mut Hosted,
     ) {
         let own = shard.slot();
+        // A shard that has no floor releases its input at once, and may be saying so only now.
+        if shard.outbox().reports.iter().any(|report| matches!(report, Report::NoFloor)) {
+            self.checker(run).note_no_floor(*id);
+        }
         for (slot, message) in shard.outbox().messages.drain(..) {
             match message.message {
                 Message::Detector(_) => self.occasion(Occasion::Probe, Some(index)),

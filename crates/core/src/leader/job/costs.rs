@@ -86,11 +86,6 @@ impl Costs {
         self.crossing.get_or_insert(DEAR_CROSSING);
     }
 
-    /// The CPU seconds that a machine spends on a byte to or from another, if that is known.
-    pub fn crossing(&self) -> Option<f64> {
-        self.crossing
-    }
-
     /// The part of its expected speed that a worker has.
     pub fn speed(&self, worker: WorkerId, now: Time) -> f64 {
         self.speeds.get(&worker).filter(|(_, at)| now < at + SPEED_MEMORY).map_or(1.0, |(speed, _)| *speed)

@@ -147,8 +147,8 @@ impl Keeper {
                 let (budget, is_abstaining) = (&self.budget, self.is_abstaining(io.now));
                 return self.calls.take_fragments(io.now, (link, number), fragments, |bytes| match link {
                     Link::Accepted(_) if is_abstaining => None,
-                    Link::Accepted(_) => budget.stage_light(bytes),
-                    _ => budget.stage_fetched_light(bytes),
+                    Link::Accepted(_) => budget.stage_floor(bytes),
+                    _ => budget.stage_fetched_floor(bytes),
                 });
             }
             Transfer::Answer(number, answer) => return self.calls.take_answer(link, number, answer),

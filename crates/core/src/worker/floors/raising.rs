@@ -169,7 +169,7 @@ fn entries_of(io: &mut Io, own: &Keeper, floor: ProcessFloor) -> Option<Vec<Arc<
     });
     let entry = |(item, piece): (Item, Piece)| {
         let chunks = piece.encode();
-        let charge = budget.stage_light(chunks.iter().map(|chunk| chunk.len() as u64 + CHUNK_BYTES).sum())?;
+        let charge = budget.stage_floor(chunks.iter().map(|chunk| chunk.len() as u64 + CHUNK_BYTES).sum())?;
         let label = Label { serial: io.number(), process, item };
         Some(Entry { label, chunks, _charges: vec![charge.into()] }.into())
     };

@@ -108,7 +108,7 @@ impl Restoring {
         let mut saved = length.checked_sub(unsaved).context("a floor lacks unsaved output")? as usize;
         if unsaved > 0 {
             let staged =
-                budget.stage_fetched_light(unsaved).context("there is no memory for its unsaved output")?;
+                budget.stage_fetched_floor(unsaved).context("there is no memory for its unsaved output")?;
             let (mut batch, mut to) = (Batch::default(), from);
             for chunk in chunks {
                 let skipped = saved.min(chunk.len());

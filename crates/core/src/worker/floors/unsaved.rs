@@ -68,7 +68,7 @@ impl Unsaved {
         let (from, to) = (output.from.bytes, output.to.bytes);
         let Some(sink) = self.sinks.get_mut(&output.sink).filter(|_| from < to) else { return };
         let bytes = output.batch.payload_bytes() + CHUNK_BYTES * output.batch.runs().count() as u64;
-        let Some(charge) = budget.and_then(|budget| budget.stage_light(bytes)) else { return sink.clear() };
+        let Some(charge) = budget.and_then(|budget| budget.stage_floor(bytes)) else { return sink.clear() };
         sink.from = sink.from.min(from);
         let mut replayed = (output.batch.payload_bytes() - (to - from)) as usize;
         let chunks = output.batch.runs().map(|run| {

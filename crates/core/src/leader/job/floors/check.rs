@@ -97,15 +97,17 @@ fn check_endings(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<
         .map_or(Ok(()), Err)
 }
 
-/// A reader that is restored as over cannot say how much live input it took, so the log must know. A mend forgets that.
+/// A reader that is restored as over cannot say how much live input it took, so the log must know, unless the
+/// durable checkpoint is no better.
 fn check_taken(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
     let ended_reader = |&id: &ChannelId| {
         let channel = graph.channel(id);
         let read = stands[channel.reader as usize]?.inputs[channel.reader_port as usize];
         matches!(read, Read::Closed(_)).then_some(channel.reader)
     };
+    let is_over = |source| job.checkpoint.as_ref().is_some_and(|last| last.fed.contains(&(source, u64::MAX)));
     let live = job.submission.live_sources.iter();
-    let mut unknown = live.filter(|(_, name)| job.mends == 0 && !job.taken.contains_key(name));
+    let mut unknown = live.filter(|(source, name)| !job.taken.contains_key(name) && !is_over(*source));
     let reader =
         unknown.find_map(|&(source, _)| graph.process(source).outputs.iter().map(ended_reader).min()?);
     reader.map(Flaw::EndsAhead).map_or(Ok(()), Err)
