@@ -42,6 +42,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Light checkpoints](decisions/light-checkpoints.md): a second series, outside the store, shortens the replay after a failure.
 - [Keepers, and restarts from floors](decisions/keepers.md)
 - [Kept tokens](decisions/kept-tokens.md): a writer keeps each message until its reader releases it, and a close releases nothing.
+- [Floors](decisions/floors.md): each shard picks the newest snapshots that owe their readers little, with no markers.
 - [Large states](decisions/large-states.md): another thread serializes them, and they are cut into chunks by content.
 - [Recovery](decisions/recovery.md): a broken connection ends the run, and the whole job rolls back.
 - [The leader](decisions/leader.md): workers keep what they were told, so runs outlive a leader.

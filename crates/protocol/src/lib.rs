@@ -13,7 +13,6 @@ pub mod finding;
 pub mod floors;
 pub mod graph;
 pub mod ledger;
-pub mod light;
 pub mod limits;
 pub mod lives;
 pub mod load;

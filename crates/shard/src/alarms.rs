@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use kahn_protocol::light::Home;
 use kahn_protocol::time::{NEVER, Time};
 
 use crate::index::ProcessIndex;
@@ -13,7 +12,7 @@ pub(crate) enum Alarm {
     /// A paced source is due.
     Due(ProcessIndex),
     /// See whether a checkpoint has waited long enough.
-    Checkpoint(Home),
+    Checkpoint,
     /// Report how far the sinks that may write outside the store have read.
     Consumed,
     /// A process has become ready at the end of a turn.

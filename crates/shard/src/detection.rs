@@ -19,7 +19,7 @@ use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::{Process, Processes, Wait};
-use crate::snapshots::Homes;
+use crate::snapshots::Snapshots;
 use crate::spill::Spills;
 use crate::{Message, Outbox, Phase, Shard};
 
@@ -178,7 +178,7 @@ struct View<'a> {
     /// The memory for predictions before this call, which like queues share equally.
     predicted_room: u64,
     processes: &'a Processes,
-    snapshots: &'a Homes,
+    snapshots: &'a Snapshots,
     channels: &'a mut Channels,
     capacity: &'a mut Capacity,
     spills: &'a mut Spills,

@@ -65,7 +65,6 @@ use kahn_process::{Registry, Temporary};
 use kahn_protocol::budget::Account;
 use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::directive::{Directive, Notice, Standing, Survey};
-use kahn_protocol::light::Home;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{Clock, SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -85,7 +84,7 @@ pub use self::processes::{Firing, Saving};
 use self::processes::{Limit, Processes, Wait};
 use self::restore::Restore;
 pub use self::run::Turn;
-use self::snapshots::{Homes, Older, Snapshots};
+use self::snapshots::{Older, Snapshots};
 pub use self::spill::{ChunkId, DiskReply, DiskRequest};
 use self::spill::{Restored, Spills};
 use self::staging::Staging;
@@ -140,7 +139,7 @@ pub struct Shard {
     neighbours: lives::Neighbours,
     capacity: Capacity,
     spills: Spills,
-    snapshots: Homes,
+    snapshots: Snapshots,
     older: Older,
     floors: Floors,
     staging: Staging,
@@ -176,7 +175,7 @@ impl Shard {
             older: Older::new(&processes, &channels, budget.clone()),
             floors: Floors::default(),
             capacity: Capacity::new(&plan, account),
-            snapshots: Homes::new(processes.len(), plan.ends.len()),
+            snapshots: Snapshots::new(processes.len(), plan.ends.len()),
             detection: Detection::new(&plan, &processes, &channels),
             outbox: Outbox::new(
                 (plan.slot.worker, plan.life),
@@ -232,7 +231,7 @@ impl Shard {
                 assert!(matches!(phase, Phase::Failed), "a shard is restored once")
             }
             (Order::SaveAgain { committed, from }, _) => {
-                self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.save_again(cx, committed, &from))
+                self.with_snapshots(|snapshots, cx| snapshots.save_again(cx, committed, &from))
             }
             (Order::FloorKept(number), _) => self.with_floors(|floors, cx| floors.note_kept(cx, number)),
             (Order::RaiseFloor, _) => self.floors.urge(),
@@ -260,14 +259,10 @@ impl Shard {
             Directive::Go(age) => self.go(age),
             Directive::Lives(lives) => self.take_lives(lives),
             Directive::Checkpoint { number, committed, spread, is_overdue } => self
-                .with_snapshots(Home::Durable, |snapshots, cx| {
-                    snapshots.begin(cx, number, committed, spread, is_overdue)
-                }),
-            Directive::Urge(number) => {
-                self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.urge(cx, number))
-            }
+                .with_snapshots(|snapshots, cx| snapshots.begin(cx, number, committed, spread, is_overdue)),
+            Directive::Urge(number) => self.with_snapshots(|snapshots, cx| snapshots.urge(cx, number)),
             Directive::Abandon(number) => {
-                self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.abandon(cx.now, number))
+                self.with_snapshots(|snapshots, cx| snapshots.abandon(cx.now, number))
             }
             Directive::Keeper(_) | Directive::RaiseFloors => unreachable!("its worker obeys these"),
             Directive::KeepNothing => self.channels.keep_nothing(),
@@ -316,7 +311,7 @@ impl Shard {
             match alarm {
                 Alarm::Due(process) if self.processes[process].wait == Wait::Timer => self.wake(process),
                 Alarm::Due(_) | Alarm::Turn => {}
-                Alarm::Checkpoint(home) => self.with_snapshots(home, Snapshots::review),
+                Alarm::Checkpoint => self.with_snapshots(Snapshots::review),
                 Alarm::Consumed => {
                     self.is_consumed_due = false;
                     let consumed = self.channels.take_consumed();

@@ -2,7 +2,6 @@
 //!
 //! Only the leader tells of a new life, once that can take messages. Its own may come sooner, and wait for the news.
 
-use kahn_protocol::light::Home;
 use kahn_protocol::lives::Lives;
 
 use crate::channels::Far;
@@ -35,7 +34,7 @@ impl Shard {
         let own = self.slot.worker;
         let is_new = |seat| seat != own && lives.of(seat) > before.of(seat);
         // Its markers may have been lost with the old life.
-        self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.spoil_any(cx));
+        self.with_snapshots(|snapshots, cx| snapshots.spoil_any(cx));
         self.outbox.held.forget(self.now, is_new);
         for queue in self.channels.indexes() {
             if !self.channels[queue].far_place().is_some_and(|far| is_new(far.slot.worker)) {

@@ -11,7 +11,6 @@ use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::SinkPosition;
-use kahn_protocol::light::Home;
 use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
@@ -104,7 +103,7 @@ pub enum ChannelMessage {
     /// To the writer: no more will be read.
     Close,
     /// Part of the checkpoint with this number. It needs no credit.
-    Checkpoint(Home, u64, CheckpointMessage),
+    Checkpoint(u64, CheckpointMessage),
     /// To the reader: the next tokens, packed.
     Packed(Box<Packed>),
     /// To the reader: this much weight may be in flight from now on.
@@ -123,7 +122,8 @@ pub enum ChannelMessage {
     Want(Option<u64>),
 }
 
-/// For each [`Home`], the position at or before which a writer should put its markers, or `u64::MAX` for any.
+/// The position at or before which a writer should put its markers, or `u64::MAX` for any: for a backlog that is large, and
+/// for one that may become so.
 pub type Rewind = [u64; 2];
 
 /// How the two ends of a channel agree on what a checkpoint saves.
@@ -189,8 +189,6 @@ pub enum Report {
     Output(Output),
     /// A piece of a checkpoint.
     Piece {
-        /// Where the checkpoint is kept.
-        home: Home,
         /// The checkpoint.
         number: u64,
         /// Whose piece it is.
@@ -217,8 +215,6 @@ pub enum Report {
     },
     /// It has reported all its pieces of this checkpoint.
     CheckpointDone {
-        /// Where the checkpoint is kept.
-        home: Home,
         /// The checkpoint.
         number: u64,
         /// The byte offset at which each of its live sources was at its snapshot.

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use kahn_network::ProcessId;
 use kahn_process::engine::Queue;
 use kahn_protocol::directive::{Doom, Notice};
-use kahn_protocol::light::Home;
 use kahn_protocol::time::{NEVER, SECOND, Time};
 
 use crate::Shard;
@@ -50,7 +49,7 @@ impl Shard {
         self.pausing.get_or_insert_default().is_frozen = true;
         self.surrender_permits();
         changed.iter().filter_map(|&id| self.processes.find(id)).for_each(|index| self.older.forget(index));
-        self.with_snapshots(Home::Durable, Snapshots::wait_for_nothing);
+        self.with_snapshots(Snapshots::wait_for_nothing);
     }
 
     pub(crate) fn is_stopped(&self, index: ProcessIndex) -> bool {

@@ -2,13 +2,12 @@
 
 use kahn_process::engine::{Ending, prefetch};
 use kahn_protocol::directive::Notice;
-use kahn_protocol::light::Home;
 
 use crate::channels::{Far, Gone};
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{ChannelMessage, CheckpointMessage, Letter, Message};
 use crate::processes::Wait;
-use crate::snapshots::{Context, Effect, HOMES, Snapshots};
+use crate::snapshots::{Context, Effect, Snapshots};
 use crate::staging::Waiter;
 use crate::{Phase, Shard};
 
@@ -75,8 +74,8 @@ impl Shard {
             {
                 self.outbox.notify(Notice::Spoiled(number))
             }
-            ChannelMessage::Checkpoint(home, number, message) => {
-                self.with_snapshots(home, |snapshots, cx| snapshots.receive(cx, queue, number, message))
+            ChannelMessage::Checkpoint(number, message) => {
+                self.with_snapshots(|snapshots, cx| snapshots.receive(cx, queue, number, message))
             }
         }
     }
@@ -167,16 +166,14 @@ impl Shard {
 
     #[inline]
     pub(crate) fn save_tokens(&mut self, queue: QueueIndex) {
-        for home in HOMES {
-            if self.snapshots.of(home).is_active() {
-                self.with_snapshots(home, |snapshots, cx| snapshots.save_tokens(cx, queue));
-            }
+        if self.snapshots.is_active() {
+            self.with_snapshots(|snapshots, cx| snapshots.save_tokens(cx, queue));
         }
     }
 
     /// Serves those who waited for staging room, longest first.
     pub(crate) fn resume_staging(&mut self) {
-        self.snapshots.of(Home::Durable).resume_copies();
+        self.snapshots.resume_copies();
         while let Some(waiter) = self.staging.next_admitted() {
             match waiter {
                 Waiter::Output(queue) => {
@@ -184,25 +181,19 @@ impl Shard {
                     self.stage_output(queue);
                     self.note_room(queue);
                     let sink = self.channels[queue].owner();
-                    self.with_snapshots(Home::Durable, |snapshots, _| snapshots.resume(sink));
+                    self.with_snapshots(|snapshots, _| snapshots.resume(sink));
                     self.snapshots.consider(sink);
                 }
                 Waiter::Tokens(queue) => {
-                    self.with_snapshots(Home::Durable, |snapshots, cx| snapshots.resume_saving(cx, queue))
+                    self.with_snapshots(|snapshots, cx| snapshots.resume_saving(cx, queue))
                 }
-                Waiter::Snapshot(process) => {
-                    self.with_snapshots(Home::Durable, |snapshots, _| snapshots.resume(process))
-                }
+                Waiter::Snapshot(process) => self.with_snapshots(|snapshots, _| snapshots.resume(process)),
             }
         }
     }
 
     /// Calls the checkpoint's part, and then sets going whatever that has stopped holding up.
-    pub(crate) fn with_snapshots<T>(
-        &mut self,
-        home: Home,
-        call: impl FnOnce(&mut Snapshots, &mut Context) -> T,
-    ) -> T {
+    pub(crate) fn with_snapshots<T>(&mut self, call: impl FnOnce(&mut Snapshots, &mut Context) -> T) -> T {
         let Self {
             now,
             processes,
@@ -218,7 +209,7 @@ impl Shard {
             ..
         } = self;
         let result = call(
-            snapshots.of(home),
+            snapshots,
             &mut Context {
                 now: *now,
                 processes,
@@ -232,7 +223,7 @@ impl Shard {
                 outbox,
             },
         );
-        while let Some(effect) = self.snapshots.of(home).pop_effect() {
+        while let Some(effect) = self.snapshots.pop_effect() {
             match effect {
                 Effect::ReleaseQueue(queue) if self.channels[queue].reader.is_none() => {
                     self.send_tokens(queue);
@@ -240,7 +231,7 @@ impl Shard {
                 }
                 Effect::ReleaseQueue(queue) => self.release(self.channels[queue].owner()),
                 Effect::ReleaseProcess(process) => self.release(process),
-                Effect::SumReadsFrom(queue, first) => self.channels.sum_reads_from(home, queue, first),
+                Effect::SumReadsFrom(queue, first) => self.channels.sum_reads_from(queue, first),
             }
         }
         result
@@ -315,9 +306,7 @@ impl Shard {
         if self.channels[queue].closed || is_guarded && self.channels.close_after_replay(queue) {
             return None;
         }
-        for home in HOMES {
-            self.with_snapshots(home, |snapshots, cx| snapshots.close(cx, queue));
-        }
+        self.with_snapshots(|snapshots, cx| snapshots.close(cx, queue));
         self.end_spill(queue);
         self.channels.close(queue, &mut self.outbox);
         self.capacity.shrink(&mut self.channels, queue, 0);

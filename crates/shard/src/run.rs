@@ -16,7 +16,6 @@ use crate::index::ProcessIndex;
 use crate::message::Report;
 use crate::processes::{Firing, Limit, Wait};
 use crate::restore::Restore;
-use crate::snapshots::HOMES;
 use crate::{Phase, Shard};
 
 /// A process keeps the thread about this long. One firing that takes longer happens outside the shard.
@@ -80,7 +79,7 @@ impl Shard {
         for _ in 0..SLICE_TURNS {
             if !self.closing.is_empty() || self.snapshots.has_candidates() {
                 self.close_processes(&entering);
-                HOMES.into_iter().for_each(|home| self.take_snapshots(home, &entering));
+                self.take_snapshots(&entering);
                 self.now = clock.now();
             }
             let (processes, is_running) = (&self.processes, matches!(self.phase, Phase::Running { .. }));
@@ -230,10 +229,8 @@ impl Shard {
                 _ => self.block(index, Wait::Timer),
             }
         } else if process.is_away
-            || HOMES.into_iter().any(|home| {
-                self.snapshots.of(home).is_active()
-                    && self.with_snapshots(home, |snapshots, cx| snapshots.holds_process(cx, index))
-            })
+            || self.snapshots.is_active()
+                && self.with_snapshots(|snapshots, cx| snapshots.holds_process(cx, index))
         {
             self.block(index, Wait::Saving);
         } else if self.is_auditing

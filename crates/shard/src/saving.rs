@@ -5,7 +5,6 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use kahn_network::ProcessId;
 use kahn_process::engine::Oversized;
-use kahn_protocol::light::Home;
 use kahn_protocol::time::Clock;
 
 use crate::alarms::Alarm;
@@ -13,7 +12,7 @@ use crate::floors::{self, Floors};
 use crate::index::ProcessIndex;
 use crate::message::Report;
 use crate::processes::Saving;
-use crate::snapshots::{HOMES, LARGEST_OLDER_STATE};
+use crate::snapshots::LARGEST_OLDER_STATE;
 use crate::{Phase, Shard};
 
 impl Shard {
@@ -79,32 +78,30 @@ impl Shard {
         call(floors, &mut floors::Context { now: *now, processes, channels, capacity, outbox })
     }
 
-    pub(crate) fn take_snapshots(&mut self, home: Home, entering: impl Fn(ProcessId)) {
-        while let Some((process, may_wait)) =
-            self.with_snapshots(home, |snapshots, cx| snapshots.next_due(cx))
-        {
+    pub(crate) fn take_snapshots(&mut self, entering: impl Fn(ProcessId)) {
+        while let Some((process, may_wait)) = self.with_snapshots(|snapshots, cx| snapshots.next_due(cx)) {
             entering(self.processes[process].id);
             if (may_wait && !self.processes.is_cheap_to_save(process))
-                || !self.with_snapshots(home, |snapshots, cx| snapshots.admit(cx, process))
+                || !self.with_snapshots(|snapshots, cx| snapshots.admit(cx, process))
             {
                 continue;
             }
-            let ready = self.snapshots.of(home).ready_state(process);
+            let ready = self.snapshots.older_state(process);
             let most = self.capacity.budget().large_state();
             let save = || Ok(self.processes.save_small(process, most)?.map(Into::into));
             match ready.map_or_else(save, |state| Ok(Some(state))) {
                 Ok(Some(state)) => {
-                    self.with_snapshots(home, |snapshots, cx| snapshots.record(cx, process, state, None))
+                    self.with_snapshots(|snapshots, cx| snapshots.record(cx, process, state, None))
                 }
-                Ok(None) => self.begin_saving(home, process),
+                Ok(None) => self.begin_saving(process),
                 Err(error) => return self.fail(process, &error),
             }
         }
     }
 
-    fn begin_saving(&mut self, home: Home, process: ProcessIndex) {
-        if let Some(room) = self.with_snapshots(home, |snapshots, cx| snapshots.room_for_copy(cx, process)) {
-            let checkpoint = Some((home, self.snapshots.of(home).number()));
+    fn begin_saving(&mut self, process: ProcessIndex) {
+        if let Some(room) = self.with_snapshots(|snapshots, cx| snapshots.room_for_copy(cx, process)) {
+            let checkpoint = Some(self.snapshots.number());
             let saving = self.processes.begin_saving(process, checkpoint, room);
             self.outbox.reports.push(Report::Save(saving.into()));
         }
@@ -120,7 +117,7 @@ impl Shard {
                 self.with_floors(|floors, cx| floors.take_state(cx, process, state.ok().map(Bytes::from)));
                 self.raise_floor();
             }
-            (Ok((Ok(state), charge)), Some((home, number))) => self.with_snapshots(home, |snapshots, cx| {
+            (Ok((Ok(state), charge)), Some(number)) => self.with_snapshots(|snapshots, cx| {
                 snapshots.record_large(cx, number, process, state.into(), charge)
             }),
             (Ok((Err(Oversized(size)), _)), Some(_)) => {
@@ -133,7 +130,7 @@ impl Shard {
             }
         }
         self.closing.extend(self.closing_later.extract_if(.., |(index, _)| *index == process));
-        HOMES.into_iter().for_each(|home| self.snapshots.of(home).consider(process));
+        self.snapshots.consider(process);
         self.release(process);
     }
 }

@@ -49,11 +49,6 @@ impl Staging {
         self.waiting.pop_front_if(|_| self.budget.may_stage())
     }
 
-    /// A light checkpoint waits for nothing: it gets memory of its own, or none.
-    pub fn charge_light(&self, bytes: u64) -> Option<Staged> {
-        self.budget.stage_floor(bytes + BATCH_BYTES)
-    }
-
     pub fn charge_copy(&self) -> Option<Staged> {
         self.budget.stage_copy()
     }

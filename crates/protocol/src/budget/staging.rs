@@ -134,7 +134,7 @@ impl Budget {
     }
 
     /// The bytes of floors and kept tokens, which the worker drops if anything else needs them.
-    pub fn light(&self) -> u64 {
+    pub fn floors(&self) -> u64 {
         self.staging.floors.load(SeqCst)
     }
 

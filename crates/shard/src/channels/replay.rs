@@ -15,7 +15,6 @@ use std::ops::Range;
 
 use anyhow::Result;
 use kahn_process::engine::{Batch, Ending, Queue, checksum};
-use kahn_protocol::light::Home;
 
 use super::sending::MESSAGE_WEIGHT;
 use super::{Channels, Far};
@@ -92,13 +91,13 @@ impl Channels {
             (replay.began.value, replay.is_unknown) = (replay.entered.get().value, false);
         }
         if is_running && end.reader.is_some() {
-            queue.sum_reads_from(0, replay.began.below);
+            queue.sum_reads_from(replay.began.below);
         }
     }
 
     pub(super) fn end_running_sum(&mut self, index: QueueIndex) {
         if std::mem::take(&mut self.ends[index].replay.is_running) {
-            self.queues[index].sum_reads_from(0, u64::MAX);
+            self.queues[index].sum_reads_from(u64::MAX);
         }
     }
 
@@ -108,10 +107,9 @@ impl Channels {
     }
 
     /// The reader's sum for a snapshot.
-    pub fn reader_checksum(&self, home: Home, index: QueueIndex) -> u64 {
+    pub fn reader_checksum(&self, index: QueueIndex) -> u64 {
         let replay = &self.ends[index].replay;
-        let which = if replay.is_running { 0 } else { home as usize };
-        replay.began.value.wrapping_add(self.queues[index].read_checksum(which))
+        replay.began.value.wrapping_add(self.queues[index].read_checksum())
     }
 
     /// The writer's sum for a snapshot, which is stored negated.
@@ -134,7 +132,7 @@ impl Channels {
         } else if replay.is_running && !end.closed {
             let mut sum = replay.entered.get();
             if sum.below < queue.head() {
-                sum = Sum { below: queue.head(), value: self.reader_checksum(Home::Durable, index) };
+                sum = Sum { below: queue.head(), value: self.reader_checksum(index) };
             }
             let value = sum.value.wrapping_add(sum_queued(queue, sum.below..queue.pushed()));
             replay.entered.set(Sum { below: queue.pushed(), value });
@@ -143,9 +141,9 @@ impl Channels {
     }
 
     /// Sums what the reader reads from this index on, in place of any earlier sum that is not a running one.
-    pub fn sum_reads_from(&mut self, home: Home, index: QueueIndex, first: u64) {
+    pub fn sum_reads_from(&mut self, index: QueueIndex, first: u64) {
         if !self.ends[index].replay.is_running {
-            self.queues[index].sum_reads_from(home as usize, first);
+            self.queues[index].sum_reads_from(first);
         }
     }
 

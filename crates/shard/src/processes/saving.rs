@@ -6,7 +6,6 @@ use anyhow::Result;
 use kahn_network::ProcessId;
 use kahn_process::engine::{Oversized, Process, guarded};
 use kahn_protocol::budget::{Budget, Staged};
-use kahn_protocol::light::Home;
 
 use super::Processes;
 use crate::index::ProcessIndex;
@@ -15,7 +14,7 @@ use crate::index::ProcessIndex;
 pub struct Saving {
     pub(crate) process: ProcessIndex,
     /// The checkpoint that it is for, unless it is for a floor.
-    pub(crate) checkpoint: Option<(Home, u64)>,
+    pub(crate) checkpoint: Option<u64>,
     id: ProcessId,
     instance: Option<Box<dyn Process>>,
     /// A copy of this size is paid for.
@@ -86,7 +85,7 @@ impl Processes {
     pub fn begin_saving(
         &mut self,
         index: ProcessIndex,
-        checkpoint: Option<(Home, u64)>,
+        checkpoint: Option<u64>,
         (charge, covered): (Staged, u64),
     ) -> Saving {
         let process = &mut self.all[index];

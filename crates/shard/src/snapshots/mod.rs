@@ -10,8 +10,6 @@
 //!
 //! The design is explained in `journal/decisions/checkpoints.md`.
 
-mod allowance;
-mod homes;
 mod older;
 mod process;
 mod rewindable;
@@ -25,11 +23,8 @@ use kahn_process::engine::Queue;
 use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::Notice;
-use kahn_protocol::light::Home;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
-use self::allowance::Allowance;
-pub(crate) use self::homes::{HOMES, Homes};
 pub(crate) use self::older::Older;
 use self::process::ProcessState;
 pub(crate) use self::process::describe;
@@ -98,12 +93,8 @@ struct Checkpoint {
     saves_backlogs: bool,
     /// States are saved even if that is dear.
     is_overdue: bool,
-    /// Only a light one has any.
-    allowance: Allowance,
     /// It has chosen which processes give older snapshots.
     has_rewound: bool,
-    /// It is light, and a piece got no memory.
-    lacks_piece: bool,
     /// A large state waits until another's copy has gone.
     awaits_copy: bool,
     /// Snapshots still to take, and queues with tokens still to save.
@@ -112,7 +103,6 @@ struct Checkpoint {
 }
 
 pub(crate) struct Snapshots {
-    home: Home,
     checkpoint: Checkpoint,
     processes: IndexVec<ProcessIndex, ProcessState>,
     queues: IndexVec<QueueIndex, QueueState>,
@@ -124,9 +114,8 @@ pub(crate) struct Snapshots {
 }
 
 impl Snapshots {
-    fn new(home: Home, processes: usize, queues: usize) -> Self {
+    pub fn new(processes: usize, queues: usize) -> Self {
         Self {
-            home,
             checkpoint: Checkpoint::default(),
             processes: std::iter::repeat_with(Default::default).take(processes).collect(),
             queues: std::iter::repeat_with(Default::default).take(queues).collect(),
@@ -156,26 +145,9 @@ impl Snapshots {
             (self.checkpoint.committed, self.checkpoint.is_overdue) = (Some(committed), is_overdue);
             self.checkpoint.drain_bytes_per_second =
                 DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(spread));
-            cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint(self.home));
+            cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
             self.consider_all();
         }
-    }
-
-    /// Takes the leader's order for a light checkpoint, which saves every state at once.
-    #[allow(dead_code)]
-    pub fn begin_light(&mut self, cx: &mut Context, number: u64) {
-        if self.join(cx.now, number) {
-            let checkpoint = &mut self.checkpoint;
-            (checkpoint.committed, checkpoint.is_overdue) = (Some(0), true);
-            checkpoint.allowance = Allowance::new(cx.now, cx.capacity.budget().limit());
-            self.rewind(cx);
-            self.review(cx);
-        }
-    }
-
-    fn review_light(&mut self, cx: &mut Context) {
-        self.consider_all();
-        cx.alarms.set(cx.now + allowance::REVIEW_PERIOD, Alarm::Checkpoint(self.home));
     }
 
     /// A marker can overtake the order, so either begins a checkpoint. Returns whether it is under way.
@@ -244,8 +216,6 @@ impl Snapshots {
         let checkpoint = &mut self.checkpoint;
         if !checkpoint.is_active || checkpoint.committed.is_none() {
             return;
-        } else if self.home == Home::Light {
-            return self.review_light(cx);
         } else if checkpoint.is_overdue && checkpoint.saves_backlogs && cx.spills.is_empty() {
             return;
         }
@@ -262,7 +232,7 @@ impl Snapshots {
         if checkpoint.saves_backlogs {
             self.consider_all();
         }
-        cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint(self.home));
+        cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
     }
 
     /// Takes a message from the other end of a channel.
@@ -312,11 +282,7 @@ impl Snapshots {
 
     fn tell(&self, cx: &mut Context, queue: QueueIndex, message: CheckpointMessage) {
         let far = cx.channels[queue].far_place().expect("the channel has another end");
-        cx.outbox.held.hold(
-            queue,
-            far,
-            ChannelMessage::Checkpoint(self.home, self.checkpoint.number, message),
-        );
+        cx.outbox.held.hold(queue, far, ChannelMessage::Checkpoint(self.checkpoint.number, message));
         // A marker travels with the tokens around it. Every other message frees a process that is held.
         let urgency = if matches!(message, CheckpointMessage::Marker(_) | CheckpointMessage::OlderMarker(_)) {
             Urgency::Soon
@@ -334,24 +300,9 @@ impl Snapshots {
         piece: Piece,
         (bytes, copy): (u64, Option<Staged>),
     ) {
-        let (home, number, process) = (self.home, self.checkpoint.number, cx.processes[process].id);
-        let staged = match home {
-            Home::Durable => copy.or_else(|| Some(cx.staging.charge(bytes))),
-            Home::Light if self.checkpoint.lacks_piece => return,
-            Home::Light => cx.staging.charge_light(bytes),
-        };
-        let Some(staged) = staged else {
-            return self.lack_piece(cx);
-        };
-        self.checkpoint.allowance.spend(tokens.as_ref().map_or(0, |tokens| tokens.weight));
-        cx.outbox.reports.push(Report::Piece { home, number, process, tokens, piece, staged });
-    }
-
-    /// Gives a light checkpoint up, for lack of memory.
-    fn lack_piece(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.checkpoint.lacks_piece, true) {
-            self.report_spoiled(cx);
-        }
+        let (number, process) = (self.checkpoint.number, cx.processes[process].id);
+        let staged = copy.unwrap_or_else(|| cx.staging.charge(bytes));
+        cx.outbox.reports.push(Report::Piece { number, process, tokens, piece, staged });
     }
 
     pub fn spoil_any(&mut self, cx: &mut Context) {
@@ -361,13 +312,8 @@ impl Snapshots {
     }
 
     fn spoil(&mut self, cx: &mut Context) {
-        self.report_spoiled(cx);
+        cx.outbox.notify(Notice::Spoiled(self.checkpoint.number));
         self.abandon(cx.now, self.checkpoint.number);
-    }
-
-    fn report_spoiled(&self, cx: &mut Context) {
-        let notice = if self.home == Home::Light { Notice::LightSpoiled } else { Notice::Spoiled };
-        cx.outbox.notify(notice(self.checkpoint.number));
     }
 
     fn finish_one(&mut self, cx: &mut Context) {
@@ -377,13 +323,8 @@ impl Snapshots {
         if checkpoint.unfinished == 0 {
             checkpoint.is_active = false;
             let fed = std::mem::take(&mut checkpoint.fed);
-            if !checkpoint.lacks_piece {
-                cx.outbox.reports.push(Report::CheckpointDone {
-                    home: self.home,
-                    number: checkpoint.number,
-                    fed,
-                });
-            }
+
+            cx.outbox.reports.push(Report::CheckpointDone { number: checkpoint.number, fed });
         }
     }
 }

@@ -9,10 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kahn_protocol::budget::{Budget, Staged};
-use kahn_protocol::light::Home;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
-use super::HOMES;
 use super::rewindable::{Rewindable, is_small};
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
@@ -28,8 +26,6 @@ const KEPT: Time = 20 * SECOND;
 const LONGEST_REWIND: Time = 120 * SECOND;
 /// ...and only until its process has written one of so many parts of the worker's memory.
 const REWOUND_MEMORY_PARTS: u64 = 4;
-/// A light checkpoint is there to keep a replay short, so it rewinds no process by more firing time than this.
-const LONGEST_LIGHT_REPLAY: Time = SECOND;
 /// A process is still saved for this long after its backlog has gone.
 const LINGER: Time = 5 * SECOND;
 /// A run begins with a snapshot of each process that may be rewindable, unless there are more than this.
@@ -38,14 +34,32 @@ const MOST_SEEDED: usize = 4096;
 const LEAST_TOKENS: u64 = 4;
 const ANY: u64 = u64::MAX;
 
+#[derive(Clone, Copy)]
+pub(super) enum Backlog {
+    /// A checkpoint leaves it out.
+    Large,
+    /// It may become large, so its writers need snapshots from before it.
+    Building,
+}
+
+impl Backlog {
+    const ALL: [Self; 2] = [Self::Large, Self::Building];
+
+    fn least_weight(self) -> u64 {
+        match self {
+            Self::Large => 4 << 20,
+            Self::Building => 256 << 10,
+        }
+    }
+}
+
 /// A process at an earlier firing boundary.
 pub(crate) struct OlderSnapshot {
     pub inputs: Vec<u64>,
     pub outputs: Vec<u64>,
     pub state: Bytes,
     at: Time,
-    /// How long the process had fired in this run, and the weight that it had written.
-    busy: Time,
+    /// How often the process had fired in this run, and the weight that it had written.
     pub firings: u64,
     written: u64,
     _charge: Staged,
@@ -132,22 +146,21 @@ impl Older {
         }
     }
 
-    /// The position that a queue's writer must go back to, to leave out its backlog. A light checkpoint is taken
-    /// often, so it avoids smaller ones than a durable one does.
+    /// The position that a queue's writer must go back to, to leave out its backlog.
     fn backlog_start(
         &self,
         processes: &Processes,
         channels: &Channels,
         index: QueueIndex,
-        home: Home,
+        backlog: Backlog,
     ) -> u64 {
-        let least = (self.budget.limit() / 256).min(if home == Home::Light { 256 << 10 } else { 4 << 20 });
+        let least = (self.budget.limit() / 256).min(backlog.least_weight());
         let queue = channels.queue(index);
         let waits_for_other = |reader| matches!(processes[reader].wait, Wait::Read(input) if input != index);
         let stands = queue.len() >= LEAST_TOKENS || channels[index].reader.is_some_and(waits_for_other);
         let own = if stands && queue.weight() >= least { queue.head() } else { ANY };
         let asked = self.asked.get(&index).filter(|_| channels[index].reader.is_none());
-        asked.map_or(own, |asked| own.min(asked[home as usize]))
+        asked.map_or(own, |asked| own.min(asked[backlog as usize]))
     }
 
     #[inline]
@@ -177,7 +190,7 @@ impl Older {
             let is_wanted = processes[index].outputs().any(|queue| {
                 let history = channels[queue].reader.and_then(|reader| self.histories.get(&reader));
                 history.is_some_and(|history| history.wanted_at == now)
-                    || self.backlog_start(processes, channels, queue, Home::Light) != ANY
+                    || self.backlog_start(processes, channels, queue, Backlog::Building) != ANY
             });
             if is_wanted {
                 self.histories.entry(index).or_default().wanted_at = now;
@@ -185,7 +198,8 @@ impl Older {
         }
         self.histories.retain(|_, history| now < history.wanted_at + LINGER);
         if !self.histories.is_empty() || !self.rewindable.far_inputs().is_empty() {
-            let chosen = HOMES.map(|home| self.choose(home, processes, channels, |_| true, |_| Some(0)));
+            let chosen =
+                Backlog::ALL.map(|backlog| self.choose(backlog, processes, channels, |_| true, |_| Some(0)));
             self.ask_far_writers(&chosen, processes, channels, outbox);
             self.expire(now, &chosen, processes, channels);
         }
@@ -205,12 +219,12 @@ impl Older {
     ) {
         for queue in self.rewindable.far_inputs().to_vec() {
             let reader = channels[queue].owner();
-            let rewind = HOMES.map(|home| match chosen[home as usize].get(&reader) {
+            let rewind = Backlog::ALL.map(|backlog| match chosen[backlog as usize].get(&reader) {
                 Some(snapshot) => {
                     let port = processes[reader].inputs().position(|input| input == queue);
                     snapshot.inputs[port.expect("a queue is an input of its reader")]
                 }
-                None => self.backlog_start(processes, channels, queue, home),
+                None => self.backlog_start(processes, channels, queue, backlog),
             });
             if self.note_asked(queue, rewind) && !channels[queue].closed {
                 channels.tell(queue, ChannelMessage::Rewind(rewind), outbox);
@@ -240,12 +254,11 @@ impl Older {
         let inputs = Vec::from_iter(process.inputs().map(|queue| channels.queue(queue).head()));
         let outputs = Vec::from_iter(process.outputs().map(|queue| channels.queue(queue).pushed()));
         let (firings, written) = (process.load.firings, written_weight(process, channels));
-        let busy = process.load.nanoseconds;
         let snapshots = &mut self.histories.get_mut(&index).expect("it has a history").snapshots;
         let bytes = state.len() + 8 * (inputs.len() + outputs.len()) + 2 * size_of::<OlderSnapshot>();
         if let Some(_charge) = self.budget.stage_floor(bytes as u64) {
             snapshots.push_back(
-                OlderSnapshot { inputs, outputs, state, at: now, firings, busy, written, _charge }.into(),
+                OlderSnapshot { inputs, outputs, state, at: now, firings, written, _charge }.into(),
             );
         }
     }
@@ -284,9 +297,9 @@ impl Older {
     /// The latest snapshots that leave the backlogs out, among processes that are still to be saved. None of them
     /// is behind its writer's, since the tokens between the two are gone. `far_back` is how far back a writer in
     /// another shard goes, if it does.
-    pub fn choose(
+    pub(super) fn choose(
         &self,
-        home: Home,
+        backlog: Backlog,
         processes: &Processes,
         channels: &Channels,
         is_pending: impl Fn(ProcessIndex) -> bool,
@@ -299,15 +312,17 @@ impl Older {
         for &index in self.rewindable.order().iter().filter(|&&index| is_pending(index)) {
             let (Some(history), process) = (self.histories.get(&index), &processes[index]) else { continue };
             let is_usable = |snapshot: &OlderSnapshot| {
-                (home == Home::Durable || process.load.nanoseconds <= snapshot.busy + LONGEST_LIGHT_REPLAY)
-                    && process.inputs().zip(&snapshot.inputs).all(|(queue, position)| {
-                        !channels[queue].is_channel()
-                            || earliest.get(&queue).is_some_and(|first| first <= position)
-                    })
+                process.inputs().zip(&snapshot.inputs).all(|(queue, position)| {
+                    !channels[queue].is_channel()
+                        || earliest.get(&queue).is_some_and(|first| first <= position)
+                })
             };
             // If one is usable, so are all after it.
             let first = history.snapshots.partition_point(|snapshot| !is_usable(snapshot));
-            let first = if home == Home::Durable { first.max(history.superseded) } else { first };
+            let first = match backlog {
+                Backlog::Large => first.max(history.superseded),
+                Backlog::Building => first,
+            };
             if let Some(snapshot) = history.snapshots.get(first) {
                 earliest.extend(process.outputs().zip(snapshot.outputs.iter().copied()));
                 usable.push((index, history.snapshots.range(first..)));
@@ -316,7 +331,7 @@ impl Older {
         let mut chosen = Chosen::new();
         for (index, mut snapshots) in usable.into_iter().rev() {
             let limit = |queue: QueueIndex| {
-                let start = self.backlog_start(processes, channels, queue, home);
+                let start = self.backlog_start(processes, channels, queue, backlog);
                 latest.get(&queue).copied().unwrap_or(if earliest[&queue] <= start { start } else { ANY })
             };
             let limits: Vec<u64> = processes[index].outputs().map(limit).collect();

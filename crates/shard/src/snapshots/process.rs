@@ -5,9 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, PortSnapshot, Snapshot};
-use kahn_protocol::light::Home;
 
-use super::older::OlderSnapshot;
+use super::older::{Backlog, OlderSnapshot};
 use super::tokens::Pending;
 use super::{Context, Effect, Snapshots};
 use crate::capacity::Capacity;
@@ -52,7 +51,7 @@ pub(crate) fn describe(process: &Process, channels: &Channels, capacity: &Capaci
     let input = |queue: QueueIndex| PortSnapshot {
         position: channels.queue(queue).head(),
         grown_share: capacity.grown_share(channels, queue),
-        checksum: Some(channels.reader_checksum(Home::Durable, queue)),
+        checksum: Some(channels.reader_checksum(queue)),
         closed_at: channels[queue].closed_at,
     };
     let output = |queue: QueueIndex| PortSnapshot {
@@ -148,14 +147,10 @@ impl Snapshots {
         while *next_input < process.ports.inputs.len() {
             let input = process.input(*next_input);
             let (end, queue) = (&cx.channels[input], cx.channels.queue(input));
-            let each = queue.weight().checked_div(queue.len()).unwrap_or(end.footprint.sizes.heaviest());
-            let allowed =
-                self.checkpoint.allowance.weight(cx.now, end.moved_at) / process.ports.inputs.len() as u64;
             let is_reached = self.queues[input].until.is_some_and(|marker| {
                 let unread = marker.saturating_sub(queue.head());
                 self.checkpoint.saves_backlogs
                     || unread.saturating_mul(end.footprint.sizes.heaviest()) <= TRIFLING_WEIGHT
-                    || unread.saturating_mul(each.max(1)) <= allowed
             });
             let is_reached =
                 is_reached && (self.is_frozen || !self.queues[input].is_spilled(queue) || saves_spilled);
@@ -168,45 +163,32 @@ impl Snapshots {
     }
 
     /// Chooses the processes that give older snapshots.
-    pub(super) fn rewind(&mut self, cx: &Context) {
+    fn rewind(&mut self, cx: &Context) {
         self.checkpoint.has_rewound = true;
         let is_pending = |index: ProcessIndex| self.processes[index].is_pending;
         let far_back = |queue: QueueIndex| {
             let state = &self.queues[queue];
             state.until.map_or(Some(0), |marker| state.is_rewound.then_some(marker))
         };
-        for (index, snapshot) in cx.older.choose(self.home, cx.processes, cx.channels, is_pending, far_back) {
+        for (index, snapshot) in
+            cx.older.choose(Backlog::Large, cx.processes, cx.channels, is_pending, far_back)
+        {
             self.processes[index].older = Some(snapshot);
             self.consider(index);
         }
     }
 
-    /// The state that a process gives, if it need not be serialized: an older one, or none for a light checkpoint
-    /// that is given up.
-    pub fn ready_state(&self, index: ProcessIndex) -> Option<Bytes> {
-        if let Some(older) = &self.processes[index].older {
-            return Some(older.state.clone());
-        }
-        (self.home == Home::Light && self.checkpoint.lacks_piece).then(Bytes::new)
+    /// The state that a process gives, if that is an older one.
+    pub fn older_state(&self, index: ProcessIndex) -> Option<Bytes> {
+        self.processes[index].older.as_ref().map(|older| older.state.clone())
     }
 
     /// The charge for a copy of a large state, and the bytes that it covers. Without one, the process goes on, and
     /// is tried again.
     pub fn room_for_copy(&mut self, cx: &mut Context, index: ProcessIndex) -> Option<(Staged, u64)> {
-        let process = &cx.processes[index];
-        if self.home == Home::Durable {
-            let charge = cx.staging.charge_copy();
-            self.checkpoint.awaits_copy |= charge.is_none();
-            return charge.map(|charge| (charge, process.reserved_copy()));
-        }
-        // The memory that is set aside for a copy may be a durable checkpoint's.
-        let bytes = if process.saved_bytes > 0 { process.saved_bytes } else { process.reserved_copy() };
-        let charge = cx.staging.charge_light(bytes);
-        if charge.is_none() {
-            self.lack_piece(cx);
-            self.consider(index);
-        }
-        charge.map(|charge| (charge, bytes))
+        let charge = cx.staging.charge_copy();
+        self.checkpoint.awaits_copy |= charge.is_none();
+        charge.map(|charge| (charge, cx.processes[index].reserved_copy()))
     }
 
     pub fn resume_copies(&mut self) {
@@ -229,8 +211,7 @@ impl Snapshots {
         }
         self.processes[index].older = None;
         if !self.abandon_if_spilled(cx, index) {
-            let copy = Some(charge)
-                .filter(|charge| charge.is_copy() && state.len() as u64 > cx.staging.budget().large_state());
+            let copy = Some(charge).filter(|_| state.len() as u64 > cx.staging.budget().large_state());
             self.record(cx, index, state, copy);
         }
     }
@@ -248,9 +229,6 @@ impl Snapshots {
         }
         // A sink's position is only known once its queue to the store is empty.
         let has_output = process.is_sink && !cx.channels.queue(process.output(0)).is_empty();
-        if self.home == Home::Light {
-            return !has_output;
-        }
         // Not sooner, as the processes downstream are saved soon after, and that should be at a cheap moment too.
         if !self.checkpoint.has_rewound && cx.older.has_history(index) {
             self.rewind(cx);
@@ -305,17 +283,10 @@ impl Snapshots {
     pub fn record(&mut self, cx: &mut Context, index: ProcessIndex, state: Bytes, copy: Option<Staged>) {
         assert!(std::mem::take(&mut self.processes[index].is_pending), "a process is saved once");
         let older = self.processes[index].older.take();
-        if self.home == Home::Durable {
-            cx.older.note_durable(index, older.as_ref());
-        }
+        cx.older.note_durable(index, older.as_ref());
         let (process, channels, capacity) = (&cx.processes[index], cx.channels, cx.capacity);
-        if self.home == Home::Durable {
-            cx.floors.note_durable(index, older.as_ref().map_or(process.load.firings, |older| older.firings));
-        }
+        cx.floors.note_durable(index, older.as_ref().map_or(process.load.firings, |older| older.firings));
         let mut snapshot = Snapshot { state, ..describe(process, channels, capacity) };
-        for (port, queue) in snapshot.inputs.iter_mut().zip(process.inputs()) {
-            port.checksum = Some(channels.reader_checksum(self.home, queue));
-        }
         if let Some(older) = &older {
             snapshot.ending = None;
             let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);

@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
-use kahn_protocol::light::Home;
 
 use super::{Context, Effect, Snapshots};
 use crate::index::QueueIndex;
@@ -69,11 +68,9 @@ impl QueueState {
 }
 
 impl Snapshots {
-    /// Whether it saves tokens that are on the disk. A light one is kept in memory, and never does.
+    /// Whether it saves tokens that are on the disk.
     pub(super) fn saves_spilled(&self, cx: &Context) -> bool {
-        self.home == Home::Durable
-            && !cx.spills.is_empty()
-            && cx.spills.are_saved(cx.now, cx.capacity.budget(), self.is_frozen)
+        !cx.spills.is_empty() && cx.spills.are_saved(cx.now, cx.capacity.budget(), self.is_frozen)
     }
 
     /// Whether a queue holds tokens that must be saved before they leave it. None beyond its hole can leave yet.
@@ -117,8 +114,7 @@ impl Snapshots {
         let (state, end, queue) = (&mut self.queues[index], &cx.channels[index], cx.channels.queue(index));
         let mut next = queue.head();
         // What the last checkpoint saved of this backlog need not be written again.
-        if self.home == Home::Durable
-            && Some(state.saved.0) == self.checkpoint.committed
+        if Some(state.saved.0) == self.checkpoint.committed
             && state.saved.1 > next
             && queue.weight() + cx.spills.stored(index) >= KEPT_WEIGHT
         {
@@ -143,9 +139,7 @@ impl Snapshots {
         let (end, queue) = (&cx.channels[index], cx.channels.queue(index));
         while let Some(first) = self.queues[index].first_unsaved(queue) {
             let state = &mut self.queues[index];
-            if self.home == Home::Durable
-                && (state.awaits_staging || !cx.staging.admit(Waiter::Tokens(index)))
-            {
+            if state.awaits_staging || !cx.staging.admit(Waiter::Tokens(index)) {
                 state.awaits_staging = true;
                 break;
             }

@@ -2,13 +2,11 @@
 
 use kahn_protocol::directive::Notice;
 use kahn_protocol::finding::Finding;
-use kahn_protocol::light::Home;
 
 use super::{DiskReply, DiskRequest, Spill};
 use crate::alarms::Alarm;
 use crate::index::QueueIndex;
 use crate::processes::Wait;
-use crate::snapshots::HOMES;
 use crate::{Phase, Shard};
 
 impl Shard {
@@ -51,9 +49,7 @@ impl Shard {
     fn attend_spill(&mut self, index: QueueIndex) {
         let (share, reader) = (self.channels[index].share, self.channels[index].owner());
         if self.spills.queues[&index].would_send(self.channels.queue(index), share) {
-            for home in HOMES {
-                self.with_snapshots(home, |snapshots, cx| snapshots.note_spilling(cx, index));
-            }
+            self.with_snapshots(|snapshots, cx| snapshots.note_spilling(cx, index));
             self.channels.sum_entered(index);
             if self.processes[reader].is_sink {
                 self.channels.unsum_input(self.processes[reader].output(0));
@@ -97,9 +93,7 @@ impl Shard {
             }
             (DiskReply::Copied(_, batch), Some(spill)) => {
                 spill.note_copied(id);
-                self.with_snapshots(Home::Durable, |snapshots, cx| {
-                    snapshots.save_chunk(cx, index, id.first, batch)
-                });
+                self.with_snapshots(|snapshots, cx| snapshots.save_chunk(cx, index, id.first, batch));
             }
             (DiskReply::Refused(_, batch), Some(spill)) => spill.note_refused(id, batch),
             (DiskReply::Read(_, batch), Some(spill)) => spill.note_read(id, batch),

@@ -24,15 +24,14 @@ impl Queue {
         sum(first, tokens.skip((first - self.head) as usize))
     }
 
-    /// Starts one of the two [`Queue::read_checksum`]s afresh, over the tokens from this index on.
-    pub fn sum_reads_from(&mut self, which: usize, first: u64) {
-        self.read_sums[which] = (first, 0);
-        self.summed_from = self.read_sums[0].0.min(self.read_sums[1].0);
+    /// Starts [`Queue::read_checksum`] afresh, over the tokens from this index on.
+    pub fn sum_reads_from(&mut self, first: u64) {
+        (self.summed_from, self.read_checksum) = (first, 0);
     }
 
     /// The sum over the tokens that firings have consumed, from that index on.
-    pub fn read_checksum(&self, which: usize) -> u64 {
-        self.read_sums[which].1
+    pub fn read_checksum(&self) -> u64 {
+        self.read_checksum
     }
 
     /// The sum over the tokens that were pushed below the head, and so dropped.
@@ -42,9 +41,8 @@ impl Queue {
 
     #[cold]
     pub(super) fn sum_taken(&mut self) {
-        let end = self.head + self.taken;
-        let add = |(first, sum): (u64, u64)| (first, sum.wrapping_add(self.checksum(first.min(end)..end)));
-        self.read_sums = self.read_sums.map(add);
+        let sum = self.checksum(self.summed_from..self.head + self.taken);
+        self.read_checksum = self.read_checksum.wrapping_add(sum);
     }
 
     #[cold]

@@ -85,10 +85,9 @@ pub struct Queue {
     written_at_end: Option<u64>,
     page_bytes: usize,
     ending: Option<Ending>,
-    /// For each checkpoint that can be under way: the index from which reads are summed, and their sum.
-    read_sums: [(u64, u64); 2],
-    /// The least of those indexes.
+    /// The index from which reads are summed, and their sum.
     summed_from: u64,
+    read_checksum: u64,
     dropped_checksum: u64,
     /// A writer stops its burst once the weight is above this.
     pub pause_above: u64,
@@ -118,7 +117,7 @@ impl Queue {
             page_bytes: 64,
             ending: None,
             summed_from: u64::MAX,
-            read_sums: [(u64::MAX, 0); 2],
+            read_checksum: 0,
             dropped_checksum: 0,
             pause_above: u64::MAX,
         }
