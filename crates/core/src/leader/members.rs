@@ -305,9 +305,9 @@ impl Members {
         self.by_link.get_mut(&link).expect("runs are placed on members").runs.insert(run, share);
     }
 
-    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId) -> bool) {
+    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId, WorkerId) -> bool) {
         for (&link, member) in &mut self.by_link {
-            for (run, _) in member.runs.extract_if(.., |&run, _| has_ended(run)) {
+            for (run, _) in member.runs.extract_if(.., |&run, _| has_ended(run, member.profile.contact.id)) {
                 io.send(link, Control::Stop(run));
                 (self.released_at, member.released_at) = (io.now, io.now);
             }

@@ -179,7 +179,7 @@ impl Leader {
         self.members.join(io.now, link, profile, &runs);
         io.send(link, Control::Heartbeat(self.heartbeat(io.now)));
         for report in runs {
-            self.with_run(io, report.run, |job, _| job.take_report(link, report));
+            self.with_run(io, report.run, |job, scope| job.take_report(scope, link, report));
         }
         self.stop_ended_runs(io);
     }
@@ -262,13 +262,15 @@ impl Leader {
         }
     }
 
-    /// Only the log ends a run. A leader that has been replaced may not know yet, and must not stop what the next
+    /// Only the log ends a run or a life. A leader that has been replaced may not know yet, and must not stop what the next
     /// one adopts.
     fn stop_ended_runs(&mut self, io: &mut Io) {
         let ledger = self.log.ledger();
         let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
-        let current: BTreeSet<RunId> = live.map(|job| job.run).collect();
-        self.members.stop_runs(io, |run| run <= ledger.last_run && !current.contains(&run));
+        let current = BTreeMap::from_iter(live.map(|job| (job.run, BTreeSet::from_iter(&job.unseated))));
+        self.members.stop_runs(io, |run, worker| {
+            run <= ledger.last_run && current.get(&run).is_none_or(|unseated| unseated.contains(&worker))
+        });
     }
 
     /// A leader that has been replaced doesn't know the latest runs, so it leaves their floors alone.

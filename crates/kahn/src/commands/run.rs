@@ -22,6 +22,9 @@ pub struct Switches {
     /// Never move processes to even the load
     #[arg(long)]
     no_balancing: bool,
+    /// Have a spare take over from a worker that is lost or drained, while the others run on (paced and live jobs)
+    #[arg(long)]
+    replace_alone: bool,
     /// Overwrite the antennas' samples that this job has yet to read, and fail it, before another job loses any
     #[arg(long, conflicts_with = "mend")]
     expendable: bool,
@@ -89,7 +92,7 @@ impl Switches {
             workers,
             detect: !self.no_detection,
             balance: !self.no_balancing,
-            lives: false,
+            lives: self.replace_alone,
             starts_at,
         };
         if self.mend {

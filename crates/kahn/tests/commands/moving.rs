@@ -15,6 +15,15 @@ const PIPELINES: &str = r#"name = "job"
     "numbers{n}" = { kind = "count", rate = 500 }
     "out{n}" = { kind = "sink" }"#;
 
+/// The same output from one source, so that tokens pass between workers.
+const FORK: &str = r#"name = "job"
+    ranges = { n = 8 }
+    channels = [{ from = "numbers", to = "fork" }, { from = "fork.{n}", to = "out{n}" }]
+    [processes]
+    numbers = { kind = "count", rate = 500 }
+    fork = { kind = "fork" }
+    "out{n}" = { kind = "sink" }"#;
+
 /// Workers by their addresses.
 #[derive(Default)]
 struct Workers(BTreeMap<String, Running>);
@@ -98,6 +107,34 @@ fn a_terminated_worker_hands_over_to_a_spare_and_a_spare_just_goes() {
     busy.expect(0);
     await_work_on(&scene, &other);
     assert_eq!((causes(&scene, "move").len(), causes(&scene, "recovery").len()), (1, 0));
+    stop_and_check_pipelines(&scene);
+}
+
+/// By worker that has a part of the job: for how long its processes have run.
+fn running_times(scene: &Scene) -> BTreeMap<String, u64> {
+    let times = listed(scene).into_iter().filter(|worker| worker["jobs"][0] == "job");
+    times.map(|worker| (address(&worker), worker["counted_nanoseconds"].as_u64().unwrap())).collect()
+}
+
+#[test]
+fn workers_that_are_killed_or_drained_are_replaced_while_the_others_run_on() {
+    let (scene, mut workers) = (crate::scene(FORK), Workers::default());
+    (0..6).for_each(|_| drop(workers.add(&scene)));
+    scene.expect(0, "submit network.toml --workers 3 --no-balancing --replace-alone");
+    let await_seconds = |seconds: u64| {
+        let is_enough = |times: &BTreeMap<_, u64>| times.values().filter(|&&time| time >= seconds * 1_000_000_000).count() == 3;
+        eventually("three busy workers", || Some(running_times(&scene)).filter(is_enough))
+    };
+    let first = Vec::from_iter(await_seconds(3).into_keys());
+    signal(workers.0[&first[0]].id(), Signal::KILL);
+    eventually("a recovery", || causes(&scene, "recovery").pop());
+    await_seconds(2);
+    workers.drain(&scene, &first[1]);
+    eventually("a move", || causes(&scene, "move").pop());
+    let times = await_seconds(1);
+    assert!(times[&first[2]] > times.values().min().unwrap() + 3_000_000_000, "all were restarted: {times:?}");
+    assert_eq!((causes(&scene, "recovery").len(), causes(&scene, "move").len()), (1, 1));
+    assert!(listed(&scene).iter().any(|worker| worker["sent_bytes"] != 0));
     stop_and_check_pipelines(&scene);
 }
 

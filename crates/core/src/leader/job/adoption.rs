@@ -1,10 +1,11 @@
 //! Finding a run that an earlier leader started, from its workers' reports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::placement::Slot;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::{News, RunReport};
+use kahn_protocol::lives::Seat;
 use kahn_protocol::time::Time;
 
 use super::lifecycle::Interruption;
@@ -27,6 +28,8 @@ pub(super) struct Adopted {
     pub roster: Roster,
     pub assignment: Assignment,
     pub age: Option<Time>,
+    /// The seats whose new lives have yet to go.
+    pub restoring: Vec<Seat>,
     pub news: Vec<(Link, u64, News)>,
 }
 
@@ -42,10 +45,11 @@ impl Adoption {
     }
 
     /// Returns the news if it is output, which is committed at once.
-    pub fn defer(&mut self, link: Link, number: u64, news: News) -> Option<News> {
+    pub fn defer(&mut self, scope: &Scope, link: Link, number: u64, news: News) -> Option<News> {
         match news {
+            _ if !self.has(link) => {}
             News::Output(Some(_), _) if !self.is_broken => return Some(news),
-            News::PeerLost(_) => self.is_broken = true,
+            News::PeerLost(_) if !scope.job.options.lives => self.is_broken = true,
             news => self.deferred.push((link, number, news)),
         }
         None
@@ -68,8 +72,23 @@ impl Adoption {
         Err(if lost.is_empty() { Interruption::NewLeader } else { Interruption::Lost(lost) })
     }
 
-    pub fn finish(self, scope: &Scope) -> Adopted {
-        let (mut slots, mut assignment) = (vec![Slot::default(); self.processes], Assignment::default());
+    /// The seat to give a new life, if floors show just one that has not reported.
+    pub fn lone_absentee(&self, scope: &Scope) -> Option<Seat> {
+        let floors = scope.members.iter().flat_map(|(_, member)| member.floors.keys());
+        let mut absent =
+            BTreeSet::from_iter(floors.filter(|id| id.run == scope.run).map(|id| id.slot.worker));
+        self.reports.values().for_each(|report| _ = absent.remove(&report.index));
+        let has_gone = self.reports.values().any(|report| report.age.is_some());
+        absent
+            .pop_first()
+            .filter(|_| absent.is_empty() && has_gone && !self.is_broken && scope.job.options.lives)
+    }
+
+    /// The processes that nobody has reported are taken to be the absentee's, until its floors show that.
+    pub fn finish(self, scope: &Scope, processes: usize, absentee: Option<Seat>) -> Adopted {
+        assert_eq!(self.processes < processes, absentee.is_some(), "each process has a seat");
+        let unreported = Slot { worker: absentee.unwrap_or(0), thread: 0 };
+        let (mut slots, mut assignment) = (vec![unreported; processes], Assignment::default());
         for report in self.reports.values() {
             assignment.merge(&report.assignment);
             for (&thread, processes) in &report.processes {
@@ -83,6 +102,12 @@ impl Adoption {
             roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), slots }, links),
             assignment,
             age: self.reports.values().filter_map(|report| report.age).max(),
+            restoring: self
+                .reports
+                .values()
+                .filter(|it| it.life > 0 && it.age.is_none())
+                .map(|it| it.index)
+                .collect(),
             news: self.deferred,
         }
     }

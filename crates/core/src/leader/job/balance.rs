@@ -265,7 +265,7 @@ impl Balance {
                 .map(|trial| trial.layout)
                 .filter(|layout| fits(scope, placement, layout, pieces))?;
             let cause = format!("the last move left it with {:.0}% of its pace, and is undone", 100.0 * pace);
-            return Some(Move { cause: cause.into(), layout: Some(layout) });
+            return Some(Move::To(layout, cause.into()));
         }
         self.consider(scope, roster, placement, pieces, now - began)
     }
@@ -350,6 +350,6 @@ impl Balance {
             let speed = 100.0 * placement.costs.speed(worker.id, now);
             cause += &format!(", and worker {} had {speed:.0}% of the usual speed", worker.address);
         }
-        Some(Move { cause: Reason::UnevenLoad.saying(cause), layout: Some(layout) })
+        Some(Move::To(layout, Reason::UnevenLoad.saying(cause)))
     }
 }

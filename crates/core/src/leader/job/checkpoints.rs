@@ -73,6 +73,8 @@ pub(super) struct Checkpoints {
     /// Since when a move has waited for a checkpoint.
     pub urged_at: Option<Time>,
     has_output: bool,
+    /// A new life has cost it one since the last was committed.
+    is_overdue: bool,
     refusal: Option<Refusal>,
 }
 
@@ -104,6 +106,7 @@ impl Checkpoints {
             seen_at: 0,
             urged_at: None,
             has_output: false,
+            is_overdue: false,
             refusal: None,
         }
     }
@@ -183,8 +186,9 @@ impl Checkpoints {
                     number: self.number,
                     committed: self.committed,
                     spread: spread(backlogs),
-                    // Runs that are shorter than the wait for cheap states would never free their input.
-                    is_overdue: job.has_missed_checkpoint && !job.submission.live_sources.is_empty(),
+                    // Runs or lives that are shorter than the wait for cheap states would never free their input.
+                    is_overdue: (job.has_missed_checkpoint || self.is_overdue)
+                        && !job.submission.live_sources.is_empty(),
                 })
             }
             _ => None,
@@ -218,7 +222,7 @@ impl Checkpoints {
             panic!("only a complete checkpoint is committed")
         };
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
-        self.committed_at = now;
+        (self.committed_at, self.is_overdue) = (now, false);
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
         self.rest =
             self.least_rest.max(idle_rest).max(for_bytes).max((2 * store_time).min(LONGEST_REST_FOR_STORE));
@@ -233,6 +237,17 @@ impl Checkpoints {
             .map_or(REST_AFTER_REFUSAL, |last| last.rest.saturating_mul(2).min(NEVER / 2));
         self.refusal = Some(Refusal { at: now, rest, backlog: None });
         self.state = State::Resting(now + self.least_rest);
+    }
+
+    /// Gives up the one under way, or one that is complete and `is_dropped`. The next then follows with no rest.
+    pub fn lose_seat(&mut self, now: Time, is_dropped: bool) {
+        if is_dropped || matches!(self.state, State::Gathering(_)) {
+            (self.state, self.is_overdue) = (State::Resting(now), true);
+        }
+    }
+
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
     }
 
     /// Returns whether that checkpoint was the one under way.

@@ -40,6 +40,10 @@ impl Endings {
         }
     }
 
+    pub fn into_ended(self) -> Vec<(ProcessId, SinkPosition, Ending)> {
+        self.ended.into_iter().map(|(sink, (at, ending))| (sink, at, ending)).collect()
+    }
+
     pub fn has(&self, sink: ProcessId) -> bool {
         self.ended.contains_key(&sink)
     }

@@ -67,6 +67,11 @@ impl Frontier {
         covered.chain(self.uncovered.drain(..)).map(|(change, _)| change).collect()
     }
 
+    /// That worker will answer no more.
+    pub fn forget(&mut self, link: Link) {
+        self.survey.iter_mut().for_each(|open| _ = open.unanswered.remove(&link));
+    }
+
     pub fn is_behind(&self) -> bool {
         self.is_behind
     }

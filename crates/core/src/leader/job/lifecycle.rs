@@ -139,7 +139,7 @@ impl Lifecycle {
         self.wait = None;
     }
 
-    /// The next run has been begun.
+    /// The next run or life has been begun.
     pub fn interrupt(&mut self, scope: &mut Scope, interruption: Interruption) {
         self.has_inherited_store_wait &= !matches!(interruption, Interruption::Failure(_));
         let (sort, cause, lost) = match interruption {

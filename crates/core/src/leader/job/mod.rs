@@ -5,11 +5,11 @@
 //!
 //! | modules | what they do |
 //! | --- | --- |
-//! | `routing`, `preparing`, `outcomes`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
+//! | `routing`, `preparing`, `outcomes`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
 //! | `state`, `purpose`, `lifecycle` | where it stands, what its runs are for, and what the log says of that |
 //! | `news`, `run` | a run that is on its workers |
 //! | `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
-//! | `findings`, `checkpoints`, `balance`, `spreading`, `moves` | its other parts |
+//! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `spreading`, `moves` | its other parts |
 //! | `launch`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
 
 mod adoption;
@@ -45,6 +45,7 @@ mod moves;
 mod news;
 mod order;
 mod outcomes;
+mod paths;
 mod pausing;
 mod placement;
 mod planning;
@@ -53,11 +54,13 @@ mod purpose;
 mod questions;
 mod queued;
 mod reads;
+mod replacing;
 mod retries;
 mod room;
 mod roster;
 mod routing;
 mod run;
+mod seats;
 mod settings;
 mod speeds;
 mod spreading;

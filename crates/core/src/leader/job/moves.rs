@@ -2,6 +2,7 @@
 
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::{Cause, Reason};
+use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::candidates;
@@ -14,17 +15,14 @@ use crate::leader::scope::Scope;
 const NEWCOMERS_DELAY: Time = 3 * SECOND / 2;
 const MOST_REPLAYS_AWAITED: usize = 10;
 
-pub(super) struct Move {
-    pub cause: Cause,
-    /// Where to, if that is settled.
-    pub layout: Option<Layout>,
+pub(super) enum Move {
+    To(Layout, Cause),
+    /// Anywhere but on this worker.
+    Off(Contact, Cause),
 }
 
-pub(super) fn for_leaver(scope: &Scope, roster: &Roster) -> Option<Move> {
-    roster.leaver(scope).map(|worker| Move {
-        cause: Reason::WorkersChanged.saying(format!("worker {} is drained", worker.address)),
-        layout: None,
-    })
+pub(super) fn for_leaver(worker: Contact) -> Move {
+    Move::Off(worker, Reason::WorkersChanged.saying(format!("worker {} is drained", worker.address)))
 }
 
 /// All that has run since the checkpoint began is replayed, so newcomers wait until they could have done as much.
@@ -45,5 +43,5 @@ pub(super) fn for_newcomers(
     }
     let layout =
         placement.with_newcomers(scope, pieces).filter(|layout| fits(scope, placement, layout, pieces))?;
-    Some(Move { cause: Reason::WorkersChanged.saying("more workers have joined"), layout: Some(layout) })
+    Some(Move::To(layout, Reason::WorkersChanged.saying("more workers have joined")))
 }

@@ -9,7 +9,7 @@ use kahn_protocol::directive::{Directive, Notice, SettingAnswer};
 use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::{Cause, Event, EventKind, JobChange, RunChange, SavedObject, Segment};
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{SECOND, Time};
 
 use super::findings::Describer;
 use super::placement::Placement;
@@ -17,8 +17,6 @@ use super::run::{Outcome, Run};
 use crate::io::Link;
 use crate::leader::scope::Scope;
 
-/// A broken path usually means a dead worker, which the leader learns of a moment later.
-const PATH_GRACE: Time = 150 * MILLISECOND;
 const REPLAY_REPORT_GAP: Time = 10 * SECOND;
 
 /// Commits a worker's output, unless an earlier leader has.
@@ -40,7 +38,7 @@ impl Run {
         let (now, worker, graph) = (scope.io.now, self.roster.worker(link)?, placement.graph());
         let name = |process: ProcessId| graph.process(process).name.clone();
         match news {
-            News::Ready => return self.note_ready(link).then_some(Outcome::Ready),
+            News::Ready => return self.note_ready(link),
             News::NoRoom if !self.is_started() => return Some(Outcome::NoRoom(worker)),
             News::NoRoom => {}
             News::Unreadable(error) => return Some(Outcome::Unreadable(error)),
@@ -57,11 +55,12 @@ impl Run {
                 return self.checkpoints.take_part(scope.run, link, part).map(Outcome::Checkpoint);
             }
             News::Raised => return self.keepers.as_mut()?.note_raised(link).map(Outcome::Raised),
+            News::FloorsLost(why) if !self.seats.are_full() => return Some(Outcome::for_lack_of_life(&why)),
             News::FloorsLost(why) => return Some(Outcome::FloorsLost(why)),
             News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
             News::PeerLost(peer) => {
                 let peer = *self.roster.layout.workers.iter().find(|worker| worker.id == peer)?;
-                self.broken_path.get_or_insert(([worker, peer], now + PATH_GRACE));
+                self.broken_paths.note(now, worker, peer);
             }
             News::Hung(process) => {
                 self.hangs.insert(process, None);

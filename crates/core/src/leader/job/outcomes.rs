@@ -27,12 +27,13 @@ impl Job {
         let is_awaited = awaits_commit(&news);
         match (&mut self.state, &self.placement) {
             (State::Adopting(adoption), _) => {
-                if let Some(News::Output(Some(output), _)) = adoption.defer(link, number, news) {
+                if let Some(News::Output(Some(output), _)) = adoption.defer(scope, link, number, news) {
                     news::save(scope, output);
                 }
             }
             (State::Placed(_), _) if self.purpose.is_audit() && matches!(news, News::Output(..)) => {}
-            (State::Placed(run), Some(placement)) => {
+            // A life that has been replaced has no link, so nothing of it is committed or acknowledged.
+            (State::Placed(run), Some(placement)) if run.roster.links.contains_key(&link) => {
                 // Output is known by its offsets, but nothing tells a finding from its repeat.
                 let finder =
                     run.roster.worker(link).filter(|_| is_awaited && !matches!(news, News::Output(..)));
@@ -54,15 +55,18 @@ impl Job {
     }
 
     pub(super) fn advance_run(&mut self, scope: &mut Scope) {
+        if let Some(run) = self.placed()
+            && let Some(leaver) = run.roster.leaver(scope)
+        {
+            if run.is_starting() || self.purpose.is_audit() {
+                return self.make_move(scope, Some(moves::for_leaver(leaver)));
+            } else if run.is_started() {
+                self.hurry_for(scope, leaver);
+            }
+        }
         let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return };
         self.manifests.advance(scope.io);
         let is_audit = self.purpose.is_audit();
-        if let Some(planned) = moves::for_leaver(scope, &run.roster) {
-            if !run.is_started() || is_audit {
-                return self.make_move(scope, Some(planned));
-            }
-            run.checkpoints.urge(scope.io.now);
-        }
         let mut parked = run.findings.exhaustion.take_lasting(scope.io.now);
         parked.retain(|cycle| self.spreads.allows(scope.io.now, cycle.processes[0]));
         if !parked.is_empty() && !is_audit {
@@ -94,10 +98,15 @@ impl Job {
             Outcome::Ready => {
                 run.findings.known_deadlocks = self.deadlocks.clone();
                 self.purpose.restrain(scope, &run.roster);
-                run.start(scope, placement, std::mem::take(&mut self.moves), None);
+                run.start(scope, placement, std::mem::take(&mut self.moves));
                 if self.purpose.is_ordinary() {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
+            }
+            Outcome::Seated => {
+                run.go_on(scope, placement);
+                placement.last = Some(run.roster.layout.clone());
+                self.lifecycle.note_running(scope, &run.roster.layout.workers);
             }
             // Tokens that queues share are restored once for each, so a job can hold more than it could restore.
             Outcome::Checkpoint(complete)
@@ -129,6 +138,7 @@ impl Job {
                 self.make_move(scope, planned);
             }
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
+            Outcome::Unfit(worker, cause) => self.replace(scope, worker, Interruption::Failure(cause)),
             Outcome::NoRoom(worker) => {
                 placement.note_full(worker);
                 let cause = Reason::NoRoomToStart

@@ -2,6 +2,7 @@
 
 use kahn_network::placement::{Host, Slot};
 use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::WorkerPlan;
 
 use super::candidates::{Chosen, contacts, has_had_more};
@@ -23,6 +24,8 @@ pub(super) enum Terms<'a> {
     Anywhere,
     /// They have just these slots.
     Exactly(&'a [Slot]),
+    /// A run has this layout, and only this seat's new life must fit.
+    Life(&'a Layout, Seat),
     /// The workers are taken to have no other job. These slots are tried first.
     Alone(Option<&'a [Slot]>),
 }
@@ -69,6 +72,10 @@ pub(super) fn plan(
     let (layout, plans) = match terms {
         Terms::Anywhere => anywhere(scope, placement, chosen, planner)?,
         Terms::Exactly(slots) => planner.plan(Some(slots))?,
+        Terms::Life(Layout { workers, slots }, seat) => {
+            let may_overdraw = chosen[seat as usize].1.runs.is_empty();
+            Planner { workers, may_overdraw, ..planner }.plan_seat(slots, seat)?
+        }
         Terms::Alone(wish) => alone(scope, chosen, &planner, wish)?,
     };
     let slots = Vec::from_iter(layout.places.iter().map(|place| place.slot));

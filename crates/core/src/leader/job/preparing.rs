@@ -2,16 +2,17 @@
 
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::JobState;
+use kahn_protocol::lives::Seat;
 use kahn_protocol::time::Time;
 
 use super::adoption::Adopted;
-use super::balance::History;
 use super::floors::{Search, Whole};
 use super::launch::launch;
 use super::lifecycle::Interruption;
 use super::placement::Placement;
 use super::planning::Shortage;
 use super::run::Run;
+use super::seats::Seats;
 use super::state::{Job, State};
 use super::wait::Wait;
 use super::{attendance, unlike};
@@ -23,29 +24,47 @@ impl Job {
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
         let stored = scope.job.submission.graph.as_ref().map(|graph| graph.processes as usize);
         let processes = self.placement.as_ref().map(|placement| placement.graph().processes.len()).or(stored);
-        match (adoption.is_whole(scope, processes), wait, &mut self.placement) {
-            (Err(interruption), ..) => self.restart(scope, interruption),
+        let is_whole = adoption.is_whole(scope, processes);
+        let absentee = is_whole.is_err().then(|| adoption.lone_absentee(scope)).flatten();
+        match (is_whole, wait, &self.placement) {
+            (Err(interruption), ..) if absentee.is_none() => self.restart(scope, interruption),
             // Ending the run may be what frees the leader's memory.
             (_, Some(Wait::LeaderFull), _) => self.restart(scope, Interruption::NewLeader),
             (_, Some(wait), _) => self.wait(scope, wait, 0),
-            (Ok(true), None, Some(placement)) => {
-                let Adopted { roster, assignment, age, news } = std::mem::take(adoption).finish(scope);
-                tracing::info!("the run of {} is adopted", scope.name);
-                placement.last = Some(roster.layout.clone());
-                let mut run = Run::new(scope, roster);
-                run.start(scope, placement, History::default(), age);
-                run.adopt(scope, &assignment);
-                self.cleanup.has_deadlock =
-                    assignment.directives().iter().any(|directive| matches!(directive, Directive::Stick(_)));
-                self.enter(State::Placed(run.into()));
-                self.lifecycle.note_placed();
-                news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
-            }
+            (Ok(true), None, Some(_)) => self.carry_on(scope, None),
+            (Err(interruption), None, Some(_)) => self.carry_on(scope, absentee.zip(Some(interruption))),
             (Ok(false), None, Some(_)) => {
                 self.lifecycle.wait_for_workers(scope, Wait::OwnWorkers, scope.members.arrivals.took_over_at)
             }
-            (Ok(_), None, None) => {}
+            (_, None, None) => {}
         }
+    }
+
+    /// Takes the run over from its reports. One seat may have none, for this reason.
+    fn carry_on(&mut self, scope: &mut Scope, absent: Option<(Seat, Interruption)>) {
+        let (State::Adopting(adoption), Some(placement)) = (&mut self.state, &mut self.placement) else {
+            return;
+        };
+        let (processes, absentee) =
+            (placement.graph().processes.len(), absent.as_ref().map(|(seat, _)| *seat));
+        let Adopted { roster, assignment, age, restoring, news } =
+            std::mem::take(adoption).finish(scope, processes, absentee);
+        tracing::info!("the run of {} is adopted", scope.name);
+        placement.last = absentee.is_none().then(|| roster.layout.clone());
+        let mut run = Run::new(scope, roster);
+        run.seats = Seats::adopted(scope, &restoring);
+        run.adopt(scope, placement, &assignment, age);
+        if absentee.is_none() {
+            run.catch_up(scope, placement, &assignment);
+        }
+        self.cleanup.has_deadlock =
+            assignment.directives().iter().any(|directive| matches!(directive, Directive::Stick(_)));
+        self.enter(State::Placed(run.into()));
+        self.lifecycle.note_placed();
+        if let Some((seat, interruption)) = absent {
+            self.replace(scope, scope.job.workers[seat as usize], interruption);
+        }
+        news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
     }
 
     pub(super) fn prepare(&mut self, scope: &mut Scope, since: Time) {

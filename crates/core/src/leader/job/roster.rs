@@ -8,6 +8,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
 use serde::{Deserialize, Serialize};
 
@@ -61,7 +62,7 @@ impl Layout {
 pub(super) struct Roster {
     run: RunId,
     pub layout: Layout,
-    /// The workers that have processes, with their indexes in the layout.
+    /// The workers that have processes, with their indexes in the layout. A new life has none until it has its plan.
     pub links: BTreeMap<Link, usize>,
     pub shards: BTreeSet<Slot>,
 }
@@ -69,7 +70,10 @@ pub(super) struct Roster {
 impl Roster {
     pub fn new(run: RunId, layout: Layout, links: BTreeMap<Link, usize>) -> Self {
         let busy = BTreeSet::from_iter(layout.slots.iter().map(|slot| slot.worker as usize));
-        assert!(busy == links.values().copied().collect(), "each worker that has processes has a link");
+        assert!(
+            links.values().all(|index| busy.contains(index)),
+            "only a worker that has processes has a link"
+        );
         Self { run, shards: layout.slots.iter().copied().collect(), layout, links }
     }
 
@@ -83,10 +87,32 @@ impl Roster {
         members.filter(|member| member.status.is_leaving).map(|member| member.contact()).next()
     }
 
+    /// A worker's seat, if that has processes.
+    pub fn seat_of(&self, worker: Contact) -> Option<Seat> {
+        let seat = self.layout.workers.iter().position(|&own| own == worker)? as Seat;
+        self.shards_of(seat).next().map(|_| seat)
+    }
+
+    pub fn shards_of(&self, worker: Seat) -> impl Iterator<Item = &Slot> {
+        self.shards.range(Slot { worker, thread: 0 }..=Slot { worker, thread: u32::MAX })
+    }
+
+    pub fn processes_of(&self, seat: Seat) -> Vec<ProcessId> {
+        (0..).zip(&self.layout.slots).filter(|(_, slot)| slot.worker == seat).map(|(id, _)| id).collect()
+    }
+
+    /// A new leader learns only from their floors which threads a lost worker's processes had.
+    pub fn set_slots(&mut self, slots: impl Iterator<Item = (ProcessId, Slot)>) {
+        for (process, slot) in slots {
+            let before = std::mem::replace(&mut self.layout.slots[process as usize], slot);
+            assert_eq!(before.worker, slot.worker, "a process keeps its seat");
+        }
+        self.shards = self.layout.slots.iter().copied().collect();
+    }
+
     /// How many shards each worker has.
     pub fn shards_by_link(&self) -> BTreeMap<Link, usize> {
-        let on = |worker| self.shards.range(Slot { worker, thread: 0 }..=Slot { worker, thread: u32::MAX });
-        self.links.iter().map(|(&link, &index)| (link, on(index as u32).count())).collect()
+        self.links.iter().map(|(&link, &index)| (link, self.shards_of(index as Seat).count())).collect()
     }
 
     pub fn index_of(&self, process: ProcessId) -> usize {

@@ -17,7 +17,9 @@ use crate::leader::scope::Scope;
 
 impl Job {
     pub fn note_usage(&mut self, link: Link, usage: Usage) {
-        if let State::Placed(run) = &mut self.state {
+        if let State::Placed(run) = &mut self.state
+            && run.roster.links.contains_key(&link)
+        {
             run.usage.insert(link, usage);
         }
     }
@@ -49,21 +51,23 @@ impl Job {
         }
     }
 
-    pub fn take_report(&mut self, link: Link, report: RunReport) {
-        if let State::Adopting(adoption) = &mut self.state {
+    pub fn take_report(&mut self, scope: &Scope, link: Link, report: RunReport) {
+        if let State::Adopting(adoption) = &mut self.state
+            && report.life == scope.job.lives.of(report.index)
+        {
             adoption.take_report(link, report);
         }
     }
 
     pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
         let is_hit = match &self.state {
-            State::Placed(run) => run.roster.links.contains_key(&link),
+            State::Placed(run) => run.roster.seat_of(worker).is_some(),
             State::Adopting(adoption) => adoption.has(link),
             _ => false,
         };
         if is_hit {
             self.spreads = Default::default();
-            self.restart(scope, Interruption::Lost(vec![(worker, loss)]));
+            self.replace(scope, worker, Interruption::Lost(vec![(worker, loss)]));
         }
     }
 
@@ -93,6 +97,7 @@ impl Job {
                 self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, twins::with_twins(objects));
                 // A restart loses least now.
                 run.checkpoints.urged_at = None;
+                run.seats.note_checkpoint();
                 run.balance.as_mut().expect("the run has started").note_cycle(scope.io.now);
                 let began = run.checkpoints.began;
                 let planned = run.move_after(scope, placement, pieces, began);

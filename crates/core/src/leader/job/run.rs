@@ -9,6 +9,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
+use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -22,9 +23,11 @@ use super::floors::Keepers;
 use super::frontier::Frontier;
 use super::headway::Headway;
 use super::moves::{self, Move};
+use super::paths::BrokenPaths;
 use super::placement::Placement;
 use super::room;
 use super::roster::Roster;
+use super::seats::Seats;
 use super::settings::Settings;
 use super::stand::Stand;
 use super::stop::Stop;
@@ -41,6 +44,8 @@ const CUT_OFF_CHECK_GAP: Time = SECOND;
 pub(super) enum Outcome {
     /// Every worker has restored its part.
     Ready,
+    /// So has every new life.
+    Seated,
     Checkpoint(Complete),
     /// Every shard has reported its load.
     Reading,
@@ -48,6 +53,8 @@ pub(super) enum Outcome {
     Replaying,
     /// It cannot go on, for this reason, though another run could.
     Broken(Cause),
+    /// It cannot go on with this worker.
+    Unfit(Contact, Cause),
     /// Other jobs hold the memory that this worker should have had for it.
     NoRoom(Contact),
     /// No sink can get further without more memory. Other jobs hold much of that of these workers.
@@ -71,6 +78,14 @@ pub(super) enum Outcome {
     Diverged(String),
 }
 
+impl Outcome {
+    pub fn for_lack_of_life(why: &str) -> Self {
+        Self::Broken(
+            format!("a spare cannot take over from its floors, so the whole job restarts: {why}").into(),
+        )
+    }
+}
+
 enum Phase {
     /// These workers have yet to restore their parts. At that time, the job says so.
     Starting { unready: BTreeSet<Link>, overdue_at: Time },
@@ -81,6 +96,8 @@ enum Phase {
 pub(super) struct Run {
     pub roster: Roster,
     phase: Phase,
+    pub seats: Seats,
+    /// When it was placed, or a seat was last given to another worker.
     placed_at: Time,
     pub checkpoints: Checkpoints,
     /// `None` unless it has started, and raises floors.
@@ -108,8 +125,7 @@ pub(super) struct Run {
     pub balance: Option<Balance>,
     pub headway: Headway,
     pub usage: BTreeMap<Link, Usage>,
-    /// Two workers that have lost each other, and when to act on it.
-    pub broken_path: Option<([Contact; 2], Time)>,
+    pub broken_paths: BrokenPaths,
     pub replay_report_at: Time,
     cut_off_check_at: Time,
 }
@@ -122,8 +138,12 @@ impl Run {
                 unready: roster.links.keys().copied().collect(),
                 overdue_at: now + START_OVERDUE,
             },
+            seats: Seats::default(),
             placed_at: now,
-            checkpoints: Checkpoints::new(roster.links.len(), processes),
+            checkpoints: Checkpoints::new(
+                BTreeSet::from_iter(roster.shards.iter().map(|slot| slot.worker)).len(),
+                processes,
+            ),
             keepers: None,
             floors_of: None,
             is_known_paced: scope.job.is_paced,
@@ -142,32 +162,67 @@ impl Run {
             balance: None,
             headway: Headway::new(now, scope.job),
             usage: BTreeMap::new(),
-            broken_path: None,
+            broken_paths: BrokenPaths::default(),
             replay_report_at: now,
             cut_off_check_at: now,
             roster,
         }
     }
 
+    /// Whether nothing has run yet.
+    pub fn is_starting(&self) -> bool {
+        matches!(self.phase, Phase::Starting { .. })
+    }
+
+    /// Whether every seat's processes run.
     pub fn is_started(&self) -> bool {
-        matches!(self.phase, Phase::Started { .. })
+        !self.is_starting() && self.seats.are_full()
     }
 
-    /// Returns whether that worker was the last.
-    pub fn note_ready(&mut self, link: Link) -> bool {
-        let Phase::Starting { unready, .. } = &mut self.phase else { return false };
-        unready.remove(&link) && unready.is_empty()
-    }
-
-    /// Has the workers go. Those that have been told so by an earlier leader know the job's age.
-    pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History, age: Option<Time>) {
-        let (now, job) = (scope.io.now, scope.job);
-        if !self.is_known_paced && job.submission.live_sources.is_empty() {
-            self.roster.direct(scope.io, &Directive::KeepNothing);
-        } else if self.roster.layout.workers.len() > 1 {
-            self.keepers.insert(Keepers::default()).advance(scope, &self.roster);
+    pub fn note_ready(&mut self, link: Link) -> Option<Outcome> {
+        match &mut self.phase {
+            Phase::Starting { unready, .. } => {
+                (unready.remove(&link) && unready.is_empty()).then_some(Outcome::Ready)
+            }
+            Phase::Started { .. } => {
+                self.seats.note_ready(self.roster.links[&link] as Seat).then_some(Outcome::Seated)
+            }
         }
+    }
+
+    /// Has the workers go.
+    pub fn start(&mut self, scope: &mut Scope, placement: &Placement, history: History) {
+        self.take_up(scope, placement, history, None);
+        self.brief(scope, placement);
+        tracing::debug!("all workers of {} have restored their part", scope.name);
+    }
+
+    /// Workers that an earlier leader has started know the job's age.
+    fn take_up(&mut self, scope: &Scope, placement: &Placement, history: History, age: Option<Time>) {
+        let (now, job) = (scope.io.now, scope.job);
+        let follows_clock = self.is_known_paced || !job.submission.live_sources.is_empty();
+        self.keepers = (follows_clock && self.roster.layout.workers.len() > 1).then(Keepers::default);
         self.branches = super::branches::of(placement.graph());
+        // A date that is behind would have paced sources wait until it reached them again.
+        let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
+        let start_time = age.is_none().then_some(now - self.placed_at);
+        self.phase = Phase::Started { age: age.unwrap_or((by_date * 1e9) as Time), at: now, logged_at: now };
+        self.checkpoints.start(now);
+        self.balance = Some(Balance::new(now, placement.graph(), &self.roster, history, start_time));
+    }
+
+    /// Tells the workers all that a life must know before it goes, and then to go. Those that have gone take no harm.
+    fn brief(&mut self, scope: &mut Scope, placement: &Placement) {
+        let Phase::Started { age, at, .. } = self.phase else { panic!("a run is taken up before it goes") };
+        assert!(self.seats.are_full(), "a life is named to the others only once it is ready");
+        if !scope.job.lives.is_empty() {
+            assert_eq!(scope.job.workers, self.roster.layout.workers, "a life is logged before it starts");
+            self.roster.direct(scope.io, &Directive::Lives(scope.job.lives.clone()));
+        }
+        match &mut self.keepers {
+            Some(keepers) => keepers.advance(scope, &self.roster),
+            None => self.roster.direct(scope.io, &Directive::KeepNothing),
+        }
         if !self.branches.is_empty() {
             let mut by_worker = vec![vec![]; self.roster.layout.workers.len()];
             self.branches.iter().for_each(|&id| by_worker[self.roster.index_of(id)].push(id));
@@ -177,25 +232,67 @@ impl Run {
         }
         self.stop.tell(scope, &self.roster, placement.graph());
         self.settings.advance(scope, &self.roster, placement.graph());
-        // A date that is behind would have paced sources wait until it reached them again.
-        let by_date = job.origin.map_or(0.0, |origin| scope.io.unix - origin).max(job.least_age);
-        let start_time = age.is_none().then_some(now - self.placed_at);
-        let age = age.unwrap_or((by_date * 1e9) as Time);
-        self.phase = Phase::Started { age, at: now, logged_at: now };
-        self.roster.direct(scope.io, &Directive::Go(age));
-        self.checkpoints.start(now);
-        self.balance = Some(Balance::new(now, placement.graph(), &self.roster, history, start_time));
-        tracing::debug!("all workers of {} have restored their part", scope.name);
+        self.roster.direct(scope.io, &Directive::Go(age + (scope.io.now - at)));
     }
 
-    /// Brings every worker up to what any of them was told by an earlier leader.
-    pub fn adopt(&mut self, scope: &mut Scope, assignment: &Assignment) {
+    /// Carries on with what an earlier leader has started.
+    pub fn adopt(
+        &mut self,
+        scope: &Scope,
+        placement: &Placement,
+        assignment: &Assignment,
+        age: Option<Time>,
+    ) {
+        self.take_up(scope, placement, History::default(), age);
         let committed = scope.job.checkpoint.as_ref().filter(|last| last.run == scope.run);
         self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.number));
-        if scope.job.may_follow_clock() {
+        if self.keepers.is_some() {
             self.frontier.go_back();
         }
-        assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
+        if !self.seats.are_full() {
+            self.checkpoints.lose_seat(scope.io.now, false);
+        }
+    }
+
+    /// Brings every worker up to what any of them was told by that leader. With a seat vacant, that is all out of date.
+    pub fn catch_up(&mut self, scope: &mut Scope, placement: &Placement, assignment: &Assignment) {
+        if self.seats.are_full() {
+            self.brief(scope, placement);
+            assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
+        }
+    }
+
+    /// Gives a seat to another worker. Whatever rested on the last one's answers begins again, as under a new leader.
+    pub fn unseat(&mut self, scope: &mut Scope, seat: Seat, next: Contact) {
+        let (now, processes) = (scope.io.now, self.roster.processes_of(seat));
+        self.broken_paths.forget(self.roster.layout.workers[seat as usize]);
+        if let Some((&link, _)) = self.roster.links.iter().find(|(_, index)| **index == seat as usize) {
+            self.usage.remove(&link);
+            self.store_waits.note(now, link, next, None);
+            self.frontier.forget(link);
+        }
+        self.seats.vacate(scope, &mut self.roster, seat, next);
+        (self.placed_at, self.floors_of) = (now, Some(scope.run));
+        (self.stop, self.settings) = Default::default();
+        self.hangs.retain(|process, _| !processes.contains(process));
+        self.findings.forget(now, &processes);
+        let is_dropped =
+            self.frontier.go_back().iter().any(|change| matches!(change, RunChange::Checkpoint(_)));
+        self.checkpoints.lose_seat(now, is_dropped);
+        self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
+        let mut ended = std::mem::take(&mut self.endings).into_ended();
+        ended.retain(|(sink, ..)| !processes.contains(sink));
+        self.end_sinks(scope, ended);
+    }
+
+    /// Every seat has a life again.
+    pub fn go_on(&mut self, scope: &mut Scope, placement: &Placement) {
+        self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
+        self.brief(scope, placement);
+        let (now, history) =
+            (scope.io.now, self.balance.take().expect("the run has started").into_history(false));
+        self.balance =
+            Some(Balance::new(now, placement.graph(), &self.roster, history, Some(now - self.placed_at)));
     }
 
     pub fn end_sinks(&mut self, scope: &Scope, ended: Vec<(ProcessId, SinkPosition, Ending)>) {
@@ -225,14 +322,14 @@ impl Run {
     /// An audit takes no checkpoints, and is neither stopped nor balanced.
     pub fn advance(&mut self, scope: &mut Scope, placement: &Placement, is_audit: bool) -> Option<Outcome> {
         let (now, graph) = (scope.io.now, placement.graph());
-        if let Some(([from, to], _)) = self.broken_path.filter(|(_, due)| now >= *due) {
-            scope.health.blame_path(now, self.placed_at, [from.id, to.id]);
-            return Some(Outcome::Broken(
-                format!("worker {} cannot reach worker {}", from.address, to.address).into(),
-            ));
-        }
-        if let Some(cause) = self.cut_off_worker(scope, placement).or_else(|| self.stranded_leaver(scope)) {
-            return Some(Outcome::Broken(cause.into()));
+        let unfit = self.broken_paths.blame(scope, self.placed_at);
+        if let Some((worker, cause)) =
+            unfit.or_else(|| self.cut_off_worker(scope, placement)).or_else(|| self.stranded_leaver(scope))
+        {
+            return Some(Outcome::Unfit(worker, cause));
+        } else if !self.seats.are_full() {
+            let why = self.seats.fill(scope, placement, &mut self.roster).err()?;
+            return Some(Outcome::for_lack_of_life(&why));
         }
         if let Phase::Starting { unready, overdue_at } = &mut self.phase {
             if let Some(late) =
@@ -260,6 +357,9 @@ impl Run {
             }
             if let Some(keepers) = &mut self.keepers {
                 keepers.advance(scope, &self.roster);
+                if scope.job.options.lives {
+                    self.seats.warm_spares(scope, &self.roster);
+                }
                 let is_for_balance = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
                 if is_for_balance
                     || self.checkpoints.urged_at.and_then(|_| self.roster.leaver(scope)).is_some()
@@ -277,6 +377,9 @@ impl Run {
             }
         }
         let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
+        if !self.frontier.is_behind() {
+            self.findings.prune(scope, &describe);
+        }
         let crowded = self.findings.advance(scope, &describe, &self.endings)?;
         Some(self.out_of_memory(scope, placement, crowded))
     }
@@ -291,7 +394,9 @@ impl Run {
     ) -> Option<Move> {
         let (roster, balance) = (&self.roster, self.balance.as_mut()?);
         let may_move = self.headway.allows_move(scope.io.now, scope.job);
-        moves::for_leaver(scope, roster)
+        roster
+            .leaver(scope)
+            .map(moves::for_leaver)
             .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began))
             .or_else(|| {
                 may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?
@@ -310,19 +415,22 @@ impl Run {
     }
 
     /// Says so, if a worker that is drained waits for a checkpoint which may never come. The job then replays instead.
-    fn stranded_leaver(&self, scope: &Scope) -> Option<String> {
+    fn stranded_leaver(&self, scope: &Scope) -> Option<(Contact, Cause)> {
         self.checkpoints.urged_at.filter(|at| scope.io.now >= at + LEAVER_PATIENCE)?;
-        let worker = self.roster.leaver(scope)?.address;
+        let worker = self.roster.leaver(scope)?;
         let has_spilled = self.usage.values().any(|usage| usage.spilled_bytes > 0);
         let obstacle = match self.hangs.is_empty() {
             true => has_spilled.then_some("a backlog on disk")?,
             false => "a process that doesn't return",
         };
-        Some(format!("worker {worker} is drained, and {obstacle} allows no checkpoint"))
+        Some((
+            worker,
+            format!("worker {} is drained, and {obstacle} allows no checkpoint", worker.address).into(),
+        ))
     }
 
     /// Says so, if the store doesn't answer one of the run's workers, and the job could go on without it.
-    fn cut_off_worker(&mut self, scope: &mut Scope, placement: &Placement) -> Option<String> {
+    fn cut_off_worker(&mut self, scope: &mut Scope, placement: &Placement) -> Option<(Contact, Cause)> {
         if scope.io.now < self.cut_off_check_at {
             return None;
         }
@@ -341,6 +449,6 @@ impl Run {
         if self.store_waits.unable.contains(&link) {
             scope.health.suspect(scope.io.now, id);
         }
-        Some(cause.to_owned())
+        Some((self.roster.worker(link)?, cause.into()))
     }
 }

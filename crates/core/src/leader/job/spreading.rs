@@ -59,7 +59,7 @@ pub(super) fn for_backlogs(
     let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
     let as_move = |layout: Layout, cause: &str| {
         (layout != *present && fits(scope, placement, &layout, pieces))
-            .then(|| Move { cause: Reason::Backlog.saying(cause), layout: Some(layout) })
+            .then(|| Move::To(layout, Reason::Backlog.saying(cause)))
     };
     as_move(spread(scope, present, graph, cycles), "a backlog needs the room of more workers").or_else(|| {
         let layout = cycles.iter().find_map(|cycle| on_larger(scope, present, graph, cycle))?;
@@ -189,5 +189,5 @@ pub(super) fn for_outgrown(
     let to = candidates.filter(would_do).max_by_key(|member| member.status.room)?;
     let layout = handing_over(present, graph, &BTreeSet::from([process]), from, to);
     let cause = format!("process `{}` needs the room of another worker", graph.process(process).name);
-    fits(scope, placement, &layout, pieces).then_some(Move { cause: cause.into(), layout: Some(layout) })
+    fits(scope, placement, &layout, pieces).then_some(Move::To(layout, cause.into()))
 }

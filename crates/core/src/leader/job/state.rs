@@ -16,7 +16,6 @@ use super::lifecycle::{Interruption, Lifecycle};
 use super::loading::Loader;
 use super::loss::Loss;
 use super::manifests::Manifests;
-use super::moves::Move;
 use super::placement::Placement;
 use super::purpose::Purpose;
 use super::retries::Retries;
@@ -161,28 +160,34 @@ impl Job {
 
     /// Rolls the job back to its last checkpoint.
     pub(super) fn restart(&mut self, scope: &mut Scope, interruption: Interruption) {
-        let dead = interruption.dead();
-        // Where the processes were is not known while a run is being adopted.
-        let layout = self.placed().map(|run| &run.roster.layout).filter(|_| !dead.is_empty());
-        let is_hit = layout.map_or(vec![], |layout| layout.is_on(&dead));
-        let counts = !dead.is_empty() && self.deaths.note(scope.job.deaths, &is_hit);
+        let is_hit = self.hit_by(&interruption);
         if self.placed().is_some_and(Run::is_started) || matches!(self.state, State::Adopting(_)) {
             self.retries.note_end(scope.io.now);
         }
+        self.begin(scope);
+        self.note_interruption(scope, interruption, &is_hit);
+    }
+
+    /// By process: whether its worker has died. It is empty if none has, or while a run is being adopted.
+    pub(super) fn hit_by(&self, interruption: &Interruption) -> Vec<bool> {
+        let dead = interruption.dead();
+        self.placed().filter(|_| !dead.is_empty()).map_or(vec![], |run| run.roster.layout.is_on(&dead))
+    }
+
+    /// A run or a life has ended, and the next has been begun.
+    pub(super) fn note_interruption(
+        &mut self,
+        scope: &mut Scope,
+        interruption: Interruption,
+        is_hit: &[bool],
+    ) {
         if interruption.may_leave_zombie() {
             self.retries.note_zombie(scope.io.now);
         }
-        self.begin(scope);
+        let dead = interruption.dead();
         self.lifecycle.interrupt(scope, interruption);
-        if counts {
+        if !dead.is_empty() && self.deaths.note(scope.job.deaths, is_hit) {
             scope.commits.push(scope.name, JobChange::Died(dead[0].id));
-        }
-    }
-
-    pub(super) fn make_move(&mut self, scope: &mut Scope, planned: Option<Move>) {
-        if let (Some(Move { cause, layout }), Some(placement)) = (planned, &mut self.placement) {
-            placement.wish = layout;
-            self.restart(scope, Interruption::Move(cause));
         }
     }
 }

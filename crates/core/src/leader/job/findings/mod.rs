@@ -70,6 +70,12 @@ impl Findings {
         processes.iter().for_each(|&process| self.open_stalls.end(process));
     }
 
+    /// These processes start again from their floors.
+    pub fn forget(&mut self, now: Time, processes: &[ProcessId]) {
+        self.note_over(now, processes);
+        self.pruning.revive(processes);
+    }
+
     pub fn take(&mut self, scope: &mut Scope, describe: &Describer, classes: &[u32], finding: Finding) {
         let now = scope.io.now;
         match finding {
@@ -172,6 +178,14 @@ impl Findings {
         roster.direct_each(io, |index| (index == worker).then_some(Directive::Why(process, number)));
     }
 
+    /// Only while no writer is behind its reader.
+    pub fn prune(&mut self, scope: &mut Scope, describe: &Describer) {
+        let useless = self.pruning.due(scope.io.now, describe.graph, scope.job.lives.epoch());
+        if !useless.is_empty() {
+            describe.roster.direct(scope.io, &Directive::Stick(useless));
+        }
+    }
+
     /// Once the job is out of memory, returns the workers on which other jobs are the reason.
     pub fn advance(
         &mut self,
@@ -183,10 +197,6 @@ impl Findings {
             scope.record(stall);
         }
         self.open_stalls.log(scope);
-        let useless = self.pruning.due(scope.io.now, describe.graph);
-        if !useless.is_empty() {
-            describe.roster.direct(scope.io, &Directive::Stick(useless));
-        }
         self.exhaustion.judge(scope, describe, endings)
     }
 }

@@ -24,6 +24,10 @@ impl Pruning {
         self.due = self.due.min(now + DELAY);
     }
 
+    pub fn revive(&mut self, processes: &[ProcessId]) {
+        processes.iter().for_each(|&process| self.is_over[process as usize] = false);
+    }
+
     /// The running processes from which no running sink can be reached. Shards stop these by themselves,
     /// except on a loop, whose members keep each other's outputs open.
     fn useless(&self, graph: &Graph) -> Vec<ProcessId> {
@@ -39,12 +43,12 @@ impl Pruning {
         (0..).zip(is_settled).filter(|(_, is_settled)| !is_settled).map(|(id, _)| id).collect()
     }
 
-    /// The processes to stop now. Only a first life is sure to have written all that those which are over have read.
-    pub fn due(&mut self, now: Time, graph: &Graph) -> BTreeMap<ProcessId, Epoch> {
+    /// The processes to stop now. A life after this epoch may have yet to write what those that are over have read.
+    pub fn due(&mut self, now: Time, graph: &Graph, epoch: Epoch) -> BTreeMap<ProcessId, Epoch> {
         if now < self.due {
             return BTreeMap::new();
         }
         self.due = NEVER;
-        self.useless(graph).into_iter().map(|id| (id, 0)).collect()
+        self.useless(graph).into_iter().map(|id| (id, epoch)).collect()
     }
 }

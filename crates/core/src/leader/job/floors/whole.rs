@@ -50,8 +50,14 @@ impl Whole {
         first_flaw.map(Search::Missing)
     }
 
+    /// Those of a seat of the present run, which has so many processes.
+    pub fn of_seat(scope: &mut Scope, graph: &Graph, seat: Seat, processes: usize) -> Search {
+        let Some(lives) = scope.job.floors.get(&scope.run) else { return Search::Missing(Flaw::Missing) };
+        Self::of(scope, graph, (scope.run, lives), Some(seat), processes)
+    }
+
     /// The floors of so many processes: those of one seat, or of all.
-    pub fn of(
+    fn of(
         scope: &mut Scope,
         graph: &Graph,
         (run, lives): (RunId, &Lives),
@@ -98,9 +104,13 @@ impl Whole {
         Search::Found(Self { run, pieces, floors, places })
     }
 
+    pub fn slots(&self) -> impl Iterator<Item = (ProcessId, Slot)> {
+        self.places.iter().map(|(&process, &at)| (process, self.floors[at].id.slot))
+    }
+
     /// Where the processes were, if the log still has the workers of their run.
     pub fn layout(&self, job: &Job) -> Option<Layout> {
-        let slots = self.places.values().map(|&at| self.floors[at].id.slot);
+        let slots = self.slots().map(|(_, slot)| slot);
         (self.run == job.started_run).then(|| Layout { workers: job.workers.clone(), slots: slots.collect() })
     }
 
