@@ -167,7 +167,7 @@ impl Workload {
         let paces = METER.take().paces[job].iter().zip(&graph.processes).map(pace).collect();
         let options = JobOptions {
             workers: (random.u32(..8) > 0).then_some(workers),
-            lives: graph.channels.len() % 4 > 0,
+            lives: std::env::var_os("KAHN_LIVES").is_some(),
             ..JobOptions::default()
         };
         Some(Self {

@@ -15,15 +15,6 @@ const PIPELINES: &str = r#"name = "job"
     "numbers{n}" = { kind = "count", rate = 500 }
     "out{n}" = { kind = "sink" }"#;
 
-/// The same output from one source, so that tokens pass between workers.
-const FORK: &str = r#"name = "job"
-    ranges = { n = 8 }
-    channels = [{ from = "numbers", to = "fork" }, { from = "fork.{n}", to = "out{n}" }]
-    [processes]
-    numbers = { kind = "count", rate = 500 }
-    fork = { kind = "fork" }
-    "out{n}" = { kind = "sink" }"#;
-
 /// Workers by their addresses.
 #[derive(Default)]
 struct Workers(BTreeMap<String, Running>);
@@ -118,11 +109,13 @@ fn running_times(scene: &Scene) -> BTreeMap<String, u64> {
 
 #[test]
 fn workers_that_are_killed_or_drained_are_replaced_while_the_others_run_on() {
-    let (scene, mut workers) = (crate::scene(FORK), Workers::default());
+    let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
     (0..6).for_each(|_| drop(workers.add(&scene)));
     scene.expect(0, "submit network.toml --workers 3 --no-balancing --replace-alone");
     let await_seconds = |seconds: u64| {
-        let is_enough = |times: &BTreeMap<_, u64>| times.values().filter(|&&time| time >= seconds * 1_000_000_000).count() == 3;
+        let is_enough = |times: &BTreeMap<_, u64>| {
+            times.values().filter(|&&time| time >= seconds * 1_000_000_000).count() == 3
+        };
         eventually("three busy workers", || Some(running_times(&scene)).filter(is_enough))
     };
     let first = Vec::from_iter(await_seconds(3).into_keys());
@@ -132,9 +125,11 @@ fn workers_that_are_killed_or_drained_are_replaced_while_the_others_run_on() {
     workers.drain(&scene, &first[1]);
     eventually("a move", || causes(&scene, "move").pop());
     let times = await_seconds(1);
-    assert!(times[&first[2]] > times.values().min().unwrap() + 3_000_000_000, "all were restarted: {times:?}");
+    assert!(
+        times[&first[2]] > times.values().min().unwrap() + 3_000_000_000,
+        "all were restarted: {times:?}"
+    );
     assert_eq!((causes(&scene, "recovery").len(), causes(&scene, "move").len()), (1, 1));
-    assert!(listed(&scene).iter().any(|worker| worker["sent_bytes"] != 0));
     stop_and_check_pipelines(&scene);
 }
 

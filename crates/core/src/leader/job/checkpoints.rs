@@ -129,8 +129,11 @@ impl Checkpoints {
     }
 
     /// Carries on from what an earlier leader had ordered and committed.
-    pub fn adopt(&mut self, assignment: &Assignment, committed: u64) {
-        (self.number, self.committed) = (assignment.last_checkpoint(), committed);
+    /// Unless all its workers have reported, it may have ordered one more, whose markers some shards have had.
+    pub fn adopt(&mut self, assignment: &Assignment, committed: u64, has_all: bool) {
+        let ordered = assignment.last_checkpoint();
+        (self.number, self.committed) =
+            (if has_all { ordered } else { ordered.max(committed) + 1 }, committed);
         assert!(self.committed <= self.number, "a checkpoint is ordered before it is committed");
         if self.committed < self.number && !assignment.is_abandoned() {
             self.state = State::Gathering(BTreeMap::new());

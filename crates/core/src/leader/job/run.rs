@@ -245,7 +245,9 @@ impl Run {
     ) {
         self.take_up(scope, placement, History::default(), age);
         let committed = scope.job.checkpoint.as_ref().filter(|last| last.run == scope.run);
-        self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.number));
+        let has_all = self.seats.are_full()
+            && self.roster.shards_by_link().values().sum::<usize>() == self.roster.shards.len();
+        self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.number), has_all);
         if self.keepers.is_some() {
             self.frontier.go_back();
         }
