@@ -23,3 +23,17 @@ The choices below were weighed by argument. Only the last column was built.
 | which end of a broken path goes | always the far one, so a bad worker costs a spare for each of its peers | a suspect, or else the end with more broken paths. The end that stays is a suspect at its next |
 | a worker that comes back | letting it have another life in the run. Workers know a run by its number, so reports of the old shards would pass for the new ones' | it is a spare again from the next run |
 | the leader dies with a seat of its own | logging the layout, which is 15,000 slots | the processes that nobody reports are that seat's, and its floors have their threads. With two such seats the job restarts |
+
+**What was seen.** A worker of three was killed in a paced night of six antennas. A spare ran in its seat 68 ms later, and all 272 sinks
+had the reference's bytes. That is one run, and says nothing of lag at size.
+
+Of the simulator's first 30,000 seeds, those with a spare and a fault were run with lives on. They had 3,922 lives, and ten failed:
+
+| seeds | what | state |
+| --- | --- | --- |
+| 1 | a live source that is restored as over tells surveys that it is at 0, so a stop fell behind it | fixed: such floors are not used |
+| 5 | the floors lack tokens. In the one that was traced, a life began from a copy of a floor that had been given up | open |
+| 3 | a worker has queues outside its budget | open, not traced |
+| 1 | live input is freed beyond what the checker allows, after a new life's source ends as stuck | open |
+
+**My wrong guess** was that a survey which finds no writer behind its reader knows every source's position.
