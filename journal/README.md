@@ -138,6 +138,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### Testing
 
 - [The simulator](decisions/simulator.md): state machines do no I/O, so one thread can run a cluster under a seed.
+- [Judging floors](decisions/judging-floors.md): deadlocks across lives, and planting wrong rules
 - [The history check](decisions/history-check.md): record what real clients see under faults, and judge it afterwards.
 - [The NumPy model](decisions/numpy-model.md): an exact model finds small mistakes, and one in floating point checks the formula.
 - [One harness](decisions/one-harness-for-scripts.md): the bugs' scripts share one implementation, with a thin subclass in each folder.

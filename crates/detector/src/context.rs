@@ -7,6 +7,7 @@ use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_protocol::finding::{Evidence, Finding, Full, Hop, Side};
 use kahn_protocol::lives::Epoch;
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::Time;
 
 use crate::allowance::Allowance;
@@ -74,8 +75,10 @@ impl Post {
 
     pub fn receive(&mut self, message: Message) {
         match message.epoch.cmp(&self.epoch) {
-            Ordering::Less => self.inbox.extend(message.bodies.into_iter().filter(Body::outlasts_its_epoch)),
-            Ordering::Equal => self.inbox.extend(message.bodies),
+            Ordering::Less if !Planted::AnyProbes.is_on() => {
+                self.inbox.extend(message.bodies.into_iter().filter(Body::outlasts_its_epoch))
+            }
+            Ordering::Less | Ordering::Equal => self.inbox.extend(message.bodies),
             Ordering::Greater => self.early.push(message),
         }
     }

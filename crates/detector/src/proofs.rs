@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use kahn_protocol::budget::Claim;
 use kahn_protocol::finding::{Cycle, Finding, Hop};
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{NEVER, Time};
 
 use crate::alarms::Alarms;
@@ -146,7 +147,7 @@ impl Proofs {
 
     /// Drops every case. Its proof may be lost, and its waits may be of a life that is over.
     pub fn forget(&mut self) {
-        self.cases.clear();
+        self.cases.retain(|_, _| Planted::KeepProofs.is_on());
     }
 
     /// If this process is the least of a parked cycle.

@@ -18,5 +18,6 @@ pub mod lives;
 pub mod load;
 pub mod mend;
 pub mod plan;
+pub mod planted;
 pub mod time;
 pub mod usage;

@@ -13,6 +13,7 @@ use kahn_protocol::directive::Notice;
 use kahn_protocol::finding::{Activity, DiskUse, Evidence};
 use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::ShardPlan;
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{Clock, MILLISECOND, Time};
 
 use crate::capacity::{Capacity, Raise};
@@ -80,7 +81,9 @@ impl Shard {
     /// Stops those of these processes that were seen stuck in this life. Any other gets there by itself: it reads to
     /// the mark of a stuck writer, or its deadlock is proven again.
     pub(crate) fn stick(&mut self, processes: &BTreeMap<ProcessId, Epoch>) {
-        let seen = processes.iter().filter(|&(_, &epoch)| self.detection.life <= epoch);
+        let seen = processes
+            .iter()
+            .filter(|&(_, &epoch)| self.detection.life <= epoch || Planted::StickAnyLife.is_on());
         let stuck = seen.filter_map(|(&id, _)| Some((self.processes.find(id)?, Ending::Stuck)));
         self.end_processes(stuck.collect());
     }

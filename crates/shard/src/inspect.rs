@@ -81,6 +81,11 @@ impl Shard {
         })
     }
 
+    /// The bytes of the sent tokens that it keeps.
+    pub fn kept_bytes(&self) -> u64 {
+        self.channels.kept_bytes()
+    }
+
     /// Its queues.
     pub fn queues(&self) -> impl Iterator<Item = QueueView<'_>> {
         self.channels.indexes().zip(self.channels.iter()).map(|(index, (end, queue))| QueueView {

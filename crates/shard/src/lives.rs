@@ -3,9 +3,10 @@
 //! Only the leader tells of a new life, once that can take messages. Its own may come sooner, and wait for the news.
 
 use kahn_protocol::lives::Lives;
+use kahn_protocol::planted::Planted;
 
 use crate::channels::Far;
-use crate::message::{Letter, Message};
+use crate::message::{ChannelMessage, Letter, Message};
 use crate::{Phase, Shard};
 
 #[derive(Default)]
@@ -15,10 +16,21 @@ pub(crate) struct Neighbours {
     early: Vec<Letter>,
 }
 
+fn is_let_through(message: &Message) -> bool {
+    match message {
+        Message::Channel(_, ChannelMessage::Credit(_)) => Planted::AnyCredit.is_on(),
+        Message::Channel(_, ChannelMessage::Tokens(_)) => Planted::AnyTokens.is_on(),
+        _ => false,
+    }
+}
+
 impl Shard {
     pub(crate) fn open_letter(&mut self, letter: Letter) {
         let known = self.neighbours.lives.of(letter.seat);
-        if letter.life == known || letter.seat == self.slot.worker {
+        if letter.life == known
+            || letter.life < known && is_let_through(&letter.message)
+            || letter.seat == self.slot.worker
+        {
             match letter.message {
                 Message::Channel(queue, message) => self.receive_on_channel((queue as usize).into(), message),
                 Message::Detector(message) => self.detection.detector.receive(message),

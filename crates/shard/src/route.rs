@@ -2,6 +2,7 @@
 
 use kahn_process::engine::{Ending, prefetch};
 use kahn_protocol::directive::Notice;
+use kahn_protocol::planted::Planted;
 
 use crate::channels::{Far, Gone};
 use crate::index::{ProcessIndex, QueueIndex};
@@ -60,6 +61,9 @@ impl Shard {
             ChannelMessage::Want(tokens) => self.take_want(queue, tokens),
             ChannelMessage::Close => {
                 self.channels.take_close(queue);
+                if Planted::CloseReleases.is_on() {
+                    self.channels.take_release(queue, u64::MAX);
+                }
                 let useless = self.close(queue);
                 self.end_processes(useless.into_iter().collect());
                 self.spur(self.channels[queue].owner());

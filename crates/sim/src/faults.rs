@@ -45,6 +45,14 @@ pub enum Fault {
     CrashAll,
     /// The leader dies. If it runs no process, nothing may be rolled back.
     LeaderCrash,
+    /// A worker with processes dies.
+    SeatCrash,
+    /// A worker dies that keeps another's floors.
+    KeeperCrash,
+    /// A worker and its keeper die together.
+    CrashWithKeeper,
+    /// A worker with processes and the leader cannot reach each other. So it is replaced, and runs on.
+    Unheard,
     /// A worker with processes takes four times as long over each firing.
     SlowMachine,
     /// The worker is asked to leave, and a new one joins later.
@@ -167,10 +175,14 @@ impl Trap {
                     pick(random, &[(Tick, 3), (Attach, 4), (Attach, 4), (Floor, 4), (Ready, 2), (Restore, 3)])
                 }
             };
-            let loss = pick(random, &[Crash, Crash, Crash, PowerCut, Drain, Pause, Isolate, Set, Stop]);
-            let fault = pick(random, &[loss, loss, drawn.fault]);
+            let loss = pick(
+                random,
+                &[PowerCut, Drain, Pause, Isolate, Unheard, KeeperCrash, CrashWithKeeper, Set, Stop],
+            );
+            let fault = pick(random, &[SeatCrash, loss, drawn.fault]);
             // Long enough for the worker to be replaced, and to wake beside its successor.
-            let length = drawn.length + if matches!(fault, Pause | Isolate) { 3 * SECOND } else { 0 };
+            let length =
+                drawn.length + if matches!(fault, Pause | Isolate | Unheard) { 3 * SECOND } else { 0 };
             Self { occasion, skips: random.u64(..most), fault, length, ..drawn }
         };
         (0..count).map(trap).collect()
@@ -195,16 +207,18 @@ impl Fault {
 
     pub fn name(self) -> &'static str {
         match self {
-            Self::Crash | Self::PowerCut | Self::LeaderCrash | Self::LostCheckpoint => {
+            Self::Crash | Self::SeatCrash | Self::PowerCut | Self::LeaderCrash | Self::LostCheckpoint => {
                 "faults: one worker dies"
             }
+            Self::KeeperCrash => "faults: a keeper dies",
+            Self::CrashWithKeeper => "faults: a worker dies with its keeper",
             Self::Drain => "faults: a worker is drained",
             Self::CrashAll => "faults: every worker dies",
             Self::SlowMachine => "faults: a slow machine",
             Self::SlowKeys => "faults: slow keys",
             Self::Pause | Self::Freeze => "faults: pause",
             Self::Reset => "faults: broken connection",
-            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair => "faults: partition",
+            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair | Self::Unheard => "faults: partition",
             Self::SlowMessages | Self::SlowPaths => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
                 "faults: log or store"

@@ -4,6 +4,7 @@
 //! writes again (`replay`), and one that is ahead sends what it has kept (`kept`).
 
 use kahn_process::engine::Ending;
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::Time;
 
 use super::credit::Inbound;
@@ -71,6 +72,7 @@ impl Channels {
         if is_closed || matches!(had, Some((_, Some(Ending::Stuck)))) {
             self.tell(index, ChannelMessage::Close, outbox);
         }
+        let released = if Planted::AttachReleases.is_on() { self.queues[index].head() } else { released };
         if released > 0 {
             self.tell(index, ChannelMessage::Release(released), outbox);
         }

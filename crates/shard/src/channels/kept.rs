@@ -12,6 +12,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::budget::{Budget, Staged};
+use kahn_protocol::planted::Planted;
 
 use super::packing::Codecs;
 use super::replay::sum_batch;
@@ -241,6 +242,9 @@ impl Channels {
             && queue.head() < end.min(queue.pushed())
         {
             self.keep(index, &queue.copy(queue.head(), end, 1, MESSAGE_WEIGHT), None);
+            if Planted::DropReplayed.is_on() {
+                self.change_kept(index, |kept| kept.trim(0));
+            }
         }
     }
 
@@ -265,6 +269,16 @@ impl Channels {
                 _ => sum_batch(first.max(entry.tokens.start), &entry.part(&self.codecs, &(first..u64::MAX))?),
             }))
         })
+    }
+
+    /// Counted afresh, and not as they are charged.
+    pub fn kept_bytes(&self) -> u64 {
+        let writers = self.indexes().filter(|&index| matches!(self[index].far, Far::Reader(_)));
+        let batches = writers.flat_map(|index| &self.kept(index).entries).map(|entry| match &entry.sent {
+            Sent::Plain(batch) => batch,
+            Sent::Packed(packed) => &packed.batch,
+        });
+        batches.flat_map(Batch::runs).map(|run| run.bytes().len() as u64).sum()
     }
 
     pub fn take_release(&mut self, index: QueueIndex, below: u64) {

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use index_vec::IndexVec;
 use kahn_protocol::budget::Staged;
 use kahn_protocol::limits::OLDEST_FLOOR;
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::Time;
 
 use self::candidate::Candidate;
@@ -215,7 +216,7 @@ impl Floors {
             let (floor, charge) = candidate
                 .hand_over(process, cx.channels, |queue| choice.read[queue])
                 .map_err(|error| (index, error))?;
-            rise.processes.push(floor);
+            rise.processes.push_mut(floor).owed.retain(|_| !Planted::NewestSnapshot.is_on());
             rise.charges.push(charge);
             inputs.extend(process.inputs().filter(|&queue| matches!(cx.channels[queue].far, Far::Writer(_))));
         }

@@ -1,9 +1,9 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
-use crate::check::FloorId;
 use kahn_network::{ChannelId, Graph, GraphChannel};
 use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::{GrowthReason, RunId};
 use kahn_protocol::plan::Footprint;
 use kahn_protocol::time::Time;

@@ -307,7 +307,7 @@ impl Checker<'_> {
         }
     }
 
-    fn has_ended(&self) -> bool {
+    pub(super) fn has_ended(&self) -> bool {
         self.job().sinks.values().all(|sink| sink.ending.is_some())
     }
 

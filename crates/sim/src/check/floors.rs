@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use crate::check::FloorId;
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph, ProcessId};
+use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{Piece, Snapshot};
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{SECOND, Time};
@@ -60,6 +61,10 @@ struct Tenancy {
     lowest: u64,
     /// The highest number that another worker has held.
     copied: u64,
+    /// It has given up the floors below this number.
+    given_up: u64,
+    /// It began from such a floor, of which its keeper still had a copy. Attaching shows whether that will do.
+    is_stale: bool,
 }
 
 impl Tenancy {
@@ -80,6 +85,10 @@ impl Floors {
 
     fn of(&mut self, id: FloorId) -> &mut Tenancy {
         self.0.get_mut(&id).expect("its shard has started")
+    }
+
+    fn is_stale(&self, run: RunId) -> bool {
+        self.of_run(run).any(|(_, tenancy)| tenancy.is_stale)
     }
 
     fn of_run(&self, run: RunId) -> impl Iterator<Item = (&FloorId, &Tenancy)> {
@@ -117,7 +126,9 @@ impl Checker<'_> {
             let others =
                 self.floors.of_run(id.run).filter(|&(&other, _)| other != id && self.is_current(other));
             let others = Vec::from_iter(others.flat_map(|(_, tenancy)| tenancy.usable()).chain([&floor]));
-            assert_fits(self.graphs[&id.run], &floor, &others);
+            if !self.floors.is_stale(id.run) {
+                assert_fits(self.graphs[&id.run], &floor, &others);
+            }
             let mut sinks = rise.processes.iter().filter(|risen| risen.snapshot.written.bytes > 0);
             let is_ahead =
                 sinks.any(|it| it.snapshot.written.bytes > self.job().sink(it.process).position.bytes);
@@ -131,22 +142,34 @@ impl Checker<'_> {
     pub fn note_no_floor(&mut self, id: FloorId) {
         let tenancy = self.floors.of(id);
         tenancy.lowest = tenancy.floors.keys().next_back().map_or(1, |last| last + 1);
+        tenancy.given_up = tenancy.lowest;
         self.tally.add("floors given up", 1);
     }
 
+    /// A reader has asked this shard for tokens that it no longer keeps.
+    pub fn note_tokens_gone(&mut self, id: FloorId, channel: ChannelId) {
+        let is_excused = self.floors.is_stale(id.run) || self.least_memory < crate::scenario::AMPLE_MEMORY;
+        assert!(is_excused || !self.is_current(id), "kept tokens of channel {channel} are gone for nothing");
+        self.tally.add("lives that found kept tokens gone", 1);
+    }
+
     /// A worker holds another's floor with this number.
-    #[allow(dead_code)]
     pub fn note_copy(&mut self, id: FloorId, number: u64) {
         let copied = &mut self.floors.of(id).copied;
         *copied = number.max(*copied);
     }
 
     /// A shard is told that it may release its input up to this floor.
-    pub fn note_kept(&mut self, id: FloorId, number: u64, needs_copy: bool) {
-        let tenancy = self.floors.of(id);
-        let is_copied = number <= tenancy.copied;
+    pub fn note_kept(&mut self, id: FloorId, number: u64) {
+        let lowest = &mut self.floors.of(id).lowest;
+        *lowest = number.max(*lowest);
+    }
+
+    /// Its worker decides to tell it so.
+    pub fn allow_release(&mut self, id: FloorId, number: u64, has_keeper: bool) {
+        let needs_copy = has_keeper && self.least_memory == crate::scenario::AMPLE_MEMORY;
+        let is_copied = number <= self.floors.of(id).copied;
         assert!(is_copied || !needs_copy, "{id:?} may release up to a floor that no keeper has");
-        tenancy.lowest = number.max(tenancy.lowest);
         self.tally.add(if is_copied { "floors kept" } else { "floors with no keeper" }, 1);
     }
 
@@ -192,7 +215,7 @@ impl Checker<'_> {
             *source.expect("a run has restored other bytes than a checkpoint's, or than one run's floors");
         assert_fits(graph, &restored, &[&restored]);
         self.tally.add("restores of floors", 1);
-        self.note_age(source, &restored);
+        self.note_use(source, &restored);
     }
 
     /// A later life of a shard is about to go.
@@ -200,14 +223,33 @@ impl Checker<'_> {
         let restored = self.floors.0[&id].restored.clone();
         let earlier =
             self.floors.of_run(id.run).filter(|(other, _)| other.slot == id.slot && other.life < id.life);
-        let is_floor =
-            earlier.flat_map(|(_, tenancy)| tenancy.floors.values()).any(|floor| *floor == restored);
-        assert!(is_floor, "{id:?} has restored other bytes than a floor of its seat");
-        self.note_age(id.run, &restored);
+        let is_given_up = |(_, tenancy): (_, &Tenancy)| {
+            let (&number, _) = tenancy.floors.iter().rfind(|(_, floor)| **floor == restored)?;
+            Some(number < tenancy.given_up)
+        };
+        let is_stale = earlier.filter_map(is_given_up).last();
+        let is_stale =
+            is_stale.unwrap_or_else(|| panic!("{id:?} has restored other bytes than a floor of its seat"));
+        self.floors.of(id).is_stale = is_stale;
+        self.tally.add("lives from a floor that was given up", is_stale.into());
+        if self.is_current(id) {
+            self.note_use(id.run, &restored);
+        }
     }
 
-    fn note_age(&mut self, run: RunId, restored: &Floor) {
+    /// Floors of this run are in use. The live input that they read must still be there.
+    fn note_use(&mut self, run: RunId, restored: &Floor) {
         let graph = self.graphs[&run];
+        for (process, stand) in restored.iter().map(|(&id, stand)| (graph.process(id), stand)) {
+            if let (Role::Live { token_bytes }, None) = (process.role, stand.ending) {
+                let (needed, freed) =
+                    (stand.inputs[0].saturating_mul(token_bytes as u64), self.input.freed(&process.name));
+                assert!(
+                    freed <= needed || self.has_ended(),
+                    "a floor reads from {needed}, but input is freed to {freed}"
+                );
+            }
+        }
         let outputs =
             restored.iter().flat_map(|(&id, stand)| graph.process(id).outputs.iter().zip(&stand.outputs));
         let age = outputs.map(|(&channel, &position)| self.runs[&run].time_beyond(channel, position)).max();

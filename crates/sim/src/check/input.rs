@@ -47,8 +47,12 @@ impl Input {
         self.most_taken.get(source).into_iter().flatten().copied().min().unwrap_or(0)
     }
 
+    pub fn freed(&self, source: &str) -> u64 {
+        self.freed.get(source).copied().unwrap_or(0)
+    }
+
     pub fn assert_freed(&self, tally: &mut Tally) {
-        let freed = |source| self.freed.get(source).copied().unwrap_or(0);
+        let freed = |source: &String| self.freed(source);
         let used = self.taken.iter().map(|(source, each)| (source, each.iter().copied().min().unwrap_or(0)));
         for (source, taken) in used {
             let is_kept = freed(source) < taken;

@@ -2,17 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::lives::{Epoch, Seat};
 
 use super::Checker;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct FloorId {
-    pub run: kahn_protocol::ledger::RunId,
-    pub slot: kahn_network::placement::Slot,
-    pub life: Epoch,
-}
 
 #[derive(Default)]
 pub(super) struct Seats {

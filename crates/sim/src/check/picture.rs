@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
-use crate::check::FloorId;
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_protocol::budget::{Budget, Claim};
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::{Footprint, ShardPlan};
 use kahn_protocol::time::{SECOND, Time};

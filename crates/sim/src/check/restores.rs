@@ -47,6 +47,7 @@ impl Checker<'_> {
         if !is_durable {
             self.check_restored_floors(run);
         }
+        self.tally.add("restarts", (self.job().started_run > 0).into());
         self.tally.add("restores that had lost a floor", (has_floors && is_durable).into());
     }
 }

@@ -11,7 +11,6 @@ use crate::world::{Habit, World};
 
 /// Each seed's scenario is changed in some way first. With `TRACE`, only that seed runs, and prints all that happens.
 fn mend_often(habit: Habit, change: impl Fn(&mut Scenario) + Sync) -> Tally {
-    let traced = std::env::var("TRACE").ok().map(|seed| seed.parse::<u64>().unwrap());
     let simulate = |seed: u64| {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut scenario = if seed.is_multiple_of(4) {
@@ -22,7 +21,7 @@ fn mend_often(habit: Habit, change: impl Fn(&mut Scenario) + Sync) -> Tally {
         scenario.traps.splice(..0, [after(0, Fault::Mend, 1); 3]);
         change(&mut scenario);
         OUTSIDE.take();
-        let trace = traced.is_some();
+        let trace = std::env::var_os("TRACE").is_some();
         trace!(trace, 0, "{scenario}");
         let mut world = World::new(&scenario, random, trace);
         world.habit = habit;
@@ -33,17 +32,12 @@ fn mend_often(habit: Habit, change: impl Fn(&mut Scenario) + Sync) -> Tally {
         assert!(!(is_left_over && has_ended), "seed {seed}: a sink has written beyond its end");
         tally
     };
-    let seeds = std::env::var("KAHN_SEEDS").map_or(1000, |count| count.parse().unwrap());
-    let tally = traced
-        .map_or(0..seeds, |seed| seed..seed + 1)
-        .into_par_iter()
-        .map(simulate)
-        .reduce(Tally::default, Tally::merge);
+    let tally = super::seeds(1000).into_par_iter().map(simulate).reduce(Tally::default, Tally::merge);
     println!("{tally}");
     tally
 }
 
-fn replace_kind(scenario: &mut Scenario, old: &str, new: &str) {
+pub(super) fn replace_kind(scenario: &mut Scenario, old: &str, new: &str) {
     for Workload { network, graph, .. } in &mut scenario.workloads {
         let kinds = network.processes.iter_mut().map(|process| &mut process.kind);
         let kinds = kinds.chain(graph.processes.iter_mut().map(|process| &mut process.kind));

@@ -4,9 +4,12 @@ mod delays;
 mod detection;
 mod growth;
 mod input;
+mod lives;
 mod mends;
 mod misjudged;
 mod own_sinks;
+#[cfg(debug_assertions)]
+mod planted;
 mod recovery;
 mod rescues;
 mod standing;
@@ -109,6 +112,12 @@ fn scenario(machines: u32, (memory, disk): (u64, u64), workloads: Vec<Workload>,
         store_time: 10 * MILLISECOND,
         traps: traps.to_vec(),
     }
+}
+
+/// So many seeds, or as many as `KAHN_SEEDS` says, or the one that `TRACE` names.
+fn seeds(usual: u64) -> std::ops::Range<u64> {
+    let number = |name| std::env::var(name).ok().map(|value| value.parse::<u64>().unwrap());
+    number("TRACE").map_or(0..number("KAHN_SEEDS").unwrap_or(usual), |seed| seed..seed + 1)
 }
 
 fn simulate(seed: u64, scenario: &Scenario) -> Tally {

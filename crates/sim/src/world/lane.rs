@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::check::FloorId;
 use kahn_core::io::Input;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::finding::Finding;
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
@@ -62,6 +62,14 @@ impl Lane {
             busy_until: 0,
             wake_at: NEVER,
         }
+    }
+
+    pub fn shard_of(&self, run: RunId) -> Option<FloorId> {
+        self.shards.get(&run).map(|hosted| hosted.id)
+    }
+
+    pub fn kept_bytes(&self) -> u64 {
+        self.shards.values().map(|hosted| hosted.shard.kept_bytes()).sum()
     }
 
     pub fn runs(&self) -> impl Iterator<Item = RunId> {
@@ -252,7 +260,7 @@ impl World<'_> {
                 let process = shard.processes().nth(*index as usize).expect("the shard has it").id;
                 self.checker(id.run).note_given(id, process, piece);
             }
-            Order::FloorKept(number) => self.checker(id.run).note_kept(id, *number, false),
+            Order::FloorKept(number) => self.checker(id.run).note_kept(id, *number),
             Order::DropFloor => self.checker(id.run).note_no_floor(id),
             // Until now, its probes could not reach the new life.
             Order::Directive(Directive::Lives(_)) => self.mishaps.calm.disturb(Reach::Queues, self.now),
@@ -307,6 +315,9 @@ impl World<'_> {
                     self.occasion(Occasion::Floor, Some(index));
                 }
                 Report::NoFloor => self.checker(run).note_no_floor(*id),
+                Report::Notice(Notice::TokensGone(channel)) => {
+                    self.checker(run).note_tokens_gone(*id, *channel)
+                }
                 Report::Notice(Notice::Over(_)) => self.occasion(Occasion::Over, Some(index)),
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => {

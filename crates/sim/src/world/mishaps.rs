@@ -94,7 +94,13 @@ impl World<'_> {
         let (until, count) = (self.now + length, self.machines.len());
         let machine = match fault {
             Fault::LeaderCrash => self.machine_where(|worker| worker.node.is_leader(), machine),
-            Fault::SlowMachine | Fault::KeyRevoked => self.machine_where(Worker::has_shards, machine),
+            Fault::Unheard => {
+                self.machine_where(|worker| worker.has_shards() && !worker.node.is_leader(), machine)
+            }
+            Fault::KeeperCrash => self.keeper_of(self.machine_where(Worker::has_shards, machine)),
+            Fault::SlowMachine | Fault::KeyRevoked | Fault::SeatCrash | Fault::CrashWithKeeper => {
+                self.machine_where(Worker::has_shards, machine)
+            }
             Fault::BadDisk => self.machine_where(|worker| worker.budget.disk.used() > 0, machine),
             _ => machine,
         };
@@ -122,7 +128,15 @@ impl World<'_> {
                 mishaps.traps.extend((sides % 4 == 0).then_some(freeze));
                 self.restart(machine, until);
             }
-            Fault::LeaderCrash => self.restart(machine, until),
+            Fault::LeaderCrash | Fault::SeatCrash | Fault::KeeperCrash => self.restart(machine, until),
+            Fault::CrashWithKeeper => {
+                self.restart(self.keeper_of(machine), until);
+                self.restart(machine, until);
+            }
+            Fault::Unheard => {
+                let pair = [machine, self.machine_where(|worker| worker.node.is_leader(), machine)];
+                self.mishaps.cut(until, |from, to| pair.contains(&from) && pair.contains(&to));
+            }
             Fault::LostCheckpoint => {
                 // Live input that has been freed cannot be replayed, and nor can a network that has been mended.
                 let jobs = self.checkers.iter_mut().zip(&self.scenario.workloads);
@@ -218,6 +232,13 @@ impl World<'_> {
         (machine..self.machines.len()).chain(0..machine).find(passes).unwrap_or(machine)
     }
 
+    /// The machine that keeps the floors of this one's latest run, or else this one.
+    fn keeper_of(&self, machine: usize) -> usize {
+        let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_deref());
+        let keeper = worker.and_then(|worker| *worker.keepers.values().next_back()?);
+        self.machine_where(|worker| Some(worker.contact) == keeper, machine)
+    }
+
     /// Tells the checker what a fault that is about to strike may cost.
     fn foresee(&mut self, fault: Fault, machine: usize, until: Time) {
         let mut live = self.checkers.iter().filter(|checker| !checker.job().state.has_stopped()).peekable();
@@ -236,7 +257,7 @@ impl World<'_> {
                 // The death of a follower, while all else is well, touches only the jobs that it runs.
                 let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_deref());
                 let follower = worker.filter(|worker| {
-                    matches!(fault, Fault::Crash | Fault::PowerCut)
+                    matches!(fault, Fault::Crash | Fault::PowerCut | Fault::SeatCrash | Fault::KeeperCrash)
                         && is_steady
                         && has_room
                         && !worker.node.is_leader()

@@ -198,6 +198,7 @@ impl<'a> World<'a> {
                 self.schedule(self.now + TICK, Event::Tick);
                 self.occasion(Occasion::Tick, None);
                 self.offer_disks();
+                self.workers.iter().flatten().for_each(|worker| worker.audit_memory());
                 self.go_on_mending();
                 let calm_since = self.mishaps.calm.since;
                 let is_placed = |run| self.workers.iter().flatten().any(|worker| worker.has_run(run));

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use kahn_core::io::{Action, Input, Link, Ticket};
 use kahn_core::{Node, NodeConfig};
 use kahn_protocol::budget::Budget;
-use kahn_protocol::control::Timings;
+use kahn_protocol::control::{Control, Timings};
+use kahn_protocol::directive::Directive;
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
@@ -38,6 +40,10 @@ pub(super) struct Worker {
     /// The connections for shards' messages.
     pub peers: BTreeMap<Contact, usize>,
     pub tickets: BTreeSet<Ticket>,
+    /// By run: the keeper that it was last told of.
+    pub keepers: BTreeMap<RunId, Option<Contact>>,
+    /// The shards that it has had.
+    own_floors: BTreeSet<FloorId>,
     runs: BTreeMap<RunId, Arc<[Contact]>>,
     inbox: Vec<Input>,
     /// Events for other times are stale.
@@ -47,6 +53,16 @@ pub(super) struct Worker {
 impl Worker {
     pub fn has_run(&self, run: RunId) -> bool {
         self.runs.contains_key(&run)
+    }
+
+    /// Kept tokens are paid for, from a budget that is not overdrawn for them.
+    pub fn audit_memory(&self) {
+        let (kept, charged) = (self.lanes.iter().map(Lane::kept_bytes).sum::<u64>(), self.budget.floors());
+        assert!(
+            kept <= charged.min(self.budget.limit() / 4),
+            "{kept} bytes are kept, and {charged} paid for"
+        );
+        assert!(charged <= self.budget.limit() - self.budget.room(), "floors lie outside the budget");
     }
 
     pub fn has_shards(&self) -> bool {
@@ -97,6 +113,8 @@ impl World<'_> {
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
             tickets: BTreeSet::new(),
+            keepers: BTreeMap::new(),
+            own_floors: BTreeSet::new(),
             runs: BTreeMap::new(),
             inbox: vec![],
             wake_at: NEVER,
@@ -150,7 +168,7 @@ impl World<'_> {
         let (machine, born) = (worker.machine, worker.born);
         let (moment, trace) = (self.moment(machine, born), self.trace);
         let worker = self.worker(index);
-        let mut wanted = 0;
+        let (mut wanted, mut copies) = (0, vec![]);
         for input in worker.inbox.drain(..) {
             if let Input::Report(_, _, Report::ShortOfMemory { .. }) = input {
                 wanted = u64::MAX;
@@ -163,12 +181,20 @@ impl World<'_> {
             };
             if is_wanted {
                 trace!(trace, now, "w{index} gets {:.600}", format!("{input:?}"));
+                if let Input::Received(_, Control::Direct(run, Directive::Keeper(keeper))) = input {
+                    worker.keepers.insert(run, keeper);
+                }
+                let is_transfer = matches!(input, Input::Received(_, Control::Transfer(_)));
                 worker.node.handle(moment, input);
+                if is_transfer {
+                    copies.extend(worker.node.floors().filter(|(id, _)| !worker.own_floors.contains(id)));
+                }
             }
         }
         let due = worker.node.advance(moment);
         let awaited = worker.node.awaited_memory();
         self.note_room(index, wanted, awaited);
+        copies.into_iter().for_each(|(id, height)| self.checker(id.run).note_copy(id, height));
         while let Some(action) = self.worker(index).node.action() {
             trace!(trace, now, "w{index} does {:.300}", format!("{action:?}"));
             self.carry_out(index, action);
@@ -204,6 +230,11 @@ impl World<'_> {
             }
             Action::StartShard(run, seed) => {
                 self.occasion(Occasion::Start, Some(index));
+                self.worker(index).own_floors.insert(FloorId {
+                    run,
+                    slot: seed.plan.slot,
+                    life: seed.plan.life,
+                });
                 let onto_disk = seed.plan.ends.iter().filter(|end| end.restored_chunk > 0).count();
                 self.tally.add("backlogs restored onto a disk", onto_disk as u64);
                 let (thread, workers) = (seed.plan.slot.thread, self.worker(index).runs[&run].clone());
@@ -215,6 +246,11 @@ impl World<'_> {
                     self.checker(run).note_restoring(now);
                     self.checker(run).note_restored(run, piece);
                     self.occasion(Occasion::Restore, Some(index));
+                } else if let Order::FloorKept(number) = order
+                    && let Some(id) = self.worker(index).lanes[thread as usize].shard_of(run)
+                {
+                    let has_keeper = self.worker(index).keepers.get(&run) != Some(&None);
+                    self.checker(run).allow_release(id, number, has_keeper);
                 } else if let Order::SaveAgain { from, .. } = &order {
                     self.tally.add("queues told to save tokens again", from.len() as u64);
                 }

@@ -11,6 +11,7 @@ use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
 
@@ -275,7 +276,9 @@ impl Run {
         }
         self.seats.vacate(scope, &mut self.roster, seat, next);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
-        (self.stop, self.settings) = Default::default();
+        if !Planted::LastingHold.is_on() {
+            (self.stop, self.settings) = Default::default();
+        }
         self.hangs.retain(|process, _| !processes.contains(process));
         self.findings.forget(now, &processes);
         let is_dropped =

@@ -11,6 +11,7 @@ use kahn_protocol::control::Control;
 use kahn_protocol::ledger::{RunChange, WorkerId};
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
+use kahn_protocol::planted::Planted;
 
 use super::candidates::{Chosen, candidates};
 use super::floors::{Search, Whole};
@@ -96,7 +97,7 @@ impl Seats {
     pub fn vacate(&mut self, scope: &mut Scope, roster: &mut Roster, seat: Seat, next: Contact) {
         assert!(!self.unseated.contains(&next.id), "a worker has one life in a run");
         self.unseated.insert(std::mem::replace(&mut roster.layout.workers[seat as usize], next).id);
-        roster.links.retain(|_, index| *index != seat as usize);
+        roster.links.retain(|_, index| *index != seat as usize || Planted::AnySaves.is_on());
         self.vacant.insert(seat, Vacancy::Unplanned);
         *self.recent_lives.entry(seat).or_default() += 1;
         scope.commit(RunChange::Life(seat, next));

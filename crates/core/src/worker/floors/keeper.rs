@@ -7,6 +7,7 @@ use kahn_protocol::budget::Budget;
 use kahn_protocol::control::Control;
 use kahn_protocol::floors::{FloorId, Height, Holding, Outline, Refusal, Transfer};
 use kahn_protocol::ledger::RunId;
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::calls::{Calls, Entries, send_entries};
@@ -26,6 +27,8 @@ struct Held {
 pub(crate) struct Keeper {
     budget: Arc<Budget>,
     held: BTreeMap<FloorId, Held>,
+    /// The copies that it has sealed. Their lives may run on after those are dropped, and must still release nothing.
+    fenced: BTreeSet<FloorId>,
     pub(super) calls: Calls,
     /// The floors that the leader takes to be here, and whether that may be out of date.
     told: BTreeSet<FloorId>,
@@ -37,7 +40,16 @@ pub(crate) struct Keeper {
 impl Keeper {
     pub fn new(budget: Arc<Budget>) -> Self {
         let (held, calls, told, outlines) = Default::default();
-        Self { budget, held, calls, told, must_tell: false, outlines, abstains_until: 0 }
+        Self {
+            budget,
+            held,
+            fenced: BTreeSet::new(),
+            calls,
+            told,
+            must_tell: false,
+            outlines,
+            abstains_until: 0,
+        }
     }
 
     pub(super) fn budget(&self) -> &Arc<Budget> {
@@ -71,7 +83,8 @@ impl Keeper {
 
     /// Lets a floor go at its shard's word, and returns it.
     pub(super) fn forget(&mut self, id: FloorId) -> Result<Option<Arc<Floor>>, Refusal> {
-        if self.held.get(&id).is_some_and(|held| held.is_sealed) {
+        let is_sealed = self.fenced.contains(&id) || self.held.get(&id).is_some_and(|held| held.is_sealed);
+        if is_sealed && !Planted::OpenKeeper.is_on() {
             return Err(Refusal::Sealed);
         }
         self.must_tell = true;
@@ -82,6 +95,7 @@ impl Keeper {
         for id in ids {
             let outline = self.held.get_mut(&id).map(|held| {
                 held.is_sealed = true;
+                self.fenced.extend(held.is_copy.then_some(id));
                 held.floor.outline()
             });
             if outline.is_none() {

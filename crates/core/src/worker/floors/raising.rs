@@ -11,6 +11,7 @@ use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::floors::{FloorId, Height, Item, Label, Refusal, Stand, Transfer};
 use kahn_protocol::ledger::Segment;
 use kahn_protocol::plan::{Contact, WorkerPlan};
+use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{NEVER, Time};
 use kahn_retry::Backoff;
 use kahn_shard::{Order, Output, ProcessFloor, Rise};
@@ -127,6 +128,9 @@ impl Raising {
                 return shard.order(io, Order::DropFloor);
             };
             shard.reported.insert(process, (entries, written));
+        }
+        if Planted::EarlyRelease.is_on() {
+            shard.release(io, rise.number);
         }
     }
 

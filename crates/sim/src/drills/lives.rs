@@ -1,0 +1,287 @@
+//! Paced and live jobs on three workers, beside three spares, with faults that are aimed at one rule of floors or lives each.
+
+use fastrand::Rng;
+use kahn_network::ByteSize;
+use kahn_process::engine::guarded;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+use serde_json::json;
+
+use super::{after, scenario, simulate};
+use crate::backlogs::Draft;
+use crate::faults::{Fault, Occasion, Trap};
+use crate::kinds::OUTSIDE;
+use crate::networks::Feed;
+use crate::scenario::{AMPLE_MEMORY, Scenario, Workload};
+use crate::{Tally, pick, spread};
+
+pub(super) type Drill = fn(&mut Rng) -> Scenario;
+
+/// Its processes are on the three workers in turn.
+fn draft(capacity: Option<u64>) -> Draft {
+    let mut draft = Draft::new((0..30).rev().map(|id| Some((id % 3).to_string())).collect());
+    draft.network.capacity = capacity.map(ByteSize);
+    draft
+}
+
+/// Twenty tokens a second, paced or live.
+fn source(draft: &mut Draft, random: &mut Rng, seconds: u64) -> String {
+    let tokens = 20 * seconds;
+    if random.bool() {
+        return draft.add("count", json!({ "tokens": tokens, "rate": 20 }), &[]);
+    }
+    let live = draft.add("live", json!({ "size": 8 }), &[]);
+    let arrivals = (1..=tokens).map(|token| (token * SECOND / 20, 8 * token)).collect();
+    draft
+        .feeds
+        .insert(live.clone(), Feed { bytes: (0..tokens).flat_map(u64::to_le_bytes).collect(), arrivals });
+    live
+}
+
+/// Ten seconds through two stages with settings and a loop. One branch ends after two seconds.
+fn stream(random: &mut Rng) -> Workload {
+    let mut draft = draft(pick(random, &[None, Some(24)]));
+    let source = source(&mut draft, random, 10);
+    let added = (0..2).fold(source, |stream, _| draft.add("add", json!({}), &[stream]));
+    let sum = draft.add("zip", json!({}), &[added]);
+    let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
+    draft.network.connect_named(format!("{fork}.0"), format!("{sum}.1")).initial([0]);
+    let first = draft.add("slice", json!({ "take": 40 }), &[format!("{fork}.1")]);
+    draft.add("sink", json!({}), &[first]);
+    draft.finish(&[format!("{fork}.2")], 1, 20 * MICROSECOND, 3)
+}
+
+/// A loop that stops passing its token back, and so deadlocks after two seconds. Its sink is a second behind it.
+fn deadlock(random: &mut Rng) -> Workload {
+    let mut draft = draft(Some(8));
+    let source = source(&mut draft, random, 3);
+    let sum = draft.add("zip", json!({}), &[source]);
+    let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
+    let deal = draft.add("deal", json!({ "counts": [45, 1000] }), &[format!("{fork}.0")]);
+    draft.network.connect_named(format!("{deal}.0"), format!("{sum}.1")).initial([0]);
+    draft.add("sink", json!({}), &[format!("{deal}.1")]);
+    let passed = draft.add("add", json!({}), &[]);
+    draft.network.connect_named(format!("{fork}.1"), &passed).capacity(1000);
+    let clock = draft.add("count", json!({ "tokens": 60, "rate": 14 }), &[]);
+    draft.finish(&[passed, clock], 1, 8 * MILLISECOND, 3)
+}
+
+/// A fork with one late branch, whose other must grow again and again.
+fn uneven(random: &mut Rng) -> Workload {
+    let mut draft = draft(Some(1));
+    let source = source(&mut draft, random, 1);
+    let slow = draft.add("count", json!({ "tokens": 2, "rate": 0.7 }), &[]);
+    let both = draft.add("gather", json!({ "counts": [2, 20] }), &[slow, source]);
+    let many = draft.add("repeat", json!({ "times": 30 }), &[both]);
+    let fork = draft.add("fork", json!({}), &[many]);
+    let late = draft.add("slice", json!({ "skip": 600 }), &[format!("{fork}.0")]);
+    draft.finish(&[late, format!("{fork}.1")], 1, 20 * MICROSECOND, 3)
+}
+
+fn beside_spares(mut workload: Workload, traps: &[Trap]) -> Scenario {
+    workload.options.lives = true;
+    scenario(6, (AMPLE_MEMORY, 0), vec![workload], traps)
+}
+
+/// A fault of six seconds, between the second second and the fourth.
+fn midway(random: &mut Rng, fault: Fault) -> Trap {
+    Trap { delay: random.u64(..2 * SECOND), ..after(2, fault, 6) }
+}
+
+/// One soon after one of the next few such occasions.
+fn upon(random: &mut Rng, (occasion, most): (Occasion, u64), fault: Fault) -> Trap {
+    let (skips, delay) = (random.u64(..most), spread(random, 100 * MICROSECOND, 100 * MILLISECOND));
+    Trap { occasion, skips, delay, fault, length: 6 * SECOND }
+}
+
+/// Two faults, of which the second comes as the job recovers from the first.
+fn in_a_row(random: &mut Rng, first: Fault, second: Fault) -> [Trap; 2] {
+    let occasion = pick(random, &[(Occasion::Attach, 4), (Occasion::Ready, 1), (Occasion::Floor, 4)]);
+    [Trap { skips: random.u64(8..16), ..after(0, first, 6) }, upon(random, occasion, second)]
+}
+
+pub(super) fn one_death(random: &mut Rng) -> Scenario {
+    beside_spares(stream(random), &[midway(random, Fault::SeatCrash)])
+}
+
+/// The old life runs on until it hears of the new one, and some of its messages are late.
+pub(super) fn slow_drain(random: &mut Rng) -> Scenario {
+    beside_spares(stream(random), &[after(2, Fault::SlowMessages, 6), after(0, Fault::Drain, 6)])
+}
+
+pub(super) fn two_deaths(random: &mut Rng) -> Scenario {
+    beside_spares(stream(random), &in_a_row(random, Fault::SeatCrash, Fault::SeatCrash))
+}
+
+pub(super) fn death_after_an_end(random: &mut Rng) -> Scenario {
+    beside_spares(stream(random), &[upon(random, (Occasion::Over, 2), Fault::SeatCrash)])
+}
+
+pub(super) fn death_in_a_proof(random: &mut Rng) -> Scenario {
+    let wait = Trap { skips: 4, ..after(0, Fault::SlowKeys, 0) };
+    let death =
+        Trap { delay: random.u64(..MILLISECOND), ..upon(random, (Occasion::Probe, 60), Fault::SeatCrash) };
+    beside_spares(uneven(random), &[wait, death])
+}
+
+pub(super) fn death_in_a_slow_proof(random: &mut Rng) -> Scenario {
+    let death = upon(random, (Occasion::Probe, 200), Fault::SeatCrash);
+    beside_spares(uneven(random), &[after(1, Fault::SlowMessages, 20), death])
+}
+
+pub(super) fn death_in_a_deadlock(random: &mut Rng) -> Scenario {
+    // A new leader tells every life all that the last one had told any.
+    let succession = Trap { delay: MILLISECOND, ..upon(random, (Occasion::Attach, 1), Fault::LeaderCrash) };
+    beside_spares(deadlock(random), &[upon(random, (Occasion::Over, 2), Fault::SeatCrash), succession])
+}
+
+/// The worker hears nothing of its successor, or of a change of settings, and still reaches its neighbours and its keeper.
+pub(super) fn unheard_worker(random: &mut Rng) -> Scenario {
+    let slow = Trap { skips: random.u64(8..12), ..after(0, Fault::SlowMessages, 2) };
+    beside_spares(stream(random), &[after(1, Fault::Unheard, 7), slow, after(1, Fault::Set, 0)])
+}
+
+pub(super) fn death_in_a_change(random: &mut Rng) -> Scenario {
+    let change = Trap {
+        delay: 250 * MILLISECOND,
+        ..after(2, pick(random, &[Fault::Set, Fault::Set, Fault::Stop]), 0)
+    };
+    let death =
+        Trap { delay: spread(random, MILLISECOND, 100 * MILLISECOND), ..after(0, Fault::SeatCrash, 6) };
+    beside_spares(stream(random), &[change, death])
+}
+
+pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow::Result<Tally> {
+    OUTSIDE.take();
+    guarded(|| Ok(simulate(seed, &drill(&mut Rng::with_seed(seed)))))
+}
+
+/// Runs 24 seeds, and returns their number too. With `TRACE`, only that seed runs.
+fn repeat(drill: impl Fn(&mut Rng) -> Scenario + Sync) -> (u64, Tally) {
+    let seeds = super::seeds(24);
+    let passed = |seed| attempt(&drill, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+    (seeds.end - seeds.start, seeds.into_par_iter().map(passed).reduce(Tally::default, Tally::merge))
+}
+
+/// Runs a drill with whole restarts and with lives, and checks that each way reaches some counts.
+fn both_ways(drill: impl Fn(&mut Rng) -> Scenario + Sync, whole: &[&str], by_lives: &[&str]) {
+    for (lives, expected) in [(false, whole), (true, by_lives)] {
+        let (_, tally) = repeat(|random| with_lives(drill(random), lives));
+        for reached in expected {
+            assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+        }
+    }
+}
+
+fn with_lives(mut scenario: Scenario, lives: bool) -> Scenario {
+    scenario.workloads[0].options.lives = lives;
+    scenario
+}
+
+fn assert_restarts_from_fresh_floors(drill: Drill) {
+    let (seeds, tally) = repeat(|random| with_lives(drill(random), false));
+    let counts = ["restores of floors", "floors restored that were over 5 s old"];
+    assert_eq!(counts.map(|count| tally.count(count)), [seeds, 0], "not all had fresh floors:\n{tally}");
+}
+
+#[test]
+fn a_death_restarts_the_job_from_fresh_floors() {
+    assert_restarts_from_fresh_floors(|random| {
+        beside_spares(stream(random), &[Trap { skips: 20, ..midway(random, Fault::SeatCrash) }])
+    });
+}
+
+/// A known issue: floors are of no use until they have passed the end of a branch.
+#[test]
+#[should_panic(expected = "not all had fresh floors")]
+fn a_death_just_after_a_branch_has_ended_restarts_the_job_from_floors() {
+    assert_restarts_from_fresh_floors(one_death);
+}
+
+#[test]
+fn a_lost_or_drained_worker_is_replaced_from_fresh_floors_and_no_other_goes_back() {
+    let (seeds, tally) = repeat(|random| {
+        let fault =
+            pick(random, &[Fault::SeatCrash, Fault::PowerCut, Fault::Drain, Fault::Pause, Fault::Unheard]);
+        beside_spares(stream(random), &[midway(random, fault)])
+    });
+    let counts = ["restarts", "floors restored that were over 5 s old"];
+    assert!(counts.map(|count| tally.count(count)) == [0, 0] && 2 * tally.count("lives") >= seeds, "{tally}");
+}
+
+#[test]
+fn a_second_worker_dies_during_the_replay() {
+    both_ways(two_deaths, &["restores of floors"], &["lives while another was starting"]);
+}
+
+#[test]
+fn a_worker_dies_after_its_keeper_or_with_it() {
+    let after_it = |random: &mut Rng| {
+        beside_spares(stream(random), &[after(2, Fault::KeeperCrash, 9), after(2, Fault::SeatCrash, 6)])
+    };
+    both_ways(after_it, &["restores of floors"], &["lives"]);
+    let with_it = |random: &mut Rng| beside_spares(stream(random), &[midway(random, Fault::CrashWithKeeper)]);
+    both_ways(with_it, &["restores that had lost a floor"], &["restores that had lost a floor"]);
+}
+
+#[test]
+fn the_leader_dies_while_it_replaces_a_worker() {
+    let drill = |random: &mut Rng| {
+        beside_spares(stream(random), &in_a_row(random, Fault::SeatCrash, Fault::LeaderCrash))
+    };
+    both_ways(drill, &["restores of floors"], &["lives", "runs adopted"]);
+}
+
+#[test]
+fn a_replaced_worker_runs_on_beside_its_successor() {
+    both_ways(slow_drain, &["restores of floors"], &["lives"]);
+    both_ways(unheard_worker, &["restores of floors"], &["steps of a life beside its successor"]);
+}
+
+#[test]
+fn a_worker_dies_during_a_set_or_a_stop() {
+    let changed = ["settings that changed output", "stops that cut output short"];
+    both_ways(death_in_a_change, &changed, &[&changed[..], &["lives"]].concat());
+}
+
+#[test]
+fn a_worker_dies_as_processes_end_or_deadlock() {
+    for drill in [death_after_an_end, death_in_a_proof, death_in_a_slow_proof, death_in_a_deadlock] {
+        both_ways(drill, &["restores of floors"], &["lives"]);
+    }
+}
+
+#[test]
+fn a_job_is_mended_between_deaths() {
+    let drill = |random: &mut Rng| {
+        let [death, mend] = in_a_row(random, Fault::SeatCrash, Fault::Mend);
+        beside_spares(stream(random), &[death, mend, upon(random, (Occasion::Tick, 12), Fault::SeatCrash)])
+    };
+    both_ways(drill, &["restores of floors", "mends after a pause"], &["lives", "mends after a pause"]);
+}
+
+#[test]
+fn users_stages_and_sinks_write_the_same_bytes_in_every_life() {
+    let drill = |random: &mut Rng| {
+        let mut scenario = pick::<Drill>(random, &[two_deaths, unheard_worker, death_in_a_change])(random);
+        super::mends::replace_kind(&mut scenario, "sink", "outside");
+        super::mends::replace_kind(&mut scenario, "fork", "users_fork");
+        scenario
+    };
+    both_ways(drill, &["restores of floors"], &["lives"]);
+}
+
+#[test]
+fn a_worker_dies_while_a_paced_backlog_spills() {
+    let drill = |random: &mut Rng| {
+        let mut draft = draft(None);
+        let (late, fork) = draft.delay(json!({ "tokens": 1200, "rate": 200, "size": 4096 }), 800);
+        let workload = draft.finish(&[late, format!("{fork}.1")], 1, MICROSECOND, 3);
+        let mut scenario = beside_spares(workload, &[upon(random, (Occasion::Spill, 30), Fault::SeatCrash)]);
+        for machine in &mut scenario.machines {
+            (machine.memory, machine.staging, machine.disk) = (1 << 20, 20_000, 1 << 30);
+        }
+        scenario
+    };
+    both_ways(drill, &["spills", "recoveries"], &["spills", "recoveries"]);
+}

@@ -1,0 +1,41 @@
+//! Each rule that is too simple breaks a promise, in a drill that the real rule passes.
+
+use kahn_protocol::planted::Planted;
+use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+use super::lives::*;
+
+/// `signs` are the broken promises that show the rule's own fault.
+fn assert_caught(rule: Planted, drill: Drill, signs: &[&str]) {
+    let is_caught = |&seed: &u64| {
+        let outcome = rule.during(|| attempt(drill, seed));
+        outcome.is_err_and(|error| signs.iter().any(|sign| format!("{error:#}").contains(sign)))
+    };
+    let seed = (0..1000).find(is_caught);
+    attempt(drill, seed.unwrap_or_else(|| panic!("{rule:?} goes unnoticed"))).unwrap();
+}
+
+macro_rules! caught {
+    ($($test:ident: $rule:ident, $drill:ident, $signs:expr;)*) => {$(
+        #[test]
+        fn $test() {
+            assert_caught(Planted::$rule, $drill, &$signs);
+        }
+    )*};
+}
+
+caught! {
+    a_release_before_the_keeper_has_the_floor: EarlyRelease, one_death, ["that no keeper has"];
+    a_floor_without_its_tokens: NewestSnapshot, one_death, ["floors lack tokens"];
+    a_close_that_releases: CloseReleases, death_after_an_end, ["floors lack tokens"];
+    a_writer_that_drops_what_it_replays: DropReplayed, two_deaths, ["gone for nothing"];
+    an_attachment_that_releases: AttachReleases, two_deaths, ["is released to"];
+    a_keeper_that_serves_a_replaced_life: OpenKeeper, unheard_worker, ["floors lack tokens", "gone for nothing"];
+    output_from_a_replaced_life: AnySaves, slow_drain, ["never stops", "saves wrong bytes"];
+    credit_from_a_replaced_life: AnyCredit, unheard_worker, ["never taken back", "attaches first"];
+    tokens_from_a_replaced_life: AnyTokens, unheard_worker, ["wrong token", "saves wrong bytes"];
+    a_proof_that_outlasts_its_epoch: KeepProofs, death_in_a_proof, ["lasts"];
+    probes_of_an_earlier_epoch: AnyProbes, death_in_a_slow_proof, ["had sent none", "stays open until", "had not asked", "was not deadlocked", "overflow"];
+    a_stuck_process_that_is_stopped_in_its_replay: StickAnyLife, death_in_a_deadlock, ["ends wrongly"];
+    a_hold_that_outlasts_a_life: LastingHold, death_in_a_change, ["saves wrong bytes", "wrote other tokens"];
+}
