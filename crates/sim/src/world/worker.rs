@@ -40,7 +40,7 @@ pub(super) struct Worker {
     /// The connections for shards' messages.
     pub peers: BTreeMap<Contact, usize>,
     pub tickets: BTreeSet<Ticket>,
-    /// By run: the keeper that it was last told of.
+    /// By run: the keeper that it was last told of. What a leader tells its own worker is not seen, and counts as none.
     pub keepers: BTreeMap<RunId, Option<Contact>>,
     /// The shards that it has had.
     own_floors: BTreeSet<FloorId>,
@@ -192,6 +192,9 @@ impl World<'_> {
             }
         }
         let due = worker.node.advance(moment);
+        if worker.node.is_leader() {
+            worker.keepers.extend(worker.runs.keys().map(|&run| (run, None)));
+        }
         let awaited = worker.node.awaited_memory();
         self.note_room(index, wanted, awaited);
         copies.into_iter().for_each(|(id, height)| self.checker(id.run).note_copy(id, height));
