@@ -73,6 +73,7 @@ pub(super) fn check<'a>(
         }
     }
     check_endings(job, graph, &stands)?;
+    check_ended_sources(job, graph, &stands)?;
     check_taken(job, graph, &stands)?;
     check_input(job, &stands)
 }
@@ -121,6 +122,21 @@ fn check_input(job: &Job, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
         let Some(offset) = stands[*source as usize].and_then(|stand| stand.fed) else { continue };
         if freed.get(source) > Some(&offset) || job.lost_of(name).iter().any(|&[from, _]| from >= offset) {
             return Err(Flaw::LacksInput(*source));
+        }
+    }
+    Ok(())
+}
+
+/// A live source that is restored as over cannot tell a survey how far it had come, so a stop could fall before that.
+fn check_ended_sources(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
+    for &(source, _) in &job.submission.live_sources {
+        let Some(stand) = stands[source as usize].filter(|stand| stand.is_over) else { continue };
+        let logged = job.reached.get(&source).copied().unwrap_or(0);
+        let mut outputs = graph.process(source).outputs.iter().zip(&stand.outputs);
+        if outputs
+            .any(|(&id, written)| written.saturating_sub(job.first_index(graph, id).unwrap_or(0)) > logged)
+        {
+            return Err(Flaw::EndsAhead(source));
         }
     }
     Ok(())
