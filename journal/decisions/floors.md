@@ -28,6 +28,31 @@ An allowance that grew with a floor's age was rejected. A job that is behind has
 
 A run's first floor is saved afresh, and not taken from the restored bytes. That costs one more serialization, and leaves one path.
 
+## Measurements
+
+`bench/live_cpu.py --antennas 12 --seconds 30` runs a paced and a live night side by side, each on four workers of one thread. These are in the dev profile, on four cores
+of a machine at a load of 50 to 150, so they show the mechanism and little more. Every run saved the same bytes.
+
+One pair of nights printed each process's age at every rise: the time since its floor's snapshot, if it had fired since. No floor was given up.
+
+| processes | median age, s | greatest |
+| --- | --- | --- |
+| correlators, beamformers and the search | 0 | 0.5 |
+| calibrators, weighers and packers | 0.5 to 1.0 | 3.5 |
+| channelizers and filters | 1.0 | 5.5 |
+| sources, which stay behind their dump queues | 3.0 | 6.5 |
+| forks, deals and gain solvers, some of which fire rarely | 0 to 3.0 | 11.5 |
+
+A shard's floor rose 1.5 times a second. It sent 1.3 MB/s of states and 1.2 MB/s of owed tokens, and 5.8 MB at most in one rise.
+
+| workers' cores, in three pairs by turns | with floors, kept tokens and running checksums | with none |
+| --- | --- | --- |
+| paced | 0.90, 1.04, 0.92 | 0.78, 0.85, 0.91 |
+| live | 1.24, 1.87, 1.41 | 1.18, 1.98, 1.07 |
+
+The means differ by 0.1 of a core, which is 2.5% of each worker's thread. But these workers were a quarter busy, so it is **13% and 7% of the CPU that they used**,
+and the noise is as large. Half the bytes are owed tokens, which only make a floor a round or two younger. A lower allowance is the next thing to try.
+
 ## Not measured
 
 What floors would cost and gain in an unpaced job. Such a job has none, since it would have to hash and keep every token that leaves a shard.
