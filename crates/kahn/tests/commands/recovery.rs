@@ -294,6 +294,6 @@ fn floors_leave_out_a_backlog_whose_writers_are_on_other_workers() {
     let sizes =
         log.split("a floor has ").skip(1).map(|rest| rest.split(' ').next().unwrap().parse().unwrap());
     let sizes: Vec<u64> = sizes.collect();
-    assert!(sizes.len() >= 9 && sizes.iter().all(|&bytes| bytes < 1100 << 10), "{sizes:?}");
+    assert!(sizes.len() >= 21 && sizes.iter().filter(|&&bytes| bytes >= 64 << 10).count() <= 4, "{sizes:?}");
     scene.assert_right("job");
 }

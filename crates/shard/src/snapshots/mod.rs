@@ -214,9 +214,10 @@ impl Snapshots {
     /// Sees whether the checkpoint has waited long enough for queues to drain.
     pub fn review(&mut self, cx: &mut Context) {
         let checkpoint = &mut self.checkpoint;
-        if !checkpoint.is_active || checkpoint.committed.is_none() {
-            return;
-        } else if checkpoint.is_overdue && checkpoint.saves_backlogs && cx.spills.is_empty() {
+        if !checkpoint.is_active
+            || checkpoint.committed.is_none()
+            || checkpoint.is_overdue && checkpoint.saves_backlogs && cx.spills.is_empty()
+        {
             return;
         }
         let queued = cx.channels.queues().iter().map(Queue::weight).sum::<u64>() + cx.spills.all_stored();

@@ -45,6 +45,11 @@ pub(super) fn choose_keepers<D: Ord>(
         if let Some(best) = others.filter(|&other| ring[other].2 != *seat).min_by_key(rank) {
             wards[best].push(*seat);
             keepers.insert(*seat, ring[best].2);
+            let is_free = candidates.contains_key(seat) && wards[at].is_empty();
+            if is_free && seats.binary_search(&ring[best]).is_ok() && !keepers.contains_key(&ring[best].2) {
+                wards[at].push(ring[best].2);
+                keepers.insert(ring[best].2, *seat);
+            }
         }
     }
 }
