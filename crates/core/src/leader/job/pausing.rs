@@ -63,6 +63,9 @@ impl Job {
         let (now, job) = (scope.io.now, scope.job);
         if matches!(self.purpose, Purpose::Work) && job.pause.is_some() {
             self.purpose = Purpose::Pause { until: now + LONGEST_PAUSE, dooms: Dooms::default() };
+        } else if matches!(self.purpose, Purpose::Pause { .. }) && job.pause.is_none() {
+            // The user's end of the pause reached the log just before this run did.
+            self.purpose = Purpose::Work;
         }
         if self.purpose.dooms().is_none() {
             return false;

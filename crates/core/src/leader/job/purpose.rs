@@ -8,7 +8,7 @@ use super::dooms::Dooms;
 use super::roster::Roster;
 use crate::leader::scope::Scope;
 
-/// A job only ever goes on to one that is later in this list.
+/// A job only ever goes on to one that is later in this list, unless a user ends its pause.
 #[derive(Default)]
 pub(super) enum Purpose {
     #[default]
