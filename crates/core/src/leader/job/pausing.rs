@@ -64,7 +64,7 @@ impl Job {
         if matches!(self.purpose, Purpose::Work) && job.pause.is_some() {
             self.purpose = Purpose::Pause { until: now + LONGEST_PAUSE, dooms: Dooms::default() };
         } else if matches!(self.purpose, Purpose::Pause { .. }) && job.pause.is_none() {
-            // The user has ended it while a new run was on its way into the log.
+            // The user's end of the pause reached the log just before this run did.
             self.purpose = Purpose::Work;
         }
         if self.purpose.dooms().is_none() {
