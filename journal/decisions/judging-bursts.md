@@ -33,6 +33,13 @@ Frames that fall due are judged by what has come. It is in `assembler/run.rs` an
 - **The time wandered** by 36 ms between two stations with bursts of 0.42 s, until a third's step of 80 ms passed. A wrong guess: choosing the middle nearest to the last time,
   in place of the date, made three such nights out of one. A delay now ignores changes of under a quarter of its route's unevenness.
 
+## What later trials found
+
+- **18,000 new nights had five kinds of failure,** so the first 27,000 had been fitted. Three were wrong frames, and are fixed. One is a wrong frame after a step that a loss hid. One is open: a sender with shuffled bursts of 0.44 s lost
+  three frames in its first second (`long_shuffled_bursts_lose_nothing_when_they_are_first_heard`).
+- **A capture that restarted on starved cores,** while its sender caught up at 1.5 times the sky's pace, believed a new time every 0.5 s and lost frames. The time stood while the first frames waited.
+  It now follows them. The others' lag could also excuse a step back there, so it now excuses only frames that keep up with theirs.
+
 ## What still looks alike
 
 - A frame that steps back, and overtakes every packet that could show it, comes in its turn and is kept. That was 1 to 4 frames in about 18 of 18,000 nights with steps, all with

@@ -168,7 +168,17 @@ impl Clock {
         let waiting = route.hear(arrival, terms, &mut self.judged);
         let offset = route.doubts(terms).find(|it| waiting.is_some() && it.0 == sender).map(|it| it.2);
         match waiting {
-            Some(arrival) => self.hear_rival(arrival),
+            Some(arrival) => {
+                // The time was taken from a few frames, perhaps in a burst or a stall. So it follows those that go on from them.
+                let is_first = route.sender().is_none() && route.is_open();
+                let goes_on = |it: &&mut Timeline| {
+                    let ahead =
+                        it.stations.get(&station).is_some_and(|pace| pace.last.0 < arrival.frame.end());
+                    is_first && ahead && it.admits(self.rate, &arrival)
+                };
+                self.believed.as_mut().filter(goes_on).into_iter().for_each(|it| it.hear(&arrival));
+                self.hear_rival(arrival);
+            }
             None if had_run => self.rivals.retain_mut(|rival| rival.forget(station)),
             None => {}
         }
@@ -344,7 +354,7 @@ impl Clock {
             let loyal = believed
                 .stations
                 .iter()
-                .filter(|(station, pace)| is_heard(pace) || is_open(*station))
+                .filter(|(station, pace)| pace.last.1 + RECENT >= rival.heard_at || is_open(*station))
                 .count();
             if is_dated(rival) && !is_dated(believed) {
                 return has(PROOF_WITH_DATE) && voices > 0 && voices >= loyal;
@@ -355,10 +365,7 @@ impl Clock {
             // One antenna alone cannot take the time further from a date that agreed with it.
             let (time, other) = (self.time_of(believed), self.time_of(rival));
             let is_nearer = time.abs_diff(self.date()) < other.abs_diff(self.date());
-            let is_measured =
-                self.first.is_some_and(|it| it.abs_diff(believed.reading()) >= rate.bytes(RECENT));
-            let of_date =
-                usize::from(is_dated(believed) && is_measured && is_nearer && !self.stands(rival.first.1));
+            let of_date = usize::from(is_dated(believed) && is_nearer && !self.stands(rival.first.1));
             // Stations that have outvoted it don't take that back by falling silent.
             let is_against = |(station, pace): &(&Station, &Pace)| {
                 pace.last.1 >= rival.first.1 + RECENT

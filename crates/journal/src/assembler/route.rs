@@ -163,8 +163,11 @@ impl Route {
         }
         let mut run = self.runs.remove(&sender).filter(|it| !it.is_over(&arrival, terms));
         if let Some(run) = run.as_mut().filter(|it| it.contradicts(&arrival)) {
-            self.contested =
-                position..run.step_back(&arrival, &mut judged.doubted).min(position + terms.lateness);
+            let end = run.step_back(&arrival, &mut judged.doubted).max(self.contested.end);
+            self.contested = position..end.min(position + terms.lateness);
+        } else if steps {
+            // Right frames from before the step must not vouch for those after it.
+            judged.doubted.extend(run.take().into_iter().flat_map(Run::into_frames));
         }
         let (follows, is_behind) = (self.follows(&arrival, terms), self.is_behind(position));
         let offset = self.offset(arrival.lead, 0, terms);
@@ -295,7 +298,9 @@ impl Route {
         let is_timely = |&Stretch { pace, rise, .. }: &Stretch| {
             // It may be held up as the others are, or as it was before the break, but that ends no doubt.
             // The break may have cut a burst short, which would have risen as these do.
-            let lag = run.lag.filter(|_| run.is_sound()).unwrap_or(0);
+            let keeps_up = pace.last.1.abs_diff(terms.heard_at) <= JITTER
+                && self.offset(pace.latest, terms.lag, terms) == 0;
+            let lag = run.lag.filter(|_| run.is_sound() && keeps_up).unwrap_or(0);
             let before = self.pace().filter(|_| run.is_sound()).map(|it| it.latest.max(it.slowest + rise));
             self.offset(pace.quickest, lag, terms) == 0
                 || before.is_some_and(|it| pace.quickest + terms.jitter >= it)

@@ -104,14 +104,18 @@ impl Plan {
     }
 }
 
+/// The later ones have rare coincidences.
+fn seeds() -> impl Iterator<Item = u64> {
+    (0..600).chain([1552, 1855, 4697, 7020, 7581, 8781, 9286, 12559, 14127])
+}
+
 /// No frame is at a wrong time, and none that came is a gap unless it is `near` a fault.
-fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
+fn check(seeds: impl IntoIterator<Item = u64>, change: impl Fn(&mut Plan)) {
     let mut bad = vec![];
-    // The later seeds have rare coincidences.
-    for seed in (0..600).chain([1552, 1855, 4697, 7020, 7581, 8781]) {
+    for seed in seeds {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut plan = Plan::new(&mut random);
-        change(&mut plan, &mut random);
+        change(&mut plan);
         let (night, disguised) = plan.night(&mut random);
         for station in 0..plan.stations {
             let (mut gaps, mut wrong) = night.flaws(station);
@@ -132,20 +136,27 @@ fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
 
 #[test]
 fn an_uneven_sender_loses_only_its_lost_packets() {
-    check(|plan, _| plan.step = 0);
+    check(seeds(), |plan| plan.step = 0);
 }
 
 #[test]
 fn an_uneven_senders_step_is_a_gap() {
-    check(|plan, _| plan.losses.clear());
+    check(seeds(), |plan| plan.losses.clear());
 }
 
 #[test]
 fn an_uneven_senders_step_is_a_gap_among_losses() {
-    check(|plan, _| {
+    check(seeds(), |plan| {
         // A step back by as much as is lost with it leaves the timestamps of a route that got slower.
         let (at, size) = (if plan.step < 0 { plan.fault.start } else { plan.fault.end }, plan.step.abs());
         let is_wider = |it: &Range<i64>| it.contains(&at) && it.end - it.start > size + 3;
         plan.losses.retain(|it| it.end + size < at || it.start > at + size || is_wider(it));
     });
+}
+
+/// A known issue: half a second has not shown the delay, so a burst's last frame seems early.
+#[test]
+#[should_panic(expected = "station 2: lost (3")]
+fn long_shuffled_bursts_lose_nothing_when_they_are_first_heard() {
+    check([14079], |plan| plan.step = 0);
 }

@@ -515,3 +515,18 @@ fn a_route_that_returns_with_another_delay_looks_like_a_step_and_is_doubted() {
         assert_eq!(by_route, by_step);
     }
 }
+
+#[test]
+fn a_stall_of_all_senders_hides_no_step_back_from_a_new_listener() {
+    let mut bad = vec![];
+    for (from, stall) in (0..30).flat_map(|from| [10, 20, 40].map(|stall| (from, stall))) {
+        let mut night = Night::new(4, 0, true);
+        night.state(1, Some(0));
+        let night = night.planned(|station, sent| {
+            let delay = if sent < from { 0 } else { (stall - (sent - from) / 2).max(0) };
+            Some((delay, if station == 0 { -20 } else { 0 }))
+        });
+        bad.extend((!night.flaws(0).1.is_empty()).then_some((from, stall)));
+    }
+    assert_eq!(bad, []);
+}
