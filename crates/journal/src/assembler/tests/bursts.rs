@@ -144,14 +144,16 @@ fn an_uneven_senders_step_is_a_gap() {
     check(seeds(), |plan| plan.losses.clear());
 }
 
+/// A step back by as much as is lost with it leaves the timestamps of a route that got slower.
+fn without_hiding_losses(plan: &mut Plan) {
+    let (at, size) = (if plan.step < 0 { plan.fault.start } else { plan.fault.end }, plan.step.abs());
+    let is_wider = |it: &Range<i64>| it.contains(&at) && it.end - it.start > size + 3;
+    plan.losses.retain(|it| it.end + size < at || it.start > at + size || is_wider(it));
+}
+
 #[test]
 fn an_uneven_senders_step_is_a_gap_among_losses() {
-    check(seeds(), |plan| {
-        // A step back by as much as is lost with it leaves the timestamps of a route that got slower.
-        let (at, size) = (if plan.step < 0 { plan.fault.start } else { plan.fault.end }, plan.step.abs());
-        let is_wider = |it: &Range<i64>| it.contains(&at) && it.end - it.start > size + 3;
-        plan.losses.retain(|it| it.end + size < at || it.start > at + size || is_wider(it));
-    });
+    check(seeds(), without_hiding_losses);
 }
 
 /// A known issue: half a second has not shown the delay, so a burst's last frame seems early.
@@ -159,4 +161,11 @@ fn an_uneven_senders_step_is_a_gap_among_losses() {
 #[should_panic(expected = "station 2: lost (3")]
 fn long_shuffled_bursts_lose_nothing_when_they_are_first_heard() {
     check([14079], |plan| plan.step = 0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "wrong (1")]
+fn a_step_within_a_loss_leaves_no_wrong_frame() {
+    check([10248], without_hiding_losses);
 }
