@@ -188,7 +188,8 @@ fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime =
         runtime.worker_threads(2).thread_stack_size(kahn_ingest::STACK_BYTES).enable_all().build()?;
     let outcome = runtime.block_on(command);
-    runtime.shutdown_background();
+    // The process's exit ends its threads. A shutdown would detach them as they end, on which glibc can crash.
+    std::mem::forget(runtime);
     outcome
 }
 
