@@ -14,6 +14,8 @@ pub const LOG_SILENCE_IF_REFUSED: Time = SECOND;
 pub const LOG_SILENCE: Time = 1800 * MILLISECOND;
 /// The other workers leave the standby this long to take over.
 pub const STANDBY_HEAD_START: Time = 2500 * MILLISECOND;
+/// A spare takes the seat of a worker that is silent for this long. It is a floor.
+pub const QUIET: Time = 1200 * MILLISECOND;
 /// A worker or a leader that is silent for this long is given up. It is a floor.
 pub const SILENCE: Time = 3 * SECOND;
 /// A worker that is paused, or has no leader with a log, for this long while a user's sink clears its output is killed.
@@ -56,6 +58,7 @@ const _: () = {
     // Any worker can take over between two idle heartbeats, and clients still see a leader.
     assert!(LEADER_DOUBT + STANDBY_HEAD_START + LOG_SILENCE < IDLE_HEARTBEAT);
     assert!(IDLE_HEARTBEAT < LEADER_ABSENCE);
+    assert!(2 * HEARTBEAT < QUIET && QUIET < SILENCE);
     // It is dead before it can have been replaced.
     assert!(HEARTBEAT + FATAL_PAUSE < SILENCE);
     // A dead worker is found by its heartbeats, before its peers blame their paths or drop their runs.

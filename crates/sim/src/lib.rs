@@ -42,6 +42,8 @@ pub struct Summary {
     pub digest: u64,
     /// How often notable things happened.
     pub tally: Tally,
+    /// When its output was saved.
+    pub saves: crate::check::Saves,
 }
 
 /// Runs one seed, and with `trace` prints all that happens. An error says which promise was broken.

@@ -6,7 +6,7 @@ use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::floors::{FloorId, Holding, Outline};
 use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
-use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
+use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, QUIET, SILENCE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -50,6 +50,8 @@ pub(super) struct Member {
     pub released_at: Time,
     /// Until then, a client that has been told that it may drain this worker is taken to do so.
     may_leave_until: Time,
+    /// Its heartbeat is overdue, while nearly all others come.
+    pub is_quiet: bool,
     heard_at: Time,
     status_at: Option<Time>,
     heartbeat_gap: Latency<Time>,
@@ -181,6 +183,7 @@ impl Members {
             floors: BTreeMap::new(),
             released_at: now,
             may_leave_until: 0,
+            is_quiet: false,
             heard_at: now,
             status_at: None,
             disk: 0,
@@ -205,7 +208,7 @@ impl Members {
 
     /// Returns whether the link is a member's.
     pub fn hear(&mut self, link: Link, now: Time) -> bool {
-        self.by_link.get_mut(&link).map(|member| member.heard_at = now).is_some()
+        self.by_link.get_mut(&link).map(|member| (member.heard_at, member.is_quiet) = (now, false)).is_some()
     }
 
     pub fn expect_to_leave(&mut self, link: Link, until: Time) {
@@ -323,8 +326,24 @@ impl Members {
 
     pub fn is_review_due(&mut self, now: Time) -> bool {
         let is_due = now >= self.reviewed_at + HEARTBEAT / 4;
-        self.reviewed_at = if is_due { now } else { self.reviewed_at };
+        if is_due {
+            // By the last review, since a leader that was held up has yet to read what has come meanwhile.
+            let then = std::mem::replace(&mut self.reviewed_at, now);
+            self.find_quiet(then);
+        }
         is_due
+    }
+
+    fn find_quiet(&mut self, then: Time) {
+        let others = self.iter().filter(|(link, _)| *link != Link::Own);
+        let mut heard = Vec::from_iter(others.map(|(_, member)| member.heard_at));
+        heard.sort_unstable();
+        // Nine tenths of those but the one in question have been heard since this time.
+        let most_since = heard.get(1 + heard.len().saturating_sub(1) / 10).copied().unwrap_or(then);
+        for (_, member) in self.by_link.iter_mut().filter(|(link, _)| **link != Link::Own) {
+            member.is_quiet |= then >= member.heard_at + member.heartbeat_gap.timeout().max(QUIET)
+                && most_since >= member.heard_at + HEARTBEAT;
+        }
     }
 
     /// The members that have been silent for too long. One whose heartbeats have been irregular gets longer, and

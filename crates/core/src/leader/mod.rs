@@ -307,6 +307,10 @@ impl Leader {
             for link in self.members.silent(io.now) {
                 self.lose(io, link, Loss::Silent);
             }
+            let quiet = self.members.iter().filter(|(_, member)| member.is_quiet);
+            for worker in Vec::from_iter(quiet.map(|(_, member)| member.contact())) {
+                self.with_jobs(io, |_, _| true, |job, scope| job.doubt_worker(scope, worker));
+            }
             self.health.review(io.now, &self.members);
             self.drop_needless_floors(io);
             let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use kahn_network::ProcessId;
 use kahn_protocol::ledger::{
     self, Change, EventKind, Job, JobChange, JobState, Reason, Record, RunChange, RunId,
 };
@@ -40,6 +41,9 @@ impl Checker<'_> {
     }
 }
 
+/// By job and sink: when each piece of output reached the log, and its offset.
+pub type Saves = BTreeMap<(usize, ProcessId), Vec<(Time, u64)>>;
+
 /// Watches all jobs together.
 #[derive(Default)]
 pub struct Availability {
@@ -54,6 +58,7 @@ pub struct Availability {
     has_clock_jumped: bool,
     /// When a job last ran, or none could.
     busy_at: Time,
+    pub saves: Saves,
 }
 
 impl Availability {
@@ -101,6 +106,9 @@ impl Availability {
                 RunChange::Running { .. } | RunChange::Stop { .. } => {
                     tally.add("leaders replaced within 2 s", self.adoption_due.take().is_some().into())
                 }
+                RunChange::Save(output) => output.segments.iter().for_each(|segment| {
+                    self.saves.entry((job, segment.sink)).or_default().push((now, segment.from.bytes))
+                }),
                 RunChange::Event(event) => {
                     self.read_event(now, event.kind, (job, run, &checkers[job]), tally)
                 }

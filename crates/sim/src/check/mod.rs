@@ -43,7 +43,7 @@ use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
 use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
 
-pub use self::availability::Availability;
+pub use self::availability::{Availability, Saves};
 use self::floors::Floors;
 use self::input::Input;
 use self::outages::Outage;

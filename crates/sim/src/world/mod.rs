@@ -176,7 +176,7 @@ impl<'a> World<'a> {
             if self.checkers.iter().any(|checker| checker.is_endless) {
                 self.checkers.iter().for_each(|checker| drop(checker.read_history(&self.storage.objects)));
                 self.tally.add("stops that leave a loop running", 1);
-                return Summary { digest: self.digest, tally: self.tally };
+                return Summary { digest: self.digest, tally: self.tally, saves: self.availability.saves };
             }
             if is_tick && self.is_done() {
                 let mut tally = self
@@ -186,7 +186,7 @@ impl<'a> World<'a> {
                     .fold(self.tally, Tally::merge);
                 tally.add("steps", steps);
                 tally.add("virtual seconds", now / SECOND);
-                return Summary { digest: self.digest, tally };
+                return Summary { digest: self.digest, tally, saves: self.availability.saves };
             }
         }
         panic!("the job has not stopped after {MOST_STEPS} steps");

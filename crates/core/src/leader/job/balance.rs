@@ -13,13 +13,14 @@ use kahn_protocol::load::Load;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
 use super::fitting::fits;
-use super::gauge::Gauge;
+use super::gauge::{Gauge, Window};
 use super::improving::LEAST_GAIN;
 use super::moves::Move;
 use super::placement::Placement;
 use super::roster::Roster;
 use super::trial::Trial;
 use super::warm_up::WarmUp;
+use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 
 /// Readings are taken at the longest of these periods, so that they cost the leader little.
@@ -27,6 +28,10 @@ const LEAST_PERIOD: Time = 100 * MILLISECOND;
 const PERIOD_PER_ITEM: Time = 4 * MICROSECOND;
 /// While no thread holds the job up.
 const CALM_PERIOD: Time = SECOND;
+/// While only slow machines are looked for.
+const WATCH_PERIOD: Time = SECOND / 4;
+/// A job that is late for this long is not just catching up after a fault.
+const LASTING: Time = 20 * SECOND;
 /// An imbalance that no placement would mend is left alone for this many times the price of a move, unless
 /// it gets worse.
 const RESIGNED_PRICES: f64 = 20.0;
@@ -62,6 +67,10 @@ pub(super) struct Balance {
     warm_up: Option<WarmUp>,
     period: Time,
     read_at: Time,
+    /// When the last reading but one was taken.
+    read_before: Time,
+    /// Since when its paced or live sources have been held up.
+    late_since: Option<Time>,
     /// How long the run took to start, and the last urgent checkpoint to come.
     start_time: Time,
     checkpoint_time: Time,
@@ -107,6 +116,8 @@ impl Balance {
             warm_up: start_time.map(|time| WarmUp::new(now, roster, time)),
             period,
             read_at: now,
+            read_before: 0,
+            late_since: None,
             start_time: start_time.unwrap_or(0) + WARM_UP,
             checkpoint_time: 0,
             wanted_at: None,
@@ -159,24 +170,37 @@ impl Balance {
         self.wanted_at.is_some()
     }
 
-    /// Returns whether that completes a reading.
+    pub fn stays_late(&self, now: Time) -> bool {
+        self.late_since.is_some_and(|since| now >= since + LASTING)
+    }
+
+    pub fn last_second(&self) -> Option<Window> {
+        self.gauge.last_second()
+    }
+
+    /// Returns whether that completes a reading, which must then be [reviewed](Balance::review).
     pub fn take_load(&mut self, scope: &Scope, roster: &Roster, load: Load) -> bool {
-        let (now, before) = (scope.io.now, self.gauge.latest().at);
         // A job whose checkpoints take long has long cycles, which a window must span.
-        let cycle = self.checkpoint_time.max(self.wanted_at.map_or(0, |at| now - at));
-        let members = || {
-            roster.layout.workers.iter().map(|worker| scope.members.find(worker.id).map(|(_, member)| member))
-        };
-        let machines = || members().map(|member| member?.status.machine).collect();
-        if !self.gauge.take(load, machines, cycle.max(2 * self.period).max(2 * self.start_time)) {
-            return false;
-        }
+        let cycle = self.checkpoint_time.max(self.wanted_at.map_or(0, |at| scope.io.now - at));
+        let machines = || members(scope, roster).map(|member| member?.status.machine).collect();
+        self.gauge.take(load, machines, cycle.max(2 * self.period).max(2 * self.start_time))
+    }
+
+    /// No move is wanted for a run that `stays_put`.
+    pub fn review(&mut self, scope: &Scope, roster: &Roster, stays_put: bool) {
+        let (now, before) = (scope.io.now, std::mem::replace(&mut self.read_before, self.gauge.latest().at));
+        let is_late = self.gauge.recent().is_late() == Some(true);
+        self.late_since = self.late_since.or(Some(now)).filter(|_| is_late);
+        // The longer a reading takes to come in, the more it costs.
+        let period = self.period.max(4 * (now - self.gauge.latest().at));
+        self.read_at = now + period;
         if !scope.job.options.balance {
-            self.read_at = now + CALM_PERIOD.max(self.period).max(4 * (now - self.gauge.latest().at));
-            return true;
+            return self.read_at = now + period.max(CALM_PERIOD);
+        } else if stays_put {
+            (self.warm_up, self.wanted_at, self.verdict) = (None, None, Verdict::Even);
+            return self.read_at = self.gauge.latest().at + period.max(WATCH_PERIOD);
         }
         if let Some(warm_up) = &mut self.warm_up {
-            self.read_at = now + self.period.max(4 * (now - self.gauge.latest().at));
             if let Some((length, lost)) = warm_up.review(now, &mut self.gauge) {
                 tracing::debug!(
                     "the run is steady after {} ms, of which {} were lost",
@@ -187,11 +211,9 @@ impl Balance {
                 (self.warm_up, self.start_time) = (None, self.start_time + length / 2);
                 self.gauge.start_afresh();
             }
-            return true;
+            return;
         }
-        self.judge(now, members().flatten().map(|member| member.profile.threads).sum());
-        // The longer a reading takes to come in, the more it costs.
-        let period = self.period.max(4 * (now - self.gauge.latest().at));
+        self.judge(now, members(scope, roster).flatten().map(|member| member.profile.threads).sum());
         let is_calm = self.gauge.recent().span() > 0 && self.gauge.recent().holdup().is_none();
         self.read_at = now + if is_calm { period.max(CALM_PERIOD) } else { period };
         let prices = CALM_PRICES * if matches!(self.verdict, Verdict::Even) { 1.0 } else { UNEVEN_CALM };
@@ -203,7 +225,6 @@ impl Balance {
                 if !self.is_worth_moving(now + self.checkpoint_time, self.checkpoint_time) => {}
             Verdict::Uneven { .. } | Verdict::Harmed(_) => _ = self.wanted_at.get_or_insert(now),
         }
-        true
     }
 
     fn judge(&mut self, now: Time, threads: u32) {
@@ -352,4 +373,8 @@ impl Balance {
         }
         Some(Move::To(layout, Reason::UnevenLoad.saying(cause)))
     }
+}
+
+fn members<'a>(scope: &'a Scope, roster: &'a Roster) -> impl Iterator<Item = Option<&'a Member>> {
+    roster.layout.workers.iter().map(|worker| scope.members.find(worker.id).map(|(_, member)| member))
 }

@@ -31,6 +31,9 @@ const REST_AFTER_REFUSAL: Time = 30 * SECOND;
 /// After this long without a checkpoint, the status says if a backlog is the cause.
 const LONG_WITHOUT: Time = 10 * SECOND;
 
+/// Lives that could wait may abandon one checkpoint after another, until this long after the last was committed.
+const LONGEST_PUT_OFF: Time = 20 * SECOND;
+
 /// The last checkpoint held more tokens than the workers could restore.
 struct Refusal {
     at: Time,
@@ -249,8 +252,9 @@ impl Checkpoints {
         }
     }
 
-    pub fn is_overdue(&self) -> bool {
-        self.is_overdue
+    /// Each life abandons a checkpoint, and only those free live input.
+    pub fn may_lose_another(&self, now: Time) -> bool {
+        !self.is_overdue || now < self.committed_at + LONGEST_PUT_OFF
     }
 
     /// Returns whether that checkpoint was the one under way.

@@ -1,6 +1,6 @@
 //! Readings of what a run costs, and what lies between two of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use kahn_network::Graph;
@@ -16,7 +16,7 @@ const SATURATED: f64 = 0.97;
 const STARVED: f64 = 0.9;
 /// A machine's counters say little over fewer of their ticks.
 const FEWEST_TICKS: u64 = 50;
-const FEWEST_FIRINGS: u64 = 6;
+pub(super) const FEWEST_FIRINGS: u64 = 6;
 const ALWAYS_TELLING: Time = 10 * SECOND;
 
 /// Every shard's counters at about one time.
@@ -38,6 +38,10 @@ pub(super) struct Window(Arc<Reading>, Arc<Reading>);
 impl Window {
     pub fn span(&self) -> Time {
         self.1.at - self.0.at
+    }
+
+    pub fn end(&self) -> Time {
+        self.1.at
     }
 
     pub fn seconds(&self) -> f64 {
@@ -71,6 +75,11 @@ impl Window {
         ProcessLoad { firings: after.firings.saturating_sub(before.firings), nanoseconds, ..after }
     }
 
+    /// What it had done before.
+    pub fn earlier(&self, index: usize) -> ProcessLoad {
+        self.0.processes[index]
+    }
+
     pub fn written(&self, channel: usize) -> u64 {
         self.1.written[channel].saturating_sub(self.0.written[channel])
     }
@@ -84,11 +93,20 @@ impl Window {
 
     /// How busy each shard was. Unless the job keeps up, whatever else takes its machine's time counts too.
     pub fn loads(&self) -> impl Iterator<Item = (usize, f64)> {
-        self.1.shards.iter().map(|(slot, &(elapsed, busy))| {
+        self.loads_with(self.is_late() != Some(false))
+    }
+
+    /// The same, but that always counts.
+    pub fn whole_loads(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.loads_with(true)
+    }
+
+    fn loads_with(&self, counts_machine: bool) -> impl Iterator<Item = (usize, f64)> {
+        self.1.shards.iter().map(move |(slot, &(elapsed, busy))| {
             let (before, worker) =
                 (self.0.shards.get(slot).copied().unwrap_or_default(), slot.worker as usize);
             let own = busy.saturating_sub(before.1) as f64 / elapsed.saturating_sub(before.0).max(1) as f64;
-            (worker, own.max(self.machine(worker).filter(|_| self.is_late() != Some(false)).unwrap_or(0.0)))
+            (worker, own.max(self.machine(worker).filter(|_| counts_machine).unwrap_or(0.0)))
         })
     }
 
@@ -132,6 +150,8 @@ pub(super) struct Gauge {
     marks: [Arc<Reading>; 2],
     /// Where the next brief window begins.
     brief: Arc<Reading>,
+    /// Those of the last second, and the one before them.
+    trail: VecDeque<Arc<Reading>>,
     latest: Arc<Reading>,
 }
 
@@ -143,6 +163,7 @@ impl Gauge {
             first: Arc::default(),
             marks: Default::default(),
             brief: Arc::default(),
+            trail: VecDeque::new(),
             latest: Arc::default(),
         }
     }
@@ -177,6 +198,10 @@ impl Gauge {
             return false;
         };
         self.latest = Arc::new(Reading { machines: machines(), ..reading });
+        self.trail.push_back(self.latest.clone());
+        while self.trail.get(1).is_some_and(|next| next.at + SECOND <= self.latest.at) {
+            self.trail.pop_front();
+        }
         if self.first.shards.is_empty() {
             self.start_afresh();
         } else if self.latest.at >= self.marks[1].at + horizon
@@ -207,6 +232,12 @@ impl Gauge {
     /// Makes this the recent window.
     pub fn keep_only(&mut self, window: &Window) {
         self.marks = [window.0.clone(), window.0.clone()];
+    }
+
+    /// The shortest window up to now that spans a second.
+    pub fn last_second(&self) -> Option<Window> {
+        Some(Window(self.trail.front()?.clone(), self.latest.clone()))
+            .filter(|window| window.span() >= SECOND)
     }
 
     pub fn recent(&self) -> Window {

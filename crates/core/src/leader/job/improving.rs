@@ -54,6 +54,10 @@ impl Placement {
         speed.is_some_and(|speed| speed < SLOW * self.costs.speed(layout.workers[worker].id, scope.io.now))
     }
 
+    pub fn seat_speeds(&self, scope: &Scope, layout: &Layout, window: &Window) -> Vec<Option<f64>> {
+        self.costs.seat_speeds(window, &layout.slots, &self.machines(scope, layout))
+    }
+
     /// Puts the costs of a window in the place of those known so far.
     pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) {
         let machines = self.machines(scope, layout);
@@ -95,12 +99,9 @@ impl Placement {
         let urgency = |&(worker, load): &(usize, f64)| load / speed(chosen[worker].1);
         busy.sort_by(|one, other| urgency(other).total_cmp(&urgency(one)));
         let mut spares = spares.into_iter().peekable();
-        for (worker, load) in busy {
+        for (worker, _) in busy {
             let (link, member) = chosen[worker];
-            // A spare reads a listener's antennas over the network, which is no price to pay for a slight gain.
-            let listens = self.has_antennas && !member.profile.listening.stations.is_empty();
-            let is_dire = speed(member) < SLOW || load >= most * (1.0 - LEAST_GAIN);
-            let may_go = taken.contains(&link) && (!listens || is_dire);
+            let may_go = taken.contains(&link);
             let is_better = |spare: &(Link, &Member)| {
                 may_go && speed(member) < worth(spare) && spare.1.profile.threads == member.profile.threads
             };
@@ -134,17 +135,6 @@ impl Placement {
             && workers != present.workers
             && present.slots.iter().all(|slot| slot.thread < hosts[slot.worker as usize].threads);
         let same = has_spares.then(|| present.slots.clone());
-        // What it measured is no guide, since the time that it lost was charged to whatever ran.
-        if let Some((worker, speed)) = starved(window, &self.machines(scope, present))
-            && has_spares
-            && workers[worker] != present.workers[worker]
-        {
-            let layout = Layout { workers: workers.clone(), slots: present.slots.clone() };
-            if fitting::fits(scope, self, &layout, pieces) && room::has_room(scope, self, present, &layout) {
-                return Some((layout, 1.0 - speed));
-            }
-            tracing::debug!("a spare has no room for the share of a starved listener");
-        }
         let others = chosen.iter().all(is_roomy).then(|| {
             [
                 rebalance(graph, &memory, &hosts, &kept(present, &workers)).ok(),

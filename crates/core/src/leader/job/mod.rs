@@ -5,11 +5,11 @@
 //!
 //! | modules | what they do |
 //! | --- | --- |
-//! | `routing`, `preparing`, `outcomes`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
+//! | `routing`, `preparing`, `outcomes`, `relieving`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
 //! | `state`, `purpose`, `lifecycle` | where it stands, what its runs are for, and what the log says of that |
 //! | `news`, `run` | a run that is on its workers |
 //! | `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
-//! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `spreading`, `moves` | its other parts |
+//! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `stragglers`, `spreading`, `moves` | its other parts |
 //! | `launch`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
 
 mod adoption;
@@ -54,6 +54,7 @@ mod purpose;
 mod questions;
 mod queued;
 mod reads;
+mod relieving;
 mod replacing;
 mod retries;
 mod room;
@@ -69,6 +70,7 @@ mod state;
 mod states;
 mod stop;
 mod store_waits;
+mod stragglers;
 mod succession;
 mod trial;
 mod twins;

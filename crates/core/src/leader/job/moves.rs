@@ -21,8 +21,20 @@ pub(super) enum Move {
     Off(Contact, Cause),
 }
 
+/// A worker has been told to raise its floors, for a spare to take its seat.
+pub(super) struct Handover {
+    pub worker: Contact,
+    pub cause: Cause,
+    /// It goes by then, with such floors as its keeper has.
+    pub deadline: Time,
+}
+
+pub(super) fn drain_of(worker: Contact) -> Cause {
+    Reason::WorkersChanged.saying(format!("worker {} is drained", worker.address))
+}
+
 pub(super) fn for_leaver(worker: Contact) -> Move {
-    Move::Off(worker, Reason::WorkersChanged.saying(format!("worker {} is drained", worker.address)))
+    Move::Off(worker, drain_of(worker))
 }
 
 /// All that has run since the checkpoint began is replayed, so newcomers wait until they could have done as much.

@@ -54,7 +54,10 @@ impl Run {
             News::Part(part) => {
                 return self.checkpoints.take_part(scope.run, link, part).map(Outcome::Checkpoint);
             }
-            News::Raised => return self.keepers.as_mut()?.note_raised(link).map(Outcome::Raised),
+            News::Raised => {
+                let of_all = self.keepers.as_mut()?.note_raised(link).map(Outcome::Raised);
+                return self.handover.take_if(|it| it.worker == worker).map(Outcome::Handover).or(of_all);
+            }
             News::FloorsLost(why) if !self.seats.are_full() => return Some(Outcome::for_lack_of_life(&why)),
             News::FloorsLost(why) => return Some(Outcome::FloorsLost(why)),
             News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
@@ -207,11 +210,12 @@ impl Run {
                 self.stop.take_survey(scope, graph, &mut self.frontier, found);
             }
             Notice::Load(load) => {
-                return self
-                    .balance
-                    .as_mut()?
-                    .take_load(scope, &self.roster, load)
-                    .then_some(Outcome::Reading);
+                let (balance, roster) = (self.balance.as_mut()?, &self.roster);
+                if balance.take_load(scope, roster, load) {
+                    let stays_put = self.stays_put(scope);
+                    self.balance.as_mut()?.review(scope, &self.roster, stays_put);
+                    return Some(Outcome::Reading);
+                }
             }
         }
         None

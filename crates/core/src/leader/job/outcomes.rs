@@ -10,6 +10,7 @@ use super::candidates::{has_had_more, memory_of};
 use super::checkpoints::Complete;
 use super::fitting::could_restore;
 use super::lifecycle::Interruption;
+use super::moves::Handover;
 use super::placement::Lack;
 use super::purpose::Purpose;
 use super::run::Outcome;
@@ -128,6 +129,9 @@ impl Job {
             }
             Outcome::Reading => {
                 placement.queued.note_reading(now, run.queued().collect());
+                if run.stays_put(scope) {
+                    return self.relieve_straggler(scope);
+                }
                 let (Some(balance), Some(pieces)) = (&mut run.balance, self.manifests.pieces()) else {
                     return;
                 };
@@ -175,6 +179,7 @@ impl Job {
                 let of = run.floors_of;
                 self.lose_floors(scope, of, &why)
             }
+            Outcome::Handover(Handover { worker, cause, .. }) => self.hand_over(scope, worker, cause),
             Outcome::Raised(began) => {
                 let planned = run.move_after(scope, placement, &[], began);
                 self.make_move(scope, planned);

@@ -6,6 +6,7 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
@@ -23,7 +24,7 @@ use super::findings::{Describer, Findings};
 use super::floors::Keepers;
 use super::frontier::Frontier;
 use super::headway::Headway;
-use super::moves::{self, Move};
+use super::moves::{self, Handover, Move};
 use super::paths::BrokenPaths;
 use super::placement::Placement;
 use super::room;
@@ -33,11 +34,14 @@ use super::settings::Settings;
 use super::stand::Stand;
 use super::stop::Stop;
 use super::store_waits::StoreWaits;
+use super::stragglers::Stragglers;
 use crate::io::Link;
 use crate::leader::scope::Scope;
 
 /// Well within the time that a worker has to leave after SIGTERM.
 const LEAVER_PATIENCE: Time = 15 * SECOND;
+/// Fresh floors that take longer cost a slow machine more than they save.
+const HANDOVER_PATIENCE: Time = SECOND;
 const AGE_GAP: Time = SECOND;
 const CUT_OFF_CHECK_GAP: Time = SECOND;
 
@@ -64,6 +68,8 @@ pub(super) enum Outcome {
     FloorsLost(String),
     /// Every keeper has the floors that were ordered at this time.
     Raised(Time),
+    /// This worker's seat is ready for a spare.
+    Handover(Handover),
     /// A process has failed, for this cause.
     Failed {
         cause: String,
@@ -124,6 +130,8 @@ pub(super) struct Run {
     pub store_waits: StoreWaits,
     /// `None` until it has started.
     pub balance: Option<Balance>,
+    pub stragglers: Stragglers,
+    pub handover: Option<Handover>,
     pub headway: Headway,
     pub usage: BTreeMap<Link, Usage>,
     pub broken_paths: BrokenPaths,
@@ -161,6 +169,8 @@ impl Run {
             findings: Findings::new(processes, scope.job.stall.clone()),
             store_waits: StoreWaits::default(),
             balance: None,
+            stragglers: Stragglers::default(),
+            handover: None,
             headway: Headway::new(now, scope.job),
             usage: BTreeMap::new(),
             broken_paths: BrokenPaths::default(),
@@ -265,6 +275,17 @@ impl Run {
         }
     }
 
+    /// Whether it is never restarted to even its load. One that follows a clock may not win the replay back.
+    pub fn stays_put(&self, scope: &Scope) -> bool {
+        self.keepers.is_some() && !self.seats.spares(scope, &self.roster).is_empty()
+    }
+
+    pub fn begin_handover(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
+        let link = scope.members.link_of(worker.id).expect("a life ends with its worker");
+        scope.io.send(link, Control::Direct(scope.run, Directive::RaiseFloors));
+        self.handover = Some(Handover { worker, cause, deadline: scope.io.now + HANDOVER_PATIENCE });
+    }
+
     /// Gives a seat to another worker. Whatever rested on the last one's answers begins again, as under a new leader.
     pub fn unseat(&mut self, scope: &mut Scope, seat: Seat, next: Contact) {
         let (now, processes) = (scope.io.now, self.roster.processes_of(seat));
@@ -274,6 +295,7 @@ impl Run {
             self.store_waits.note(now, link, next, None);
             self.frontier.forget(link);
         }
+        self.stragglers.note_life(seat);
         self.seats.vacate(scope, &mut self.roster, seat, next);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
         if !Planted::LastingHold.is_on() {
@@ -335,6 +357,8 @@ impl Run {
         } else if !self.seats.are_full() {
             let why = self.seats.fill(scope, placement, &mut self.roster).err()?;
             return Some(Outcome::for_lack_of_life(&why));
+        } else if let Some(handover) = self.handover.take_if(|handover| now >= handover.deadline) {
+            return Some(Outcome::Handover(handover));
         }
         if let Phase::Starting { unready, overdue_at } = &mut self.phase {
             if let Some(late) =
@@ -397,15 +421,14 @@ impl Run {
         pieces: &[PieceEntry],
         began: Time,
     ) -> Option<Move> {
+        let may_move = self.headway.allows_move(scope.io.now, scope.job) && !self.stays_put(scope);
         let (roster, balance) = (&self.roster, self.balance.as_mut()?);
-        let may_move = self.headway.allows_move(scope.io.now, scope.job);
-        roster
-            .leaver(scope)
-            .map(moves::for_leaver)
-            .or_else(|| moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began))
-            .or_else(|| {
-                may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?
-            })
+        // To a job that follows a clock and keeps up, a newcomer is worth more as a spare.
+        let wants_workers = self.keepers.is_none() || balance.stays_late(scope.io.now);
+        let for_newcomers = || moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began);
+        roster.leaver(scope).map(moves::for_leaver).or_else(|| wants_workers.then(for_newcomers)?).or_else(
+            || may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?,
+        )
     }
 
     /// Workers that have joined since it was placed must be tried first.

@@ -61,9 +61,10 @@ impl Seats {
     }
 
     /// Workers know a run by its number alone, so none has two lives in one.
-    fn spares<'a>(&self, scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
+    pub fn spares<'a>(&self, scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
         let (mut spares, own) = (candidates(scope, false), BTreeSet::from_iter(&roster.layout.workers));
         spares.retain(|(_, it)| !own.contains(&it.contact()) && !self.unseated.contains(&it.contact().id));
+        spares.retain(|(_, it)| !it.is_quiet);
         spares
     }
 

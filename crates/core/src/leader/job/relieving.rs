@@ -1,0 +1,93 @@
+//! Letting a worker go that is drained, slow or silent, and has not been lost.
+//!
+//! The design is explained in `journal/decisions/stragglers.md`.
+
+use kahn_protocol::ledger::{Cause, Reason};
+use kahn_protocol::lives::Seat;
+use kahn_protocol::plan::Contact;
+
+use super::lifecycle::Interruption;
+use super::moves::{self, Move};
+use super::state::{Job, State};
+use crate::election::Loss;
+use crate::leader::scope::Scope;
+
+impl Job {
+    /// As [`Job::successor`], for a life that could also wait.
+    fn relief(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
+        self.placed().filter(|run| run.checkpoints.may_lose_another(scope.io.now))?;
+        self.successor(scope, worker)
+    }
+
+    /// A worker has been silent for a moment. A needless life costs less than waiting until it is surely lost.
+    pub fn doubt_worker(&mut self, scope: &mut Scope, worker: Contact) {
+        let (Some(run), Some((seat, _))) = (self.placed(), self.relief(scope, worker)) else { return };
+        // To what a user's sink writes, it would be a crash and a second writer.
+        let writes_outside = |process| scope.job.sinks.get(process).is_some_and(|sink| sink.writes_outside);
+        if !run.roster.processes_of(seat).iter().any(writes_outside) {
+            self.replace(scope, worker, Interruption::Lost(vec![(worker, Loss::Silent)]));
+        }
+    }
+
+    /// Hurries what a worker that is drained waits for: its own fresh floors, or else a checkpoint.
+    pub(super) fn hurry_for(&mut self, scope: &mut Scope, leaver: Contact) {
+        if self.placed().is_some_and(|run| run.handover.is_some()) {
+            return;
+        }
+        let has_relief = self.relief(scope, leaver).is_some();
+        let State::Placed(run) = &mut self.state else { return };
+        if has_relief && run.hangs.is_empty() {
+            run.begin_handover(scope, leaver, moves::drain_of(leaver));
+        } else {
+            run.checkpoints.urge(scope.io.now);
+        }
+    }
+
+    /// Looks for a slow machine in the latest reading.
+    pub(super) fn relieve_straggler(&mut self, scope: &mut Scope) {
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
+        let is_watched = run.is_started() && scope.job.options.balance;
+        let Some(window) = run.balance.as_ref().filter(|_| is_watched).and_then(|it| it.last_second()) else {
+            return;
+        };
+        let speeds = placement.seat_speeds(scope, &run.roster.layout, &window);
+        let Some((seat, speed)) = run.stragglers.review(&window, &speeds).filter(|_| run.handover.is_none())
+        else {
+            return;
+        };
+        let (worker, now) = (run.roster.layout.workers[seat as usize], scope.io.now);
+        let Some((_, spare)) = self.relief(scope, worker) else { return };
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
+        if !placement.costs.was_just_slow(spare.id, now) {
+            placement.costs.limit_speed(worker.id, speed, now);
+            let cause = format!("worker {} had {:.0}% of the usual speed", worker.address, 100.0 * speed);
+            run.begin_handover(scope, worker, Reason::UnevenLoad.saying(cause));
+        }
+    }
+
+    /// Its floors are fresh, or have been waited for. If the spare has gone meanwhile, nothing happens.
+    pub(super) fn hand_over(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
+        if self.successor(scope, worker).is_some() {
+            self.replace(scope, worker, Interruption::Move(cause));
+        }
+    }
+
+    pub(super) fn make_move(&mut self, scope: &mut Scope, planned: Option<Move>) {
+        match (planned, &mut self.placement) {
+            (Some(Move::To(layout, cause)), Some(placement)) => {
+                placement.wish = Some(layout);
+                self.restart(scope, Interruption::Move(cause));
+            }
+            (Some(Move::Off(leaver, cause)), _) => {
+                let must_wait = self.placed().is_some_and(|run| {
+                    let awaits_floors = run.hangs.is_empty() && self.successor(scope, leaver).is_some();
+                    run.is_started() && (awaits_floors || !run.checkpoints.may_lose_another(scope.io.now))
+                });
+                if !must_wait {
+                    self.replace(scope, leaver, Interruption::Move(cause));
+                }
+            }
+            _ => {}
+        }
+    }
+}
