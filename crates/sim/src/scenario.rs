@@ -165,11 +165,8 @@ impl Workload {
             draw_pace(random, counted.fired, longest_quick)
         };
         let paces = METER.take().paces[job].iter().zip(&graph.processes).map(pace).collect();
-        let options = JobOptions {
-            workers: (random.u32(..8) > 0).then_some(workers),
-            lives: std::env::var_os("KAHN_LIVES").is_some(),
-            ..JobOptions::default()
-        };
+        let options =
+            JobOptions { workers: (random.u32(..8) > 0).then_some(workers), ..JobOptions::default() };
         Some(Self {
             network,
             graph,

@@ -22,9 +22,6 @@ pub struct Switches {
     /// Never move processes to even the load
     #[arg(long)]
     no_balancing: bool,
-    /// Have a spare take over from a worker that is lost or drained, while the others run on (paced and live jobs)
-    #[arg(long)]
-    replace_alone: bool,
     /// Overwrite the antennas' samples that this job has yet to read, and fail it, before another job loses any
     #[arg(long, conflicts_with = "mend")]
     expendable: bool,
@@ -88,13 +85,8 @@ impl Switches {
         workers: Option<u32>,
     ) -> Result<&'a Job> {
         let starts_at = Sources::of(network)?.and_then(|sources| sources.job_start());
-        let mut options = JobOptions {
-            workers,
-            detect: !self.no_detection,
-            balance: !self.no_balancing,
-            lives: self.replace_alone,
-            starts_at,
-        };
+        let mut options =
+            JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing, starts_at };
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
             client.mend_keeping(network, &self.afresh, &self.keep_state, registry).await?;

@@ -111,7 +111,7 @@ fn running_times(scene: &Scene) -> BTreeMap<String, u64> {
 fn workers_that_are_killed_or_drained_are_replaced_while_the_others_run_on() {
     let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
     (0..6).for_each(|_| drop(workers.add(&scene)));
-    scene.expect(0, "submit network.toml --workers 3 --no-balancing --replace-alone");
+    scene.expect(0, "submit network.toml --workers 3 --no-balancing");
     let await_seconds = |seconds: u64| {
         let is_enough = |times: &BTreeMap<_, u64>| {
             times.values().filter(|&&time| time >= seconds * 1_000_000_000).count() == 3

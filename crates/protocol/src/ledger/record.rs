@@ -380,11 +380,6 @@ pub struct JobOptions {
     pub detect: bool,
     /// Whether to measure costs and move processes. Off is for measuring what that gains.
     pub balance: bool,
-    /// Whether a spare takes the seat of a worker that is lost or drained, while the others run on. That spares a paced or
-    /// live job most of the lag of a restart. It is off until it has been tried on many machines; turn it on where that
-    /// lag matters more. See `journal/decisions/lives.md`.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub lives: bool,
     /// It takes no memory before this Unix second, unless its antennas begin sooner.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub starts_at: Option<u64>,
@@ -392,7 +387,7 @@ pub struct JobOptions {
 
 impl Default for JobOptions {
     fn default() -> Self {
-        Self { workers: None, detect: true, balance: true, lives: false, starts_at: None }
+        Self { workers: None, detect: true, balance: true, starts_at: None }
     }
 }
 

@@ -78,8 +78,7 @@ fn uneven(random: &mut Rng) -> Workload {
     draft.finish(&[late, format!("{fork}.1")], 1, 20 * MICROSECOND, 3)
 }
 
-fn beside_spares(mut workload: Workload, traps: &[Trap]) -> Scenario {
-    workload.options.lives = true;
+fn beside_spares(workload: Workload, traps: &[Trap]) -> Scenario {
     scenario(6, (AMPLE_MEMORY, 0), vec![workload], traps)
 }
 
@@ -163,23 +162,23 @@ fn repeat(drill: impl Fn(&mut Rng) -> Scenario + Sync) -> (u64, Tally) {
     (seeds.end - seeds.start, seeds.into_par_iter().map(passed).reduce(Tally::default, Tally::merge))
 }
 
-/// Runs a drill with whole restarts and with lives, and checks that each way reaches some counts.
+/// Runs a drill with no spares and with them, and checks that each way reaches some counts.
 fn both_ways(drill: impl Fn(&mut Rng) -> Scenario + Sync, whole: &[&str], by_lives: &[&str]) {
-    for (lives, expected) in [(false, whole), (true, by_lives)] {
-        let (_, tally) = repeat(|random| with_lives(drill(random), lives));
+    let (without, with) = (repeat(|random| without_spares(drill(random))), repeat(&drill));
+    for ((_, tally), expected) in [(without, whole), (with, by_lives)] {
         for reached in expected {
             assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
         }
     }
 }
 
-fn with_lives(mut scenario: Scenario, lives: bool) -> Scenario {
-    scenario.workloads[0].options.lives = lives;
+fn without_spares(mut scenario: Scenario) -> Scenario {
+    scenario.machines.truncate(3);
     scenario
 }
 
 fn assert_restarts_from_fresh_floors(drill: Drill) {
-    let (seeds, tally) = repeat(|random| with_lives(drill(random), false));
+    let (seeds, tally) = repeat(|random| without_spares(drill(random)));
     let counts = ["restores of floors", "floors restored that were over 5 s old"];
     assert_eq!(counts.map(|count| tally.count(count)), [seeds, 0], "not all had fresh floors:\n{tally}");
 }

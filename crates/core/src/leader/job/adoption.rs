@@ -45,11 +45,10 @@ impl Adoption {
     }
 
     /// Returns the news if it is output, which is committed at once.
-    pub fn defer(&mut self, scope: &Scope, link: Link, number: u64, news: News) -> Option<News> {
+    pub fn defer(&mut self, link: Link, number: u64, news: News) -> Option<News> {
         match news {
             _ if !self.has(link) => {}
             News::Output(Some(_), _) if !self.is_broken => return Some(news),
-            News::PeerLost(_) if !scope.job.options.lives => self.is_broken = true,
             news => self.deferred.push((link, number, news)),
         }
         None
@@ -79,9 +78,7 @@ impl Adoption {
             BTreeSet::from_iter(floors.filter(|id| id.run == scope.run).map(|id| id.slot.worker));
         self.reports.values().for_each(|report| _ = absent.remove(&report.index));
         let has_gone = self.reports.values().any(|report| report.age.is_some());
-        absent
-            .pop_first()
-            .filter(|_| absent.is_empty() && has_gone && !self.is_broken && scope.job.options.lives)
+        absent.pop_first().filter(|_| absent.is_empty() && has_gone && !self.is_broken)
     }
 
     /// The processes that nobody has reported are taken to be the absentee's, until its floors show that.

@@ -27,7 +27,7 @@ impl Job {
         let is_awaited = awaits_commit(&news);
         match (&mut self.state, &self.placement) {
             (State::Adopting(adoption), _) => {
-                if let Some(News::Output(Some(output), _)) = adoption.defer(scope, link, number, news) {
+                if let Some(News::Output(Some(output), _)) = adoption.defer(link, number, news) {
                     news::save(scope, output);
                 }
             }

@@ -15,8 +15,7 @@ impl Job {
     fn successor(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
         let (run, placement) = self.placed().zip(self.placement.as_ref())?;
         let seat = run.roster.seat_of(worker)?;
-        let may_go_on = scope.job.options.lives
-            && matches!(self.purpose, Purpose::Work)
+        let may_go_on = matches!(self.purpose, Purpose::Work)
             && scope.job.pause.is_none()
             && run.keepers.is_some()
             && attendance::old_start(scope, placement.graph()).is_none()

@@ -362,9 +362,7 @@ impl Run {
             }
             if let Some(keepers) = &mut self.keepers {
                 keepers.advance(scope, &self.roster);
-                if scope.job.options.lives {
-                    self.seats.warm_spares(scope, &self.roster);
-                }
+                self.seats.warm_spares(scope, &self.roster);
                 let is_for_balance = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
                 if is_for_balance
                     || self.checkpoints.urged_at.and_then(|_| self.roster.leaver(scope)).is_some()
