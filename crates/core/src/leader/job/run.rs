@@ -387,12 +387,14 @@ impl Run {
             if let Some(keepers) = &mut self.keepers {
                 keepers.advance(scope, &self.roster);
                 self.seats.warm_spares(scope, &self.roster);
-                let is_for_balance = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
-                if is_for_balance
-                    || self.checkpoints.urged_at.and_then(|_| self.roster.leaver(scope)).is_some()
-                {
-                    keepers.urge(scope, &self.roster);
-                }
+            }
+            let is_for_balance = self.balance.as_ref().is_some_and(Balance::wants_checkpoint);
+            let has_leaver = self.checkpoints.urged_at.and_then(|_| self.roster.leaver(scope)).is_some();
+            // After a checkpoint, a spare may yet take the leaver's seat.
+            if (is_for_balance || has_leaver && !self.stays_put(scope))
+                && let Some(keepers) = &mut self.keepers
+            {
+                keepers.urge(scope, &self.roster);
             }
             self.stop.tell(scope, &self.roster, graph);
             if !self.endings.advance(scope, &mut self.frontier) {

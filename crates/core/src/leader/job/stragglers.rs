@@ -12,43 +12,50 @@ use super::gauge::Window;
 
 /// A seat that follows a clock, and is this busy, is falling behind it.
 const FULL: f64 = 0.9;
+/// It moves once a machine that was only just [`SLOW`] would have gained this many seconds on it: about what a move costs.
+const PRICE: f64 = 0.4;
 /// A seat may only seem slow, since its caches are cold or its data is dear. So each life that it has had since it last
-/// showed the usual speed makes it wait this many times as long.
-const PATIENCE: Time = 4;
+/// showed the usual speed multiplies the price by this.
+const DOUBT: f64 = 4.0;
 
 #[derive(Default)]
-pub(super) struct Stragglers(BTreeMap<Seat, Standing>);
+pub(super) struct Stragglers {
+    seats: BTreeMap<Seat, Standing>,
+    reviewed_to: Time,
+}
 
 struct Standing {
-    /// For how long it must be full and slow.
-    patience: Time,
-    since: Option<Time>,
+    price: f64,
+    /// What it has lost since it was last not full.
+    loss: f64,
 }
 
 impl Default for Standing {
     fn default() -> Self {
-        Self { patience: PATIENCE * SECOND, since: None }
+        Self { price: DOUBT * PRICE, loss: 0.0 }
     }
 }
 
 impl Stragglers {
     pub fn note_life(&mut self, seat: Seat) {
-        let patience = self.0.entry(seat).or_default().patience.saturating_mul(PATIENCE);
-        self.0.insert(seat, Standing { patience, since: None });
+        let standing = self.seats.entry(seat).or_default();
+        *standing = Standing { price: DOUBT * standing.price, loss: 0.0 };
     }
 
     /// Takes the latest window, and each seat's part of the usual speed in it. Returns the slowest that should move.
     pub fn review(&mut self, window: &Window, speeds: &[Option<f64>]) -> Option<(Seat, f64)> {
+        let step = window.end() - std::mem::replace(&mut self.reviewed_to, window.end());
         let mut is_full = vec![false; speeds.len()];
         window.whole_loads().for_each(|(seat, load)| is_full[seat] |= load >= FULL);
         let due = (0..).zip(speeds).zip(is_full).filter_map(|((seat, &speed), is_full)| {
-            let standing = self.0.entry(seat).or_default();
-            if speed >= Some(SLOW) {
-                standing.patience = SECOND;
+            let (Standing { price, loss }, speed) = (self.seats.entry(seat).or_default(), speed?);
+            let span = if *loss > 0.0 { step.min(window.span()) } else { window.span() };
+            *loss =
+                if is_full { (*loss + (SLOW - speed) * span as f64 / SECOND as f64).max(0.0) } else { 0.0 };
+            if speed >= SLOW {
+                *price = PRICE;
             }
-            let speed = speed.filter(|&speed| is_full && speed < SLOW);
-            standing.since = speed.and(standing.since.or(Some(window.end() - window.span())));
-            (window.end() - standing.since? >= standing.patience).then_some((seat, speed?))
+            (*loss >= *price && speed < SLOW).then_some((seat, speed))
         });
         due.min_by(|one, other| one.1.total_cmp(&other.1))
     }
