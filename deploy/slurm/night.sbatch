@@ -25,9 +25,12 @@ mkdir -p "$products"
 # Bound to one core, a worker would use only that.
 on_each_node=(srun --cpu-bind none --label --no-kill --kill-on-bad-exit=0 --wait 0)
 
+# A node's switches are its failure domain, if Slurm knows them.
 # A worker that fails starts again. One that is drained (0) or wrongly set up (2) does not.
 # shellcheck disable=SC2016
-"${on_each_node[@]}" bash -c 'until kahn worker "$@" || (($? == 2)); do sleep 1; done' worker "${worker[@]}" &
+"${on_each_node[@]}" bash -c '
+    [[ $SLURM_TOPOLOGY_ADDR_PATTERN != *switch* ]] || export KAHN_DOMAIN=${SLURM_TOPOLOGY_ADDR%."$SLURMD_NODENAME"}
+    until kahn worker "$@" || (($? == 2)); do sleep 1; done' worker "${worker[@]}" &
 workers=$!
 trap 'kill "$workers" 2>/dev/null' EXIT
 

@@ -22,6 +22,8 @@ use crate::worker::Worker;
 pub struct NodeConfig {
     /// Who and where it is.
     pub contact: Contact,
+    /// As in [`Profile`].
+    pub domain: Option<String>,
     /// Threads for processes.
     pub threads: u32,
     /// Its memory.
@@ -63,12 +65,13 @@ pub struct Node {
 impl Node {
     /// A node that knows nothing yet.
     pub fn new(
-        NodeConfig { contact, threads, budget, registry, timings, only_job }: NodeConfig,
+        NodeConfig { contact, domain, threads, budget, registry, timings, only_job }: NodeConfig,
         moment: Moment,
     ) -> Self {
         let kinds = registry.iter().map(|kind| (kind.name.to_owned(), kind.version)).collect();
         let profile = Profile {
             contact,
+            domain,
             threads,
             memory: budget.limit(),
             set_aside: budget.set_aside(),

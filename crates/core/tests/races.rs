@@ -20,6 +20,7 @@ fn profile() -> Profile {
     let contact = Contact { id: 7, address: ([127, 0, 0, 1], 1).into() };
     let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
     Profile {
+        domain: None,
         set_aside: 0,
         contact,
         threads: 1,
@@ -45,8 +46,15 @@ impl Scene {
     fn new() -> Self {
         let Profile { contact, threads, memory, timings, .. } = profile();
         let budget = Arc::new(Budget::new(memory, 1 << 20));
-        let config =
-            NodeConfig { contact, threads, budget, registry: Arc::default(), timings, only_job: None };
+        let config = NodeConfig {
+            contact,
+            domain: None,
+            threads,
+            budget,
+            registry: Arc::default(),
+            timings,
+            only_job: None,
+        };
         Self {
             node: Node::new(config, Moment { now: 0, unix: 0.0 }),
             now: 0,

@@ -33,6 +33,7 @@ fn a_worker_joins_the_standby_on_the_link_that_it_kept() {
     let timings = Timings { model: String::new(), plain: 1.0, sustained: None, kinds: BTreeMap::new() };
     let config = NodeConfig {
         contact: contact(3),
+        domain: None,
         threads: 1,
         budget,
         registry: Arc::default(),

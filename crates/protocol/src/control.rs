@@ -179,6 +179,8 @@ pub struct RunReport {
 pub struct Profile {
     /// Who and where it is.
     pub contact: Contact,
+    /// The failure domain that it has named.
+    pub domain: Option<String>,
     /// Threads for processes.
     pub threads: u32,
     /// Memory for processes and queues.
@@ -337,6 +339,8 @@ pub struct Overview {
 pub struct WorkerView {
     /// Where it listens.
     pub address: String,
+    /// The failure domain that it has named.
+    pub domain: Option<String>,
     /// Whether it leads.
     pub is_leader: bool,
     /// Threads for processes.

@@ -1,8 +1,9 @@
-//! The three rules by which every part of kahn deals with a peer, a store or a log that fails.
+//! The rules by which every part of kahn deals with a peer, a store or a log that fails.
 //!
 //! - [`Latency`] says when a call is late.
 //! - [`Backoff`] says when to make it again.
 //! - [`Suspicion`] says for how long to prefer others.
+//! - [`Whereabouts`] says which others are likely to fail with it.
 //!
 //! None reads a clock, so they serve the state machines and the code that does I/O alike.
 //!
@@ -11,12 +12,14 @@
 #![forbid(unsafe_code)]
 
 mod backoff;
+mod domain;
 mod latency;
 mod suspicion;
 
 use std::time::Duration;
 
 pub use crate::backoff::Backoff;
+pub use crate::domain::{Domains, Whereabouts};
 pub use crate::latency::Latency;
 pub use crate::suspicion::Suspicion;
 

@@ -55,6 +55,8 @@ pub struct WorkerConfig {
     pub store: String,
     /// Where to listen. Port 0 picks a free one.
     pub listen: SocketAddr,
+    /// A name that it shares with the workers that are apt to be lost with it.
+    pub domain: Option<String>,
     /// Threads for processes.
     pub threads: u32,
     /// The most that its resident size may reach.
@@ -208,6 +210,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let mut node = Node::new(
         NodeConfig {
             contact,
+            domain: config.domain.clone(),
             threads: config.threads,
             budget,
             registry,

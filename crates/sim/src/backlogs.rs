@@ -136,6 +136,7 @@ pub fn with_faults(
 ) -> Scenario {
     let quarters: &[u64] = if machines > 1 && random.u32(..3) == 0 { &[0, 1, 2, 4] } else { &[4] };
     let machine = |_| Hardware {
+        domain: None,
         threads: pick(random, &[1, 2]),
         memory,
         staging: 20_000,

@@ -18,8 +18,14 @@ pub fn draw(random: &mut Rng) -> Scenario {
     let workloads = Vec::from_iter((0..1 + usize::from(span.is_multiple_of(8))).flat_map(workload));
     let memory = if is_tight { spread(random, 1 << 20, 4 << 20) } else { AMPLE_MEMORY };
     let (staging, disk) = (pick(random, &[1000, 20_000, 2 << 20]), pick(random, &[0, 1 << 30]));
-    let machine =
-        |_| Hardware { threads: pick(random, &[1, 1, 2, 3]), memory, staging, disk, is_as_timed: false };
+    let machine = |_| Hardware {
+        threads: pick(random, &[1, 1, 2, 3]),
+        memory,
+        staging,
+        disk,
+        is_as_timed: false,
+        domain: None,
+    };
     Scenario {
         workloads,
         machines: (0..workers + spares).map(machine).collect(),

@@ -43,6 +43,12 @@ pub enum Fault {
     /// The machine goes silent.
     PowerCut,
     CrashAll,
+    /// Every worker of a failure domain dies.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only drills have domains"))]
+    DomainCrash,
+    /// Its machines go silent.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only drills have domains"))]
+    DomainPowerCut,
     /// The leader dies. If it runs no process, nothing may be rolled back.
     LeaderCrash,
     /// A worker with processes dies.
@@ -213,6 +219,7 @@ impl Fault {
             Self::KeeperCrash => "faults: a keeper dies",
             Self::CrashWithKeeper => "faults: a worker dies with its keeper",
             Self::Drain => "faults: a worker is drained",
+            Self::DomainCrash | Self::DomainPowerCut => "faults: a domain is lost",
             Self::CrashAll => "faults: every worker dies",
             Self::SlowMachine => "faults: a slow machine",
             Self::SlowKeys => "faults: slow keys",

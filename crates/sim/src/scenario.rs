@@ -29,6 +29,7 @@ pub struct Hardware {
     pub disk: u64,
     /// Otherwise its timings at the start are nonsense.
     pub is_as_timed: bool,
+    pub domain: Option<usize>,
 }
 
 /// One job.
@@ -120,6 +121,7 @@ impl Scenario {
         let staging = pick(random, &[1, 1000, 20_000, 2 << 20, 2 << 20]);
         let disk = if is_tight { pick(random, &[0, tight_memory / 2, 4 * tight_memory, 1 << 30]) } else { 0 };
         let machine = |_| Hardware {
+            domain: None,
             threads: pick(random, &[1, 1, 2, 3]),
             memory: if is_tight { random.u64(tight_memory..tight_memory * 3 / 2) } else { AMPLE_MEMORY },
             staging,

@@ -53,6 +53,7 @@ impl Leader {
         };
         WorkerView {
             address: member.profile.contact.address.to_string(),
+            domain: member.profile.domain.clone(),
             is_leader: link == Link::Own,
             threads: member.profile.threads,
             memory: member.profile.memory,

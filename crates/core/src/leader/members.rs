@@ -10,7 +10,7 @@ use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
-use kahn_retry::Latency;
+use kahn_retry::{Latency, Whereabouts};
 
 use super::arrivals::{Arrivals, SHORTEST_SETTLING};
 use crate::election::Loss;
@@ -58,6 +58,10 @@ pub(super) struct Member {
 impl Member {
     pub fn contact(&self) -> Contact {
         self.profile.contact
+    }
+
+    pub fn whereabouts(&self) -> Whereabouts<'_> {
+        Whereabouts::new(self.profile.contact.address, self.profile.domain.as_deref())
     }
 
     /// Whether it is leaving, or is about to.
@@ -353,10 +357,12 @@ impl Members {
     ) {
         // A spare has a core to lead with. Every worker dials a new standby, so it changes only for a better.
         let others = self.iter().filter(|(link, _)| *link != Link::Own);
-        let best = others.min_by_key(|&(link, Member { profile, status, runs, .. })| {
+        let own = self.get(Link::Own).map(Member::whereabouts);
+        let best = others.min_by_key(|&(link, member @ Member { profile, status, runs, .. })| {
             let is_unfit = status.is_leaving || is_unfit(profile);
             (
                 is_unfit,
+                member.whereabouts().shared_risk(own),
                 !runs.is_empty(),
                 profile.memory.leading_zeros(),
                 self.standby != Some(link),

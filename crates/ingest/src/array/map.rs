@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use kahn_journal::assembler::{Rate, Statement};
 use kahn_journal::{Block, Claim, Kept, Plan, Station, blocks};
 use kahn_protocol::control::Listening;
+use kahn_retry::Domains;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
@@ -204,6 +205,8 @@ pub struct Array {
     pub expendable: BTreeSet<String>,
     /// See [`Plan::statements`].
     statements: BTreeMap<Station, Statement>,
+    /// As the workers named them when a map was last made.
+    pub domains: Arc<Domains>,
 }
 
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
@@ -241,6 +244,7 @@ pub enum Change {
     Withhold(String, BTreeMap<String, Range<u64>>),
     Expendable(String, bool),
     State(BTreeMap<Station, Statement>),
+    Domains(Domains),
 }
 
 impl State for Array {
@@ -287,6 +291,7 @@ impl State for Array {
             Change::Expendable(folder, true) => _ = self.expendable.insert(folder),
             Change::Expendable(folder, false) => _ = self.expendable.remove(&folder),
             Change::State(statements) => self.statements.extend(statements),
+            Change::Domains(domains) => self.domains = domains.into(),
             Change::Forget(folder) => {
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
             }
@@ -331,6 +336,7 @@ impl Array {
             dropped: self.dropped.clone(),
             statements: self.statements.clone(),
             machines: self.map.iter().flat_map(|map| map.machines()).collect(),
+            domains: self.domains.clone(),
             kept: self.kept(),
         }
     }

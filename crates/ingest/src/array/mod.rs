@@ -23,6 +23,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use kahn_journal::{Cluster, Reader, Station, find_lost};
+use kahn_retry::Domains;
 use kahn_store::Store;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -91,6 +92,20 @@ impl Array {
             }
             Ok((array.map.as_deref() != Some(&map)).then(|| Change::MapAt(map.clone(), self.0.links.date())))
         };
+        self.log().await?.change(decide).await
+    }
+
+    /// The failure domains by which holders choose who stands in for a listener.
+    pub async fn domains(&self) -> Result<Arc<Domains>> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        Ok(log.view().state.domains.clone())
+    }
+
+    /// Replaces those.
+    pub async fn set_domains(&self, domains: Domains) -> Result<()> {
+        let decide =
+            |array: &map::Array| Ok((*array.domains != domains).then(|| Change::Domains(domains.clone())));
         self.log().await?.change(decide).await
     }
 

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use kahn_journal::Station;
+use kahn_retry::{Domains, Whereabouts};
 
 /// Sealing an antenna's blocks, running its first stages, and sending on what they make.
 const OWNING: f64 = 0.8;
@@ -22,6 +23,8 @@ const PEER: f64 = 0.0086;
 pub struct Proposal {
     /// Each worker's threads.
     pub workers: BTreeMap<SocketAddr, u32>,
+    /// Those of the workers, and of the listeners that are chosen already.
+    pub domains: Domains,
     /// Antennas whose first stages end in one process, and which should so have one owner.
     pub teams: Vec<Vec<Station>>,
     /// The later stages come in this many pieces, for which room is left.
@@ -32,8 +35,9 @@ pub struct Proposal {
     pub listeners: BTreeMap<Station, Vec<SocketAddr>>,
 }
 
-struct Load {
+struct Load<'a> {
     address: SocketAddr,
+    whereabouts: Whereabouts<'a>,
     threads: f64,
     work: f64,
     /// Whether it pays already for each end of the corner turn.
@@ -43,7 +47,7 @@ struct Load {
 /// An end of the corner turn, and what its writes cost a worker.
 type End = (usize, f64);
 
-impl Load {
+impl Load<'_> {
     fn with(&self, work: f64, end: Option<End>) -> f64 {
         self.work + work + end.filter(|&(end, _)| !self.has_end[end]).map_or(0.0, |(_, writes)| writes)
     }
@@ -54,12 +58,12 @@ impl Load {
     }
 }
 
-/// Gives work to a worker that is none of the `others`, and on another machine if there is one.
-fn deal(loads: &mut [Load], work: f64, end: Option<End>, others: &[SocketAddr]) -> SocketAddr {
-    let free = loads.iter_mut().filter(|load| !others.contains(&load.address));
+/// Gives work to a worker that is none of the `others`, and shares as little risk with them as can be.
+fn deal(loads: &mut [Load], work: f64, end: Option<End>, others: &[(SocketAddr, Whereabouts)]) -> SocketAddr {
+    let free = loads.iter_mut().filter(|load| others.iter().all(|other| other.0 != load.address));
     let best = free.min_by_key(|load| {
-        let is_crowded = others.iter().any(|other| other.ip() == load.address.ip());
-        (is_crowded, (load.with(work, end) / load.threads).to_bits())
+        let risk = load.whereabouts.shared_risk(others.iter().map(|other| other.1));
+        (risk, (load.with(work, end) / load.threads).to_bits())
     });
     let load = best.expect("there is a worker for each copy");
     load.take(work, end);
@@ -69,11 +73,13 @@ fn deal(loads: &mut [Load], work: f64, end: Option<End>, others: &[SocketAddr]) 
 impl Proposal {
     /// Every antenna's listeners. A team's other listeners are apart, so that a lost owner's work is shared out.
     pub fn complete(self) -> BTreeMap<Station, Vec<SocketAddr>> {
-        let Self { workers, mut teams, later_pieces, copies, mut listeners } = self;
+        let Self { workers, domains, mut teams, later_pieces, copies, mut listeners } = self;
         let writes = |peers: usize| PEER * peers.min(workers.len() / 2) as f64;
         let (sending, taking) = (Some((0, writes(later_pieces))), Some((1, writes(teams.len()))));
         let load_of = |(&address, &threads): (&SocketAddr, &u32)| {
-            let mut load = Load { address, threads: threads.into(), work: 0.0, has_end: [false; 2] };
+            let whereabouts = Whereabouts::among(address, &domains);
+            let mut load =
+                Load { address, whereabouts, threads: threads.into(), work: 0.0, has_end: [false; 2] };
             for rank in listeners.values().filter_map(|all| all.iter().position(|&it| it == address)) {
                 if rank == 0 { load.take(1.0 + OWNING, sending) } else { load.take(1.0, None) }
             }
@@ -89,7 +95,8 @@ impl Proposal {
         (0..later_pieces).for_each(|_| _ = deal(&mut loads, piece, taking, &[]));
         for station in (1..copies).flat_map(|_| teams.iter().flatten()) {
             let chosen = listeners.get_mut(station).expect("it has an owner");
-            chosen.push(deal(&mut loads, 1.0, None, chosen));
+            let others = Vec::from_iter(chosen.iter().map(|&it| (it, Whereabouts::among(it, &domains))));
+            chosen.push(deal(&mut loads, 1.0, None, &others));
         }
         listeners
     }
@@ -105,6 +112,7 @@ mod tests {
         let address = |n: u16, port| SocketAddr::from(([10, 0, (n >> 8) as u8, n as u8], port));
         Proposal {
             workers: (0..machines).flat_map(|n| (0..ports).map(move |port| (address(n, port), 1))).collect(),
+            domains: Domains::new(),
             teams: Vec::from_iter(0..antennas).chunks(3).map(Vec::from).collect(),
             later_pieces: 256,
             copies: 3,
@@ -119,6 +127,23 @@ mod tests {
             assert_eq!(all[0], listeners[&(station / 3 * 3)][0]);
             assert_eq!(BTreeSet::from_iter(all.iter().map(SocketAddr::ip)).len(), 3);
         }
+    }
+
+    #[test]
+    fn listeners_are_in_three_domains_and_no_worker_hears_more_for_that() {
+        let most = |listeners: &BTreeMap<Station, Vec<SocketAddr>>| {
+            let mut all = Vec::from_iter(listeners.values().flatten());
+            all.sort();
+            all.chunk_by(|one, other| one == other).map(<[_]>::len).max()
+        };
+        let plain = proposal(1200, 400, 1);
+        let racks = plain.workers.keys().zip(0..).map(|(&worker, index)| (worker, (index / 20).to_string()));
+        let domains = Domains::from_iter(racks);
+        let listeners = Proposal { domains: domains.clone(), ..proposal(1200, 400, 1) }.complete();
+        assert!(
+            listeners.values().all(|all| BTreeSet::from_iter(all.iter().map(|it| &domains[it])).len() == 3)
+        );
+        assert!(most(&listeners) <= most(&plain.complete()));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, stream};
-use kahn_retry::Backoff;
+use kahn_retry::{Backoff, Whereabouts};
 use tokio::time::{Instant, sleep};
 
 use super::Holder;
@@ -213,17 +213,21 @@ impl<W: World> Holder<W> {
         last: Option<&Epoch>,
         suspect: Option<SocketAddr>,
     ) -> Result<[Member; 3]> {
-        let (mut candidates, mut spares) = {
+        let (mut candidates, mut spares, domains) = {
             let plan = &self.lock().plan;
-            (plan.listeners.get(&station).cloned().unwrap_or_default(), plan.machines.clone())
+            (
+                plan.listeners.get(&station).cloned().unwrap_or_default(),
+                plan.machines.clone(),
+                plan.domains.clone(),
+            )
         };
         let listeners = candidates.clone();
         // A dead machine's stations then go to different ones.
         let turn = self.world.random() as usize % spares.len().max(1);
         spares.rotate_left(turn);
         candidates.extend(last.into_iter().flat_map(Epoch::addresses));
-        // Workers on one machine are lost together.
-        spares.sort_by_key(|spare| candidates.iter().any(|other| other.ip() == spare.ip()));
+        let of = |&worker: &SocketAddr| Whereabouts::among(worker, &domains);
+        spares.sort_by_cached_key(|spare| of(spare).shared_risk(candidates.iter().map(of)));
         candidates.extend(spares);
         let mut seen = BTreeSet::new();
         candidates.retain(|&address| seen.insert(address));

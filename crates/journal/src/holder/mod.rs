@@ -56,6 +56,8 @@ pub struct Plan {
     pub statements: BTreeMap<Station, Statement>,
     /// Every machine that may stand in for a holder.
     pub machines: Vec<SocketAddr>,
+    /// Their failure domains.
+    pub domains: Arc<kahn_retry::Domains>,
     /// What jobs keep.
     pub kept: Kept,
 }

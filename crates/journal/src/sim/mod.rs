@@ -148,6 +148,7 @@ fn set_up(random: &mut Rng, count: usize, has_small_disks: bool) -> (Sim, Instan
         listeners,
         dropped,
         statements: BTreeMap::new(),
+        domains: Arc::default(),
         logs,
         cuts,
         straggling: 0.0,

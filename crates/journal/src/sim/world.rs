@@ -98,6 +98,7 @@ pub struct State {
     pub listeners: BTreeMap<Station, Vec<usize>>,
     pub dropped: BTreeMap<Station, BTreeMap<SocketAddr, Block>>,
     pub statements: BTreeMap<Station, Statement>,
+    pub domains: Arc<kahn_retry::Domains>,
     pub logs: BTreeMap<Station, Vec<Epoch>>,
     /// Until when a pair cannot talk.
     pub cuts: BTreeMap<(usize, usize), Instant>,
@@ -197,6 +198,7 @@ impl State {
             dropped: self.dropped.clone(),
             statements: self.statements.clone(),
             machines: (0..self.machines.len()).map(address).collect(),
+            domains: self.domains.clone(),
             kept: self
                 .claims
                 .iter()

@@ -79,10 +79,11 @@ impl Workers {
                 memory,
                 free,
                 resident,
+                worker.domain.unwrap_or_default(),
                 worker.jobs.join(", "),
             ]
         });
-        print(table(["WORKER", "ROLE", "THREADS", "BUDGET", "FREE", "RESIDENT", "JOBS"], rows))
+        print(table(["WORKER", "ROLE", "THREADS", "BUDGET", "FREE", "RESIDENT", "DOMAIN", "JOBS"], rows))
     }
 }
 

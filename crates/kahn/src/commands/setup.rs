@@ -22,6 +22,7 @@ use crate::local_workers::die_with;
 use crate::terminal::confirm;
 
 const LEAST_MEMORY: ByteSize = ByteSize(64 << 20);
+const LONGEST_DOMAIN: usize = 128;
 const USUAL_MEMORY: u64 = 2 << 30;
 
 #[derive(Args)]
@@ -108,6 +109,14 @@ fn parse_memory(text: &str) -> Result<u64, String> {
     }
 }
 
+fn parse_domain(text: &str) -> Result<String, String> {
+    let name = text.trim();
+    match (1..=LONGEST_DOMAIN).contains(&name.len()) && name.bytes().all(|byte| byte.is_ascii_graphic()) {
+        true => Ok(name.into()),
+        false => Err(format!("a domain's name has 1 to {LONGEST_DOMAIN} ASCII letters, digits or signs")),
+    }
+}
+
 #[derive(Args)]
 pub struct Worker {
     #[command(flatten)]
@@ -115,6 +124,10 @@ pub struct Worker {
     /// Where other workers reach this one; across machines use 0.0.0.0:PORT. Port 0 picks a free one
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0", value_parser = address::socket)]
     listen: SocketAddr,
+    /// A name for the machines that may fail together with this one, such as its rack's. Copies and stand-ins are kept
+    /// in different ones [default: the machine is its own]
+    #[arg(long, value_name = "NAME", env = "KAHN_DOMAIN", value_parser = parse_domain)]
+    domain: Option<String>,
     #[command(flatten)]
     size: WorkerSize,
     #[command(flatten)]
@@ -158,6 +171,7 @@ impl Worker {
         let config = WorkerConfig {
             store,
             listen: self.listen,
+            domain: self.domain,
             threads,
             memory: self.size.memory(),
             disk: self

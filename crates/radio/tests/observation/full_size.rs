@@ -105,6 +105,7 @@ fn busiest_in_live_nights() -> [f64; 3] {
         let addresses = Vec::from_iter((0..machines).map(|n| SocketAddr::from((Ipv4Addr::from_bits(n), 1))));
         let proposal = Proposal {
             workers: addresses.iter().map(|&address| (address, 1)).collect(),
+            domains: Default::default(),
             teams: Vec::from_iter(0..1200).chunks(PACKET_ANTENNAS).map(Vec::from).collect(),
             later_pieces: CHANNELS,
             copies: 3,

@@ -2,6 +2,7 @@
 
 mod delays;
 mod detection;
+mod domains;
 mod growth;
 mod input;
 mod lives;
@@ -105,7 +106,14 @@ fn scenario(machines: u32, (memory, disk): (u64, u64), workloads: Vec<Workload>,
     Scenario {
         workloads,
         machines: vec![
-            Hardware { threads: 1, memory, staging: 2 << 20, disk, is_as_timed: true };
+            Hardware {
+                threads: 1,
+                memory,
+                staging: 2 << 20,
+                disk,
+                is_as_timed: true,
+                domain: None
+            };
             machines as usize
         ],
         message_time: MILLISECOND,

@@ -157,6 +157,14 @@ impl World<'_> {
                 mishaps.cut(until, |from, to| from == machine || to == machine);
                 self.restart(machine, until);
             }
+            Fault::DomainCrash | Fault::DomainPowerCut => {
+                let domain = |machine: usize| self.machines[machine].hardware.domain;
+                let lost = Vec::from_iter((0..count).filter(|&other| domain(other) == domain(machine)));
+                if matches!(fault, Fault::DomainPowerCut) {
+                    mishaps.cut(until, |from, to| lost.contains(&from) || lost.contains(&to));
+                }
+                lost.into_iter().for_each(|machine| self.restart(machine, until));
+            }
             Fault::CrashAll => {
                 for machine in 0..count {
                     let until = self.now + spread(&mut self.random, length / 8, length);

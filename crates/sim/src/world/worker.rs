@@ -88,6 +88,7 @@ impl World<'_> {
         let config = NodeConfig {
             only_job: None,
             contact,
+            domain: hardware.domain.map(|domain| domain.to_string()),
             threads: hardware.threads,
             budget: budget.clone(),
             registry: REGISTRY.clone(),

@@ -13,11 +13,12 @@ use kahn_network::ByteSize;
 use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
 use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
 use kahn_recordings::vdif::station_name;
+use kahn_retry::Domains;
 use kahn_runtime::{WorkerView, memory_for_antennas};
 use kahn_vdif::parse_station;
 use tokio::time::timeout;
 
-use super::{blame, parse_seconds};
+use super::{blame, domains, parse_seconds};
 use crate::address;
 use crate::commands::StoreArgument;
 use crate::commands::ask::ask_leader;
@@ -82,10 +83,10 @@ impl Map {
         let journal = Journal::new(client.store().clone());
         let present = journal.array().map().await?;
         let map = if self.array.is_some() || self.antennas.is_some() {
-            let map = self.propose(&mut client, &journal, present.as_deref()).await?;
+            let (map, domains) = self.propose(&mut client, &journal, present.as_deref()).await?;
             match self.dry_run {
                 true => map.check().map_err(blame)?,
-                false => apply(&journal, &map).await?,
+                false => apply(&journal, &map, domains).await?,
             }
             map
         } else {
@@ -108,7 +109,7 @@ impl Map {
         client: &mut Client,
         journal: &Journal,
         present: Option<&AntennaMap>,
-    ) -> Result<AntennaMap> {
+    ) -> Result<(AntennaMap, Domains)> {
         let (array, live) = (self.array.clone(), !self.senders.is_empty());
         let observation = Observation {
             array,
@@ -143,10 +144,9 @@ impl Map {
                 "{up} with a disk, less {spares} spare, are too few for three copies; start more with `kahn worker --disk DIR`"
             )));
         }
-        let mut free = workers.clone();
-        // Those that listen already are the last to be left spare.
-        free.sort_by_key(|(address, _)| named.contains(address));
-        complete(&mut map, &antennas, free.drain(spares..).collect(), self.listeners.into());
+        let domains = domains::learn(journal, &views).await?;
+        let free = domains::without_spares(workers.clone(), spares, &named, &domains);
+        complete(&mut map, &antennas, free.into_iter().collect(), domains.clone(), self.listeners.into());
         let (up, listening) =
             (BTreeSet::from_iter(workers.into_iter().map(|(address, _)| address)), map.machines());
         map.spares = up.difference(&listening).copied().collect();
@@ -155,16 +155,8 @@ impl Map {
         for absent in listening.difference(&up) {
             note(format!("{absent} is to listen, but no worker with a disk is up there"));
         }
-        let is_crowded = |route: &&Route| {
-            BTreeSet::from_iter(route.listeners.iter().map(SocketAddr::ip)).len() < route.listeners.len()
-        };
-        if let crowded @ 1.. = map.routes.values().filter(is_crowded).count() {
-            note(format!(
-                "the loss of one machine would take two listeners of {}",
-                counted(crowded as u64, "antenna")
-            ));
-        }
-        Ok(map)
+        domains::weaknesses(&map, &domains).for_each(note);
+        Ok((map, domains))
     }
 }
 
@@ -230,6 +222,7 @@ pub(super) fn complete(
     map: &mut AntennaMap,
     antennas: &[HeardAntenna],
     workers: BTreeMap<SocketAddr, u32>,
+    domains: Domains,
     copies: usize,
 ) {
     let teams =
@@ -237,6 +230,7 @@ pub(super) fn complete(
     let chosen = map.routes.iter().filter(|(_, route)| !route.listeners.is_empty());
     let proposal = Proposal {
         workers,
+        domains,
         teams: teams.map(|team| team.iter().map(|antenna| antenna.station).collect()).collect(),
         later_pieces: CHANNELS,
         copies,
@@ -280,14 +274,16 @@ pub async fn follow_array_file(
     if let Some(present) = &present {
         check_other_nights(client, journal, &observation.name, [present, &map]).await?;
     }
+    let mut views = vec![];
     // A worker that is not up sets aside what it needs when it starts.
     if let Some(leader) = client.leader()
         && let Ok(Ok(overview)) = timeout(VIEWS_WITHIN, kahn_runtime::overview(client.store(), leader)).await
     {
-        overview.workers.iter().try_for_each(|view| check_memory(&map, present.as_deref(), view))?;
+        views = overview.workers;
     }
+    views.iter().try_for_each(|view| check_memory(&map, present.as_deref(), view))?;
     let follow = async {
-        apply(journal, &map).await?;
+        apply(journal, &map, domains::learn(journal, &views).await?).await?;
         note("the cluster's map now follows the array file");
         Ok(())
     };
@@ -325,8 +321,11 @@ async fn check_other_nights(
 }
 
 /// A job that is submitted after this finds the workers listening.
-async fn apply(journal: &Journal, map: &AntennaMap) -> Result<()> {
+async fn apply(journal: &Journal, map: &AntennaMap, mut domains: Domains) -> Result<()> {
     journal.array().set_map(map.clone()).await.map_err(blame)?;
+    let machines = map.machines();
+    domains.retain(|worker, _| machines.contains(worker));
+    journal.array().set_domains(domains).await?;
     tokio::time::sleep(FOLLOWED_WITHIN).await;
     Ok(())
 }

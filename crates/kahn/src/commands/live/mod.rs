@@ -5,6 +5,8 @@ mod antenna_sim;
 mod binding;
 #[cfg(feature = "radio")]
 mod capture;
+#[cfg(feature = "radio")]
+mod domains;
 mod feed;
 mod give_up;
 #[cfg(feature = "radio")]

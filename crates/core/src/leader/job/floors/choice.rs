@@ -3,30 +3,33 @@
 use std::collections::BTreeMap;
 
 use kahn_protocol::plan::Contact;
+use kahn_retry::Whereabouts;
 
 /// Gives a keeper to each of `seats` that has none, or has one that it should not stay with.
 ///
-/// `candidates` says of each worker that may keep floors whether it is one of the run's. A keeper is in another failure
-/// `domain` if any candidate is. Workers keep each other's floors in pairs, since many failures at once then hit a floor
+/// `candidates` says of each worker that may keep floors whether it is one of the run's. A keeper shares as little
+/// risk with its seat as can be. Workers keep each other's floors in pairs, since many failures at once then hit a floor
 /// and its copy half as often as in a ring. A pair is as far apart as can be in the order of addresses.
-pub(super) fn choose_keepers<D: Ord>(
+pub(super) fn choose_keepers<'a>(
     keepers: &mut BTreeMap<Contact, Contact>,
     seats: &[Contact],
     candidates: &BTreeMap<Contact, bool>,
-    domain: impl Fn(Contact) -> D,
+    whereabouts: impl Fn(Contact) -> Whereabouts<'a>,
 ) {
-    let place = |worker: Contact| (domain(worker), worker.address, worker);
+    let place = |worker: Contact| (whereabouts(worker), worker.address, worker);
     let sorted = |workers: &mut dyn Iterator<Item = &Contact>| {
         let mut places = Vec::from_iter(workers.copied().map(place));
         places.sort();
         places
     };
     let (seats, ring) = (sorted(&mut seats.iter()), sorted(&mut candidates.keys()));
-    let has_other = |own: D| ring.first().into_iter().chain(ring.last()).any(|(other, ..)| *other != own);
+    // If any candidate is in another domain, or on another machine, one of these is.
+    let ends = || ring.first().into_iter().chain(ring.last()).map(|&(end, ..)| end);
     keepers.retain(|&seat, &mut keeper| {
+        let risk = |other| whereabouts(seat).shared_risk([other]);
         seats.binary_search(&place(seat)).is_ok()
             && candidates.contains_key(&keeper)
-            && (domain(seat) != domain(keeper) || !has_other(domain(seat)))
+            && ends().all(|end| risk(whereabouts(keeper)) <= risk(end))
     });
     let index = |worker| ring.binary_search(&place(worker)).unwrap_or_else(|index| index);
     let (mut wards, is_own) =
@@ -39,7 +42,7 @@ pub(super) fn choose_keepers<D: Ord>(
         let at = index(*seat);
         let rank = |&other: &usize| {
             let is_ward = candidates.contains_key(seat) && wards[at].contains(&ring[other].2);
-            (ring[other].0 == *own, wards[other].len(), !is_ward, !is_own[other])
+            (own.shared_risk([ring[other].0]), wards[other].len(), !is_ward, !is_own[other])
         };
         let others = (0..ring.len()).map(|step| (at + ring.len() / 2 + step) % ring.len());
         if let Some(best) = others.filter(|&other| ring[other].2 != *seat).min_by_key(rank) {
@@ -69,7 +72,7 @@ mod tests {
         spares: &[Contact],
     ) -> BTreeMap<Contact, Contact> {
         let candidates = seats.iter().chain(spares).map(|worker| (*worker, seats.contains(worker))).collect();
-        choose_keepers(&mut keepers, seats, &candidates, |worker| worker.address.ip());
+        choose_keepers(&mut keepers, seats, &candidates, |worker| Whereabouts::new(worker.address, None));
         keepers
     }
 
@@ -83,6 +86,22 @@ mod tests {
             assert!(unpaired.count() <= workers.len() % 2 * 3, "{keepers:?}");
         }
         assert!(chosen(BTreeMap::new(), &workers(1, 1), &[]).is_empty());
+    }
+
+    #[test]
+    fn a_keeper_is_in_another_domain_however_the_addresses_are_dealt() {
+        let workers = workers(200, 2);
+        let candidates = workers.iter().map(|&worker| (worker, true)).collect();
+        let layouts: [fn(u64) -> u64; 3] = [|host| host / 20, |host| host % 10, |host| u64::from(host < 150)];
+        for rack_of in layouts {
+            let racks = Vec::from_iter((0..400).map(|id| rack_of(id % 200).to_string()));
+            let rack = |worker: Contact| &*racks[worker.id as usize];
+            let mut keepers = chosen(BTreeMap::new(), &workers, &[]);
+            choose_keepers(&mut keepers, &workers, &candidates, |it| {
+                Whereabouts::new(it.address, Some(rack(it)))
+            });
+            assert!(workers.iter().all(|worker| rack(keepers[worker]) != rack(*worker)));
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ use kahn_protocol::ledger::RunChange;
 use kahn_protocol::limits::FLOOR_PERIOD;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
+use kahn_retry::Whereabouts;
 
 use super::choice::choose_keepers;
 use crate::io::Link;
@@ -50,7 +51,11 @@ impl Keepers {
             keepers.extend(copies.map(|(id, _)| (workers[id.slot.worker as usize], member.contact())));
         }
         let seats = Vec::from_iter(roster.links.values().map(|&index| workers[index]));
-        choose_keepers(&mut keepers, &seats, &candidates, |worker| worker.address.ip());
+        let whereabouts = |worker: Contact| {
+            let member = scope.members.find(worker.id);
+            member.map_or(Whereabouts::new(worker.address, None), |(_, member)| member.whereabouts())
+        };
+        choose_keepers(&mut keepers, &seats, &candidates, whereabouts);
         let before = std::mem::take(&mut self.told);
         roster.direct_each(scope.io, |index| {
             let keeper = keepers.get(&workers[index]).copied();
