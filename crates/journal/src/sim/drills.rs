@@ -195,19 +195,19 @@ async fn three_empty_disks_make_the_job_wait_until_they_are_given_up() {
 #[tokio::test(start_paused = true)]
 async fn a_lost_domain_costs_no_frame_and_its_stand_ins_are_in_another() {
     for seed in 0..4 {
-        let drill = Drill::new(seed, 16, &[0, 4, 8]);
-        drill.stop(&Vec::from_iter(0..16));
+        let drill = Drill::new(seed, 8, &[0, 2, 4]);
+        drill.stop(&Vec::from_iter(0..8));
         drill.sim.lock().domains =
-            std::sync::Arc::new((0..16).map(|it| (address(it), (it / 4).to_string())).collect());
-        drill.start(&Vec::from_iter(0..16));
+            std::sync::Arc::new((0..8).map(|it| (address(it), (it / 2).to_string())).collect());
+        drill.start(&Vec::from_iter(0..8));
         drill.at(10).await;
-        drill.cut(&[0, 1, 2, 3], 1000, true);
-        drill.stop(&[0, 1, 2, 3]);
+        drill.cut(&[0, 1], 1000, true);
+        drill.stop(&[0, 1]);
         drill.at(30).await;
         drill.assert_whole(3..30).await;
         for history in drill.sim.lock().logs.values() {
             let [first, second, third] = history.last().unwrap().addresses();
-            assert!([first, second] == [4, 8].map(address) && (12..16).any(|it| address(it) == third));
+            assert!([first, second] == [2, 4].map(address) && (6..8).any(|it| address(it) == third));
         }
     }
 }
