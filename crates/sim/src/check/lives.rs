@@ -10,6 +10,8 @@ use super::Checker;
 
 #[derive(Default)]
 pub(super) struct Seats {
+    /// The latest life of each that has been built. A paused worker may build an earlier one after that.
+    built: BTreeMap<Seat, Epoch>,
     /// The latest life of each that has been told to go, and its worker.
     going: BTreeMap<Seat, (Epoch, WorkerId)>,
     /// Those that have a later life in the log.
@@ -27,6 +29,11 @@ impl Seats {
     /// Whether it is the life of its seat that is going.
     pub fn is_going(&self, id: FloorId) -> bool {
         self.going.get(&id.slot.worker).is_some_and(|&(life, _)| life == id.life)
+    }
+
+    /// Returns whether no later life of that seat has been built.
+    pub fn start(&mut self, seat: Seat, life: Epoch) -> bool {
+        *self.built.entry(seat).and_modify(|built| *built = life.max(*built)).or_insert(life) == life
     }
 
     pub fn go(&mut self, id: FloorId, worker: WorkerId) {

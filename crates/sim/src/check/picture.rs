@@ -136,7 +136,7 @@ impl<'a> Picture<'a> {
     }
 
     pub fn place(&mut self, plan: &ShardPlan, budget: Arc<Budget>) {
-        for process in &plan.processes {
+        for process in plan.processes.iter().filter(|_| self.seats.start(plan.slot.worker, plan.life)) {
             self.processes[process.id as usize].host = Some((plan.slot, budget.clone()));
         }
     }
