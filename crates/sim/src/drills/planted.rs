@@ -1,7 +1,6 @@
 //! Each rule that is too simple breaks a promise, in a drill that the real rule passes.
 
 use kahn_protocol::planted::Planted;
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::lives::*;
 
