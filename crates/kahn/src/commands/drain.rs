@@ -48,7 +48,7 @@ impl Drain {
             })?;
             counted_on = Some(staying);
         };
-        note(format!("draining {address}: it exits after its jobs' next checkpoint"));
+        note(format!("draining {address}: it exits once other workers have its jobs"));
         kahn_runtime::drain(client.store(), worker).await?;
         confirm(format!("worker {address} has left"));
         Ok(())

@@ -67,11 +67,14 @@ fn causes(scene: &Scene, kind: &str) -> Vec<String> {
 #[test]
 fn a_job_outlives_every_worker_that_it_began_with() {
     let (scene, mut workers) = (crate::scene(PIPELINES), Workers::default());
-    let [leader, second] = [(); 2].map(|()| workers.add(&scene));
+    let leader = workers.add(&scene);
     scene.expect(0, "submit network.toml");
+    await_work_on(&scene, &leader);
+    let second = workers.add(&scene);
     await_work_on(&scene, &second);
+    // Now that it has floors, and keeps up, a newcomer stays a spare. Five seconds are long enough for a move.
     let third = workers.add(&scene);
-    await_work_on(&scene, &third);
+    scene.await_saved("job", "out0", scene.await_saved("job", "out0", 0) + 5 * 500 * 8);
     workers.drain(&scene, &second);
     await_work_on(&scene, &third);
     assert_eq!(

@@ -70,6 +70,17 @@ fn a_job_that_is_too_heavy_for_every_worker_is_not_moved() {
 }
 
 #[test]
+fn a_worker_that_joins_is_a_spare_unless_the_job_stays_late() {
+    let restarts = |firing_time| {
+        let job = Pipelines { firing_time, ring: None, ..half_busy(4, 40) };
+        // The first crash leaves it short of a worker, which is back six seconds later.
+        let tally = super::drill(1, 4, AMPLE_MEMORY, &[job], &[after(3, Fault::SeatCrash, 6)]);
+        (tally.count("recoveries"), tally.count("moves for workers that come or go"))
+    };
+    assert_eq!([2, 16].map(|milliseconds| restarts(milliseconds * MILLISECOND)), [(1, 0), (1, 1)]);
+}
+
+#[test]
 fn a_silent_worker_costs_under_two_seconds() {
     let (seeds, tally) = assert_lag(half_busy(8, 20), &[after(6, Fault::Unheard, 8)], 2 * SECOND);
     assert_eq!(tally.count("lives"), seeds, "{tally}");
