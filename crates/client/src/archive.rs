@@ -12,7 +12,7 @@ use kahn_protocol::ledger::{Job, SinkPosition};
 use serde::{Deserialize, Serialize};
 
 use crate::destination::{LABEL, lock, refusal};
-use crate::{Damage, Durability, Selection};
+use crate::{Damage, Durability, Selection, Status};
 
 #[derive(Default, Serialize, Deserialize)]
 struct Label {
@@ -22,6 +22,9 @@ struct Label {
     /// By sink: where its file ended when it was last synced. Nothing beyond has been freed.
     #[serde(default)]
     synced: BTreeMap<String, SinkPosition>,
+    /// The job's status then, which says what its bytes don't: its changes of settings, and which sinks had ended.
+    #[serde(default)]
+    status: serde_json::Value,
 }
 
 pub(crate) struct Archive {
@@ -144,7 +147,7 @@ impl Archive {
 
     /// Returns once all is durable, with the number of bytes that the files have gained, and the offsets below which
     /// they are known to hold the sinks' output.
-    pub fn finish(&mut self, damage: &Damage) -> Result<(u64, Vec<(ProcessId, u64)>)> {
+    pub fn finish(&mut self, damage: &Damage, status: &Status) -> Result<(u64, BTreeMap<ProcessId, u64>)> {
         for (sink, loss) in &damage.sinks {
             self.files.get_mut(sink).context("the sink has no file")?.saved = loss.before;
         }
@@ -157,6 +160,7 @@ impl Archive {
         self.label
             .synced
             .extend(self.files.values().filter_map(|file| Some((file.name.clone(), file.saved?))));
+        self.label.status = serde_json::to_value(status)?;
         self.write_label()?;
         let checked = self.files.iter().filter(|(_, file)| file.position.is_none() || file.saved.is_some());
         let gained = self.files.values().map(|file| file.next.saturating_sub(file.end)).sum();

@@ -29,6 +29,45 @@ pub struct Freed {
     pub lingering: u64,
 }
 
+/// What the log says of an object's bytes.
+#[derive(Default)]
+struct Contents {
+    freed: u64,
+    /// Those that are kept, but are read from their copies in the log.
+    in_log: u64,
+    /// Whether it has any others.
+    is_needed: bool,
+}
+
+/// What a directory is known to hold of a job's output.
+pub struct Archived {
+    job: Job,
+    exported: u64,
+    damage: Damage,
+    /// By sink: the offset below which [`Client::free`] frees it.
+    pub offsets: BTreeMap<ProcessId, u64>,
+}
+
+impl Archived {
+    /// Has each of these sinks' bytes stay in the store from its offset on.
+    pub fn keeping(mut self, needed: &BTreeMap<ProcessId, u64>) -> Self {
+        for (sink, offset) in &mut self.offsets {
+            *offset = needed.get(sink).map_or(*offset, |&from| from.min(*offset));
+        }
+        self
+    }
+
+    /// Fails if a sink was damaged.
+    pub fn check(self) -> Result<()> {
+        let advice = "a damaged sink is freed no further, unless you give that offset with --sink and a fresh directory";
+        if self.damage.sinks.is_empty() {
+            Ok(())
+        } else {
+            Err(anyhow::Error::new(self.damage).context(advice))
+        }
+    }
+}
+
 impl Client {
     /// Adds what the selected sinks have saved to their files in a directory, and frees it. A damaged sink is freed up to
     /// the damage, which is an error once the others are done. A selection that starts just after it gives those bytes up.
@@ -41,6 +80,12 @@ impl Client {
         needed: &BTreeMap<ProcessId, u64>,
     ) -> Result<Freed> {
         self.refresh().await?;
+        let archived = self.archive(name, selection, directory).await?;
+        self.free(name, archived.keeping(needed)).await
+    }
+
+    /// The first half of [`Client::export_and_free`], for the job as it was last read.
+    pub async fn archive(&self, name: &str, selection: Selection, directory: &Path) -> Result<Archived> {
         let job = self.job(name)?.clone();
         let mut selection = self.sparing_own_files(&job, selection, directory).await?.kept(&job);
         self.check_skipped(&job, &selection).await?;
@@ -53,11 +98,14 @@ impl Client {
             error.downcast().map_or_else(|other| other, |OtherOutput(sink)| archive.differs(sink))
         });
         let damage = Damage::of(read).context("nothing is freed")?;
-        let (exported, mut offsets) = archive.finish(&damage).context("nothing is freed")?;
-        offsets
-            .iter_mut()
-            .for_each(|(sink, offset)| *offset = needed.get(sink).map_or(*offset, |&from| from.min(*offset)));
+        let (exported, offsets) = archive.finish(&damage, &self.status(name)?).context("nothing is freed")?;
+        Ok(Archived { job, exported, damage, offsets })
+    }
 
+    /// The second half.
+    pub async fn free(&mut self, name: &str, archived: Archived) -> Result<Freed> {
+        let (job, exported) = (&archived.job, archived.exported);
+        let offsets = Vec::from_iter(archived.offsets.clone());
         let is_news = |now: &Job| {
             now.submission.folder == job.submission.folder
                 && offsets.iter().any(|(sink, offset)| now.freed.get(sink).unwrap_or(&0) < offset)
@@ -69,10 +117,7 @@ impl Client {
         let lingering = self.delete_freed(self.job(name)?).await?;
         self.store.log().refill_reserve().await;
         self.confirm_changes().await?;
-        if !damage.sinks.is_empty() {
-            let advice = "a damaged sink is freed no further, unless you give that offset with --sink and a fresh directory";
-            return Err(anyhow::Error::new(damage).context(advice));
-        }
+        archived.check()?;
         Ok(Freed { exported, lingering })
     }
 
@@ -95,7 +140,7 @@ impl Client {
         Ok(())
     }
 
-    /// Deletes every object that holds only freed output. Returns the freed bytes in the others.
+    /// Deletes every object that holds only freed output, and what the log has too. Returns the freed bytes in the others.
     async fn delete_freed(&self, job: &Job) -> Result<u64> {
         let pick = |chapter: &Chapter| {
             let (numbers, outputs) = Cursor::default().unread(chapter.first_output, &chapter.outputs);
@@ -107,31 +152,36 @@ impl Client {
         let deletable =
             |sink| job.sinks[&sink].deletable(now).max(job.freed.get(&sink).copied().unwrap_or(0));
         let deletable = BTreeMap::from_iter(job.sinks.keys().map(|&sink| (sink, deletable(sink))));
-        // By object: its freed bytes, and whether that is all.
-        let (mut objects, mut has_lost_chapter) = (BTreeMap::<String, (u64, bool)>::new(), false);
+        // The chapters name every object of the night, and most are long gone.
+        let folder = format!("{}/output", job.submission.folder);
+        let sizes = self.patience.retry(|| self.store.sizes(&folder)).await?;
+        let (mut objects, mut has_lost_chapter) = (BTreeMap::<String, Contents>::new(), false);
         while let Some(chapter) = chapters.try_next().await? {
             has_lost_chapter |= chapter.is_err();
-            for saved in chapter.into_iter().flat_map(|chapter| chapter.items) {
-                let (freed, is_all) =
-                    objects.entry(saved.object.clone()).or_insert((0, job.is_settled(&saved.object)));
-                for segment in &saved.segments {
-                    let is_freed = segment.to.bytes <= deletable[&segment.sink];
-                    *freed += if is_freed { segment.to.bytes - segment.from.bytes } else { 0 };
-                    *is_all &= is_freed;
+            let saves = chapter.into_iter().flat_map(|chapter| chapter.items);
+            for saved in saves.filter(|saved| sizes.contains_key(&saved.object)) {
+                let contents = objects.entry(saved.object.clone()).or_default();
+                for (place, segment) in saved.segments.iter().enumerate() {
+                    let bytes = segment.to.bytes - segment.from.bytes;
+                    if segment.to.bytes <= deletable[&segment.sink] {
+                        contents.freed += bytes;
+                    } else if saved.copies.get(place, segment).is_some() {
+                        contents.in_log += bytes;
+                    } else {
+                        contents.is_needed = true;
+                    }
                 }
             }
         }
-        // The lost chapter may name more of an object that workers share, so all of its bytes must be accounted for.
-        if has_lost_chapter {
-            let folder = format!("{}/output", job.submission.folder);
-            let sizes = self.patience.retry(|| self.store.sizes(&folder)).await?;
-            objects.retain(|name, _| sizes.contains_key(name));
-            objects.iter_mut().for_each(|(name, (freed, is_all))| *is_all &= *freed == sizes[name]);
-        }
-        let spent = Vec::from_iter(objects.extract_if(.., |_, (_, is_all)| *is_all).map(|(name, _)| name));
+        let is_spent = |name: &String, it: &mut Contents| {
+            // A lost chapter may name more of an object that workers share, so all of its bytes must be accounted for.
+            let is_known = !has_lost_chapter || it.freed + it.in_log == sizes[name];
+            it.freed > 0 && !it.is_needed && is_known && job.is_settled(name)
+        };
+        let spent = Vec::from_iter(objects.extract_if(.., is_spent).map(|(name, _)| name));
         for names in spent.chunks(DELETES_AT_ONCE) {
             self.patience.retry(|| self.store.give_up(names)).await?;
         }
-        Ok(objects.into_values().map(|(freed, _)| freed).sum())
+        Ok(objects.into_values().map(|contents| contents.freed).sum())
     }
 }

@@ -40,7 +40,7 @@ pub use damage::{Damage, Loss};
 pub use demand::JobDemand;
 pub use destination::{Durability, PartialFolder};
 pub use export::SinkFiles;
-pub use freeing::Freed;
+pub use freeing::{Archived, Freed};
 pub use history::Cursor;
 pub use kahn_protocol::ledger;
 pub use output::Selection;

@@ -206,6 +206,10 @@ class Job:
             free=free,
         )
 
+    def export_beside_products(self, directory: PathLike, integrations: int, *, free: bool) -> None:
+        """For `kahn.radio.follow`, whose synced files hold that many of an observation's first integrations."""
+        self._call("export", directory, beside_products=integrations, free=free)
+
 
 def _row_type(dtype: DTypeLike) -> np.dtype[Any]:
     row = np.dtype(dtype)

@@ -4,6 +4,8 @@ mod ask;
 mod cluster;
 mod describe;
 mod drain;
+#[cfg(feature = "radio")]
+mod following;
 mod http;
 mod inspect;
 mod journalled;

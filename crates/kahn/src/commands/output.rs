@@ -146,6 +146,10 @@ pub struct Export {
     /// Write an observation's input as DIR/antenna_N.vdif, which `observe --input DIR` plays
     #[arg(long, requires = "input")]
     vdif: bool,
+    /// For `kahn-products follow`, whose synced files hold the first N integrations: add only the other sinks to DIR, and with --free, free those integrations too
+    #[cfg(feature = "radio")]
+    #[arg(long, value_name = "N", hide = true, conflicts_with_all = ["input", "sinks", "no_sync", "offset", "length"])]
+    beside_products: Option<u64>,
     #[command(flatten)]
     range: ByteRange,
 }
@@ -163,6 +167,11 @@ impl Export {
         for (sink, place) in written_elsewhere(&client, job, &sinks).await? {
             note(format!("{place}, so it is left out"));
             sinks.sinks.remove(&sink);
+        }
+        #[cfg(feature = "radio")]
+        if let Some(integrations) = self.beside_products {
+            let freed = self.free.then_some(integrations);
+            return super::following::export(client, &self.job.name, sinks, &self.directory, freed).await;
         }
         if self.free {
             // A tail frees itself, and so could leave a gap in its file.

@@ -20,19 +20,33 @@ impl Instrument {
     pub fn needed_from(&self, saved: &[(&str, u64)], has_ended: bool) -> Vec<u64> {
         let whole =
             saved.iter().filter_map(|&(sink, bytes)| bytes.checked_div(self.integration_bytes(sink)?)).min();
-        let needed = |&(sink, _): &(&str, u64)| match whole.zip(self.integration_bytes(sink)) {
+        saved.iter().map(|&(sink, _)| self.needed_after(sink, whole.filter(|_| !has_ended))).collect()
+    }
+
+    /// The offset from which products need a sink, once they have been made of so many integrations, or of all.
+    pub fn needed_after(&self, sink: &str, integrations: Option<u64>) -> u64 {
+        let earlier = if matches!(sink, "gains" | "gain_quality") { SOLUTION_DELAY } else { 0 };
+        match integrations.zip(self.integration_bytes(sink)) {
             _ if KEPT_WHOLE.contains(&sink) => 0,
-            Some((whole, bytes)) if !has_ended => {
-                bytes
-                    * whole.saturating_sub(if matches!(sink, "gains" | "gain_quality") {
-                        SOLUTION_DELAY
-                    } else {
-                        0
-                    })
+            Some((whole, bytes)) => bytes.saturating_mul(whole.saturating_sub(earlier)),
+            None => u64::MAX,
+        }
+    }
+
+    /// Whether UVH5 and filterbank files hold all that a sink does.
+    pub fn is_in_products(&self, sink: &str) -> bool {
+        let count = match sink.rsplit_once('_').map(|(stage, _)| stage) {
+            Some("visibilities") => self.band.channels,
+            Some("weights" | "summed") => {
+                (self.layout.antennas() * self.band.polarisations).div_ceil(STATION_ANTENNAS)
             }
-            _ => u64::MAX,
+            Some("beam") => self.field.beams(),
+            _ => 0,
         };
-        saved.iter().map(needed).collect()
+        sink.rsplit('_')
+            .next()
+            .and_then(|number| number.parse().ok())
+            .is_some_and(|number: usize| number < count)
     }
 
     /// What a sink that counts in time saves for each integration.

@@ -1,5 +1,6 @@
 """Times and coordinates as file formats want them. No table is needed: TT is taken to be UTC."""
 
+import math
 from typing import cast
 
 import erfa
@@ -48,6 +49,12 @@ def direction_at(manifest: Manifest, direction: NDArray[np.float64], seconds: fl
     if manifest.is_seeded:
         return direction
     return direction @ _celestial_axes(manifest.site, 0) @ _celestial_axes(manifest.site, seconds).T
+
+
+def horizontal(manifest: Manifest, direction: NDArray[np.float64], seconds: float) -> tuple[float, float]:
+    """Its azimuth, from north through east, and its elevation then, in degrees."""
+    east, north, up = direction_at(manifest, direction, seconds)
+    return math.degrees(math.atan2(east, north)) % 360, math.degrees(math.atan2(up, math.hypot(east, north)))
 
 
 def equatorial(site: Site, direction: NDArray[np.float64]) -> tuple[float, float]:

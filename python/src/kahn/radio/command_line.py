@@ -1,20 +1,28 @@
 """`kahn-products`: files and pictures from an observation, finished or still running."""
 
 import argparse
+import json
 import math
+import os
 import signal
 import sys
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 
+from ..archive import Archive
 from ..cluster import Cluster
 from ..errors import BadInput, KahnError
+from ..job import Job
+from ..status import Status
 from . import freed
+from .candidates import alerts
 from .dawn import end_night, write_all
 from .filterbank import write_filterbanks
+from .follow import follow
 from .manifest import SOLUTION_DELAY
-from .observation import Observation
+from .observation import Observation, first_observation
 from .uvh5 import write_uvh5
 
 
@@ -23,20 +31,59 @@ def main() -> int:
     # Being ended must remove partial and temporary files, as Ctrl-C does.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     try:
-        job, is_dawn = Cluster(arguments.store).job(arguments.job), arguments.write is _everything
-        observation = end_night(job, arguments.output) if is_dawn else Observation(job)
-        _report_freed(observation)
-        arguments.write(observation, arguments)
-        _report_gaps(observation)
+        return int(arguments.run(arguments))
+    except BrokenPipeError:
+        # Or Python would complain again as it ends.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return 1
     except (KahnError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2 if isinstance(error, BadInput) else 1
     except KeyboardInterrupt:
         return 130
-    if observation.status.state != "finished":
-        print(f"the job is {observation.status.state}: this is what it had saved", file=sys.stderr)
-        return int(is_dawn)
-    return 0
+
+
+def _job(arguments: argparse.Namespace) -> Job:
+    if "/" in arguments.job:
+        raise BadInput(f"this needs a job, and `{arguments.job}` is a path")
+    return Cluster(arguments.store).job(arguments.job)
+
+
+def _saved(arguments: argparse.Namespace) -> Observation:
+    return Observation(Archive(arguments.job) if "/" in arguments.job else _job(arguments))
+
+
+def _write(arguments: argparse.Namespace) -> int:
+    is_dawn = arguments.write is _everything
+    observation = end_night(_job(arguments), arguments.output) if is_dawn else _saved(arguments)
+    _report_freed(observation)
+    arguments.write(observation, arguments)
+    _report_gaps(observation)
+    return _report_unfinished(observation.status) and is_dawn
+
+
+def _follow(arguments: argparse.Namespace) -> int:
+    job = _job(arguments)
+    for span in follow(
+        job, arguments.output, arguments.every, free=arguments.free, telescope=arguments.telescope
+    ):
+        print(span, flush=True)
+    return _report_unfinished(job.status())
+
+
+def _alerts(arguments: argparse.Namespace) -> int:
+    observation = first_observation(_job(arguments)) if arguments.follow else _saved(arguments)
+    for alert in alerts(observation, after=arguments.after or None, follow=arguments.follow):
+        print(json.dumps(alert), flush=True)
+    if not arguments.follow or (status := observation.job.status()).sinks["candidates"].ended:
+        return 0
+    return _report_unfinished(status)
+
+
+def _report_unfinished(status: Status) -> bool:
+    if status.state != "finished":
+        print(f"the job is {status.state}: this is what it had saved", file=sys.stderr)
+    return status.state != "finished"
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -45,15 +92,17 @@ def _parser() -> argparse.ArgumentParser:
     )
     commands = parser.add_subparsers(required=True, metavar="COMMAND")
 
-    def command(name: str, summary: str, output: str, meaning: str) -> argparse.ArgumentParser:
+    def command(name: str, summary: str, output: str = "", meaning: str = "") -> argparse.ArgumentParser:
         added = commands.add_parser(name, help=summary, description=summary)
-        added.add_argument("job", metavar="JOB", help="the observation's name")
-        added.add_argument("output", metavar=output, type=Path, help=meaning)
+        archive = "" if name in ("dawn", "follow") else ", or the path of its archive, with a /"
+        added.add_argument("job", metavar="JOB", help=f"the observation's name{archive}")
+        if output:
+            added.add_argument("output", metavar=output, type=Path, help=meaning)
+        added.set_defaults(run=_write)
         added.add_argument("--store", help="as for kahn (default: $KAHN_STORE, or ./kahn-store)")
         return added
 
     uvh5 = command("uvh5", "write the visibilities as UVH5", "FILE", "such as night.uvh5")
-    uvh5.add_argument("--telescope", default="kahn", metavar="NAME", help="its name in the file")
     uvh5.set_defaults(write=_uvh5)
     filterbank = command("filterbank", "write beams as SIGPROC filterbank", "DIR", "gets beam_N.fil")
     filterbank.add_argument("--beam", type=int, action="append", metavar="N", help="only this; repeatable")
@@ -73,7 +122,28 @@ def _parser() -> argparse.ArgumentParser:
     plot.set_defaults(write=_plot)
     dawn = command("dawn", "stop the observation, and write all of its products", "DIR", "gets them")
     dawn.set_defaults(write=_everything)
+    following = command("follow", "write the products span by span, while the night runs", "DIR", "gets them")
+    following.add_argument(
+        "--every", type=_length, required=True, metavar="SECONDS", help="rounded to whole integrations"
+    )
+    following.add_argument(
+        "--free", action="store_true", help="free each span in the store once it is synced"
+    )
+    following.set_defaults(run=_follow)
+    for named in (uvh5, following):
+        named.add_argument("--telescope", default="kahn", metavar="NAME", help="its name in the files")
+    alerting = command("alerts", "print a line of JSON for each pulse")
+    alerting.add_argument("--follow", action="store_true", help="go on until the job stops")
+    alerting.add_argument("--after", metavar="ID", help="only those after this one; if it is empty, all")
+    alerting.set_defaults(run=_alerts)
     return parser
+
+
+def _length(text: str) -> float:
+    with suppress(ValueError):
+        if 0 < float(text) < 1e12:
+            return float(text)
+    raise argparse.ArgumentTypeError(f"`{text}` is not a number of seconds above 0")
 
 
 def _seconds(text: str) -> float:
@@ -102,7 +172,7 @@ def _everything(observation: Observation, arguments: argparse.Namespace) -> None
 
 def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
     manifest = observation.manifest
-    start, stop = _overlapping(arguments, manifest.integration_blocks * manifest.block_seconds)
+    start, stop = _overlapping(arguments, manifest.integration_seconds)
     start = freed.first_integration(observation.status, manifest) if start is None else start
     count = write_uvh5(observation, arguments.output, start, stop, telescope=arguments.telescope)
     print(f"{arguments.output}: integrations {start} to {start + count - 1}, {manifest.baselines} baselines")
@@ -117,7 +187,7 @@ def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None
     )
     for path, count in written.items():
         print(f"{path}: {count} samples, {count * manifest.value_seconds:.2f} s")
-    values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
+    values = manifest.integration_values
     integrations = range(observation.integrations)[(start or 0) // values : stop and -(-stop // values)]
     _report_calibration(observation, integrations)
 
@@ -125,7 +195,7 @@ def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None
 def _report_freed(observation: Observation) -> None:
     manifest = observation.manifest
     if first := freed.first_integration(observation.status, manifest):
-        seconds = first * manifest.integration_blocks * manifest.block_seconds
+        seconds = first * manifest.integration_seconds
         print(
             f"note: output from before {seconds:.9f} s has been freed, and gives no products", file=sys.stderr
         )
@@ -150,7 +220,7 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
         print("note: there is no sky model, so nothing is calibrated", file=sys.stderr)
         return
     if integrations.start < SOLUTION_DELAY:
-        seconds = SOLUTION_DELAY * manifest.integration_blocks * manifest.block_seconds
+        seconds = SOLUTION_DELAY * manifest.integration_seconds
         print(f"note: the observation's first {seconds:.1f} s are uncalibrated", file=sys.stderr)
     later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
     if unknown := later[: max(observation.first_unfreed_integration() - later.start, 0)]:

@@ -1,6 +1,5 @@
 """The end of a night: stopping the observation, and leaving all of its products in one folder."""
 
-import csv
 import importlib
 import itertools
 import json
@@ -11,11 +10,12 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from ..errors import BadInput, KahnError
 from ..job import Job
 from ..status import Status
+from .candidates import write_candidates
 from .files import replacing
 from .filterbank import write_filterbanks
 from .freed import first_integration, first_value, stranded_sinks
@@ -122,9 +122,9 @@ def _room(status: Status, manifest: Manifest) -> int:
         (source["durable"] or 0 for source in status.json.get("live_sources", {}).values()), default=0
     )
     seconds = heard / SAMPLE_BYTES / manifest.sample_rate
-    due = math.ceil(seconds / (manifest.integration_blocks * manifest.block_seconds))
+    due = math.ceil(seconds / manifest.integration_seconds)
     unsaved = max(UNSAVED_INTEGRATIONS, due - integrations)
-    beam_values = manifest.integration_blocks * manifest.block_spectra // manifest.beam_spectra
+    beam_values = manifest.integration_values
     beams = unsaved * beam_values * len(manifest.beams) * manifest.channels * BEAM_VALUE_BYTES
     # Weights and gains, for each input and channel.
     rest = unsaved * (2 * manifest.integration_blocks + GAIN_BYTES) * manifest.inputs * manifest.channels
@@ -225,7 +225,7 @@ def _write_beams(observation: Observation, folder: Path, beams: list[int]) -> Pa
 
 def _write_other_sinks(observation: Observation, folder: Path) -> Path:
     """What is left of a sink whose start was freed goes to a file that is named for its offset."""
-    job, sinks = observation.job, observation.status.sinks
+    job, sinks = cast(Job, observation.job), observation.status.sinks
     names = sorted(
         sinks.keys() - _held_by_products(observation.manifest), key=lambda it: sinks[it].freed_bytes
     )
@@ -260,8 +260,4 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
 def _write_candidates(observation: Observation, path: Path, first: int) -> Path:
     candidates = observation.candidates()
     candidates = candidates[candidates["peak_block"] >= first * observation.manifest.integration_blocks]
-    with replacing(path) as partial, partial.open("w", newline="") as file:
-        rows = zip(map(tuple, candidates), observation.were_calibrated(candidates), strict=True)
-        csv.writer(file).writerow([*(candidates.dtype.names or ()), "calibrated"])
-        csv.writer(file).writerows([*row, int(is_calibrated)] for row, is_calibrated in rows)
-    return path
+    return write_candidates(path, candidates, observation.were_calibrated(candidates))

@@ -2,12 +2,15 @@
 
 import os
 import secrets
+import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from ..binary import PathLike
 from ..errors import BadInput
+
+PARTIAL = ".partial"
 
 
 @contextmanager
@@ -18,18 +21,37 @@ def replacing(path: PathLike) -> Iterator[Path]:
         raise BadInput(f"{whole} exists, and is not a plain file")
     whole.parent.mkdir(parents=True, exist_ok=True)
     # Another command may be writing the same file.
-    partial = whole.with_name(f"{whole.name}.{secrets.token_hex(6)}.partial")
+    partial = whole.with_name(f"{whole.name}.{secrets.token_hex(6)}{PARTIAL}")
     try:
         yield partial
         # Once the job is removed, this is the only copy.
-        _sync(partial)
+        sync(partial)
         partial.replace(whole)
-        _sync(whole.parent)
+        sync(whole.parent)
     finally:
         partial.unlink(missing_ok=True)
 
 
-def _sync(path: Path) -> None:
+@contextmanager
+def new_folder(whole: Path) -> Iterator[Path]:
+    """Gives a folder in which to use `replacing`. It gets its name only if the block succeeds."""
+    partial = whole.with_name(f".{whole.name}{PARTIAL}")
+    partial.mkdir()
+    try:
+        yield partial
+        partial.rename(whole)
+        sync(whole.parent)
+    finally:
+        shutil.rmtree(partial, ignore_errors=True)
+
+
+def clear_partial(folder: Path) -> None:
+    """Removes what writers left there that were killed. None may be at work."""
+    for path in folder.glob(f"*{PARTIAL}"):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def sync(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -83,7 +83,7 @@ def _header(
     manifest = observation.manifest
     seconds = first_value * manifest.value_seconds - manifest.filter_delay
     right_ascension, declination = astrometry.equatorial(manifest.site, direction)
-    east, north, up = astrometry.direction_at(manifest, direction, seconds)
+    azimuth, elevation = astrometry.horizontal(manifest, direction, seconds)
     name = f"_beam_{beam}"
     fields: dict[str, int | float | str] = {
         "source_name": observation.job.name[: LONGEST_TEXT - len(name)] + name,
@@ -94,8 +94,8 @@ def _header(
         "pulsarcentric": 0,
         "src_raj": sexagesimal(right_ascension / 15) % 240_000,
         "src_dej": sexagesimal(declination),
-        "az_start": math.degrees(math.atan2(east, north)) % 360,
-        "za_start": math.degrees(math.atan2(math.hypot(east, north), up)),
+        "az_start": azimuth,
+        "za_start": 90 - elevation,
         "tstart": astrometry.modified_julian_date(manifest.site, seconds),
         "tsamp": manifest.value_seconds,
         "fch1": manifest.frequencies[-1] / 1e6,

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 
+from ..errors import BadInput
 from ..status import Status
 from .manifest import SOLUTION_DELAY, Manifest
 
@@ -28,6 +29,19 @@ def stranded_sinks(status: Status, manifest: Manifest) -> list[str]:
     return [
         sink for sink, size in sizes if sinks[sink].freed_bytes < min(first * size, sinks[sink].saved_bytes)
     ]
+
+
+def check_even(status: Status, manifest: Manifest) -> None:
+    """Refuses a night in which products from `first_integration` on would leave some output out."""
+    first = (
+        first_integration(status, manifest) * manifest.integration_values * manifest.channels * POWER_BYTES
+    )
+    beams = {f"beam_{beam}": status.sinks[f"beam_{beam}"] for beam in range(len(manifest.beams))}
+    odd = [name for name, sink in beams.items() if sink.freed_bytes != min(first, sink.saved_bytes)]
+    if odd := stranded_sinks(status, manifest) + odd:
+        raise BadInput(
+            f"`{odd[0]}` has not been freed as far as the other sinks, or further; run `kahn export --free` on all of them first"
+        )
 
 
 def _rows(status: Status, sinks: Iterable[str], size: int) -> int:

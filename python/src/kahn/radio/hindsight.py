@@ -3,10 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from .manifest import GAIN_QUALITY, SOLUTION_DELAY, Manifest
-
-GOOD_ERROR = np.float32(0.1)
-"""A gain with a greater error does not calibrate."""
+from .manifest import GAIN_QUALITY, GOOD_ERROR, SOLUTION_DELAY, Manifest
 
 GAIN_JUMP = 0.2
 """An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""

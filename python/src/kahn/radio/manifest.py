@@ -14,6 +14,9 @@ VERSION = 2
 SOLUTION_DELAY = 2
 """The gains solved from integration `n` are applied to integration `n + SOLUTION_DELAY`."""
 
+GOOD_ERROR = np.float32(0.1)
+"""A gain with a greater error does not calibrate."""
+
 FILTER_DELAY_SPECTRA = 1.5
 """The filter bank's four taps end with a spectrum's own samples, so their middle is this much earlier."""
 
@@ -174,6 +177,21 @@ class Manifest:
     def value_seconds(self) -> float:
         """The time that one value of a beam covers."""
         return self.beam_spectra / self.channel_width
+
+    @property
+    def integration_seconds(self) -> float:
+        return self.integration_blocks * self.block_seconds
+
+    @property
+    def integration_values(self) -> int:
+        """How many values a beam has in an integration."""
+        return self.integration_blocks * self.block_spectra // self.beam_spectra
+
+    def calibrates_beams(self, is_calibrated: NDArray[np.bool_]) -> bool:
+        """From `[input][channel]`: whether most channels' beams point where they are meant to."""
+        # In a channel that has any good gain, the antennas with none are left out of the beams.
+        channels = is_calibrated.sum(axis=0) >= 3 * self.polarisations
+        return bool(np.delete(channels, self.masked).mean() >= 0.5)
 
     @property
     def filter_delay(self) -> float:

@@ -2,6 +2,7 @@
 
 import json
 import tempfile
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,11 +11,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from ..archive import Archive
 from ..binary import PathLike
 from ..cluster import Cluster
 from ..errors import BadInput, KahnError
 from ..job import Job
 from ..network import Network
+from ..status import Status
 from . import hindsight
 from .changes import Process, Tap, changes_json
 from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
@@ -63,12 +66,12 @@ def _pointing(
 
 
 class Observation:
-    """What an observation had saved when this was made. Make another to see more of a running one.
+    """What an observation had saved when this was made. `later` sees more of a running one.
 
     `start` and `stop` count along the first axis of the result, as in a slice.
     """
 
-    def __init__(self, job: Job) -> None:
+    def __init__(self, job: Job | Archive) -> None:
         self.job, self.status = job, job.status()
         sinks = self.status.sinks
         if "manifest" not in sinks:
@@ -110,6 +113,12 @@ class Observation:
             *(sinks[sink].saved_bytes // (sizes[sink] * cells) for sink in sizes.keys() & sinks.keys()),
         )
         """The integrations whose visibilities, weights and solutions are all saved."""
+
+    def later(self) -> "Observation":
+        """What the same job has saved by now."""
+        later = Observation(self.job)
+        self.check_job(later.status)
+        return later
 
     def blocks_of(self, integration: int) -> range:
         """The blocks that an integration sums. The last may have fewer than the others."""
@@ -253,6 +262,10 @@ class Observation:
                     directions[first] = direction
         return directions
 
+    def pointing_at(self, beam: int, value: float) -> NDArray[np.float64]:
+        """The one of `moves` that holds at a value."""
+        return [at for first, at in self.moves(beam).items() if first <= max(value, 0)][-1]
+
     def beam(self, beam: int, start: int = 0, stop: int | None = None) -> NDArray[np.float32]:
         """`[value][channel]`: a beam's power."""
         return self._read(f"beam_{beam}", self.beam_row, start, stop)
@@ -275,11 +288,8 @@ class Observation:
             np.zeros(len(candidates), bool),
         )
         for integration in np.unique(integrations[integrations < self.integrations]).tolist():
-            # In a channel that has any good gain, the antennas with none are left out of the beams.
-            channels = (
-                self.calibrated(integration, integration + 1)[0].sum(axis=0) >= 3 * manifest.polarisations
-            )
-            result[integrations == integration] = np.delete(channels, manifest.masked).mean() >= 0.5
+            calibrated = self.calibrated(integration, integration + 1)[0]
+            result[integrations == integration] = manifest.calibrates_beams(calibrated)
         return result
 
     def rfi_events(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
@@ -316,10 +326,10 @@ class Observation:
         self.check_job()
         return result
 
-    def check_job(self) -> None:
-        """Raises `KahnError` if another job has taken the name. Call it after reading through `job`."""
-        if self.job.status().json["origin"] != self.status.json["origin"]:
-            raise KahnError(f"job `{self.job.name}` was removed and run again; make a new `Observation`")
+    def check_job(self, now: Status | None = None) -> None:
+        """Raises `BadInput` if another job has taken the name. Call it after reading through `job`."""
+        if (now or self.job.status()).json["origin"] != self.status.json["origin"]:
+            raise BadInput(f"job `{self.job.name}` was removed and run again; make a new `Observation`")
 
     @contextmanager
     def _files(
@@ -336,3 +346,13 @@ class Observation:
                 raise KahnError(f"job `{self.job.name}` has less than it had: was it removed and run again?")
             self.check_job()
             yield paths
+
+
+def first_observation(job: Job) -> Observation:
+    """Waits until a job has saved its manifest, or has stopped."""
+    while True:
+        status = job.status()
+        manifest = status.sinks.get("manifest")
+        if not manifest or manifest.saved_bytes or status.stopped_at is not None:
+            return Observation(job)
+        time.sleep(0.5)

@@ -90,12 +90,7 @@ def _beams_at(observation: Observation, integration: int) -> NDArray[np.float64]
     """Where each beam was pointed in the middle of an integration."""
     manifest, blocks = observation.manifest, observation.blocks_of(integration)
     value = blocks[len(blocks) // 2] * manifest.block_spectra // manifest.beam_spectra
-    directions = manifest.beams.copy()
-    for beam in range(len(directions)):
-        for first, direction in observation.moves(beam).items():
-            if first <= value:
-                directions[beam] = direction
-    return directions
+    return np.array([observation.pointing_at(beam, value) for beam in range(len(manifest.beams))])
 
 
 def _draw_pulse(figure: SubFigure, observation: Observation, pulse: np.void) -> None:

@@ -1,0 +1,17 @@
+# Products as they come
+
+**Problem.** A full night is about 7 TB in the store. One could free it or have UVH5 of it, but not both.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| What is freed on whose word? | Products are written from the store, synced, and then freed | `export --free` first, and products from that archive. It needs no new way to free, but syncs every visibility twice, and deleting the archive's front is the same risk again |
+| What says that a span is done? | Its folder, which is renamed into place, and its files' lengths | A counter. After a run without `--free`, and a folder that the user had deleted, it would free the only copy |
+| Whose folder is it? | `raw/` is an ordinary archive, kept ahead of every span. It already refuses another job, and other gains or gaps after a restore | A second label with checksums of its own |
+| Where are candidates? | One table, written anew after each span | One for each span. A candidate is saved up to 6 s after its pulse, by another worker, so a span cannot know that it has them all |
+
+## The store was not flat
+
+`verdicts` is kept whole, and grows by a byte in each block. So nearly every object of its worker held one kept byte, and was never deleted. On one worker that was nearly the whole night, with `export --free` too.
+Those bytes are [also in the log](small-sinks-in-the-log.md), and are read from there. An object now goes once all else in it is freed. One object for each candidate may still stay.
+
+Each freeing also asked the store to delete every object since the start of the night. It now lists the folder first, which also bounds its memory. It still reads all of the job's chapters.

@@ -1,0 +1,100 @@
+"""The search's candidates: as a table, and each pulse as an alert that stands alone.
+
+The design is explained in `journal/decisions/alerts.md`.
+"""
+
+import csv
+import math
+from collections.abc import Iterable, Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ..errors import BadInput
+from ..job import Job
+from . import astrometry
+from .files import replacing
+from .imaging import DISPERSION
+from .manifest import CANDIDATE, DOUBTFUL, GOOD_ERROR, INTERFERENCE, SOLUTION_DELAY
+from .observation import Observation
+
+
+def write_candidates(path: Path, candidates: NDArray[np.void], were_calibrated: Iterable[bool]) -> Path:
+    with replacing(path) as partial, partial.open("w", newline="") as file:
+        rows = zip(map(tuple, candidates), were_calibrated, strict=True)
+        csv.writer(file).writerow([*(candidates.dtype.names or ()), "calibrated"])
+        csv.writer(file).writerows([*row, int(is_calibrated)] for row, is_calibrated in rows)
+    return path
+
+
+def alerts(
+    observation: Observation, *, after: str | None = None, follow: bool = False
+) -> Iterator[dict[str, Any]]:
+    """One for each pulse, or for each `after` the one with that id. With `follow`, until the job stops."""
+    job, number = observation.job, 0 if after is None else _number_in(after, observation) + 1
+    batches: Iterable[NDArray[np.void]] = [observation.candidates()[number:]]
+    if follow and isinstance(job, Job):
+        batches = job.stream("candidates", CANDIDATE, number, follow=True)
+    for batch in batches:
+        if follow and (batch["confirmed"] != INTERFERENCE).any():
+            # A change is in the status before any output that it has made.
+            observation = observation.later()
+        for candidate in batch:
+            if candidate["confirmed"] != INTERFERENCE:
+                yield {"id": f"{_night(observation)}{number}", **_describe(observation, candidate)}
+            number += 1
+
+
+def _night(observation: Observation) -> str:
+    """What its ids begin with. A job's name may be used again, but not with the same start."""
+    return f"{observation.job.name}.{round(observation.status.json['origin'] * 1000)}."
+
+
+def _number_in(identity: str, observation: Observation) -> int:
+    night, count = _night(observation), len(observation.candidates())
+    number = identity.removeprefix(night)
+    if not identity.startswith(night) or not number.isdecimal():
+        raise BadInput(f"`{identity}` is no id of this night, whose ids are like {night}0")
+    if int(number) >= count:
+        raise BadInput(f"there is no alert {identity}: the job has saved {count} candidates")
+    return int(number)
+
+
+def _describe(observation: Observation, pulse: np.void) -> dict[str, Any]:
+    manifest, beam = observation.manifest, int(pulse["beam"])
+    direction = observation.pointing_at(beam, pulse["time"] / manifest.value_seconds)
+    seconds, measure = float(pulse["time"]) - manifest.filter_delay, float(pulse["measure"])
+    right_ascension, declination = astrometry.equatorial(manifest.site, direction)
+    azimuth, elevation = astrometry.horizontal(manifest, direction, seconds)
+    lowest, highest = manifest.frequencies[[manifest.first_searched, -1]].tolist()
+    return {
+        "utc": f"{datetime.fromtimestamp(manifest.site.start + seconds, UTC):%Y-%m-%dT%H:%M:%S.%fZ}",
+        "frequency": highest,
+        "ra": right_ascension,
+        "dec": declination,
+        "azimuth": round(azimuth, 4),
+        "elevation": round(elevation, 4),
+        "beam": beam,
+        "measure": round(measure, 3),
+        "snr": round(float(pulse["snr"]), 2),
+        "width": round(int(pulse["width"]) * manifest.value_seconds, 6),
+        "sweep": math.ceil(1e6 * DISPERSION * measure * (lowest**-2 - highest**-2)) / 1e6,
+        "doubtful": bool(pulse["confirmed"] == DOUBTFUL),
+        "calibrated": _had_solved_gains(observation, int(pulse["peak_block"]) // manifest.integration_blocks),
+    }
+
+
+def _had_solved_gains(observation: Observation, integration: int) -> bool | None:
+    """The weights would tell better, but only once the integration is over."""
+    solved = integration - SOLUTION_DELAY
+    if solved < 0:
+        return False
+    try:
+        qualities = observation.gain_qualities(solved, solved + 1)
+    except BadInput:
+        return None
+    is_solved = (qualities["error"] <= GOOD_ERROR) & (qualities["weight"] == 1)
+    return observation.manifest.calibrates_beams(is_solved[0]) if len(qualities) else None

@@ -1,0 +1,171 @@
+"""Products of a night while it runs, a span of integrations at a time.
+
+A span is freed only after its folder has been synced and named. The design is explained in
+`journal/decisions/products-as-they-come.md`.
+"""
+
+import fcntl
+import json
+import os
+import re
+import sys
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import h5py
+import numpy as np
+
+from ..binary import PathLike
+from ..errors import BadInput, KahnError
+from ..job import Job
+from . import freed
+from .candidates import write_candidates
+from .files import clear_partial, new_folder, replacing, sync
+from .filterbank import write_filterbanks
+from .observation import Observation, first_observation
+from .uvh5 import write_uvh5
+
+SPAN = re.compile(r"(\d{6,})-(\d{6,})")
+VISIBILITIES = "visibilities.uvh5"
+
+SIZES = ".sizes.json"
+"""In each span: its files' lengths, by which a later follower knows that it may free the span."""
+
+CALIBRATED = ".calibrated.json"
+"""For each integration, whether it had calibrated beams. A candidate may come after its span was freed and moved away."""
+
+
+def follow(
+    job: Job, folder: PathLike, seconds: float, *, free: bool = False, telescope: str = "kahn"
+) -> Iterator[Path]:
+    """Writes spans of about so many seconds until the job has stopped, and gives each one's folder when it is whole."""
+    observation = first_observation(job)
+    freed.check_even(observation.status, observation.manifest)
+    with _claiming(folder := Path(folder).expanduser()):
+        follower = _Follower(job, observation, folder, seconds, free, telescope)
+        complaint = None
+        while True:
+            try:
+                observation = observation.later()
+                yield from follower.catch_up(observation)
+                if observation.status.stopped_at is not None:
+                    return
+            except KahnError as error:
+                if isinstance(error, BadInput) or observation.status.stopped_at is not None:
+                    raise
+                if complaint != (complaint := str(error)):
+                    print(f"warning: {error}; trying again", file=sys.stderr)
+            time.sleep(min(max(seconds / 20, 0.2), 5))
+
+
+@contextmanager
+def _claiming(folder: Path) -> Iterator[None]:
+    if folder.exists() and not folder.is_dir():
+        raise BadInput(f"{folder} is not a folder")
+    folder.mkdir(parents=True, exist_ok=True)
+    descriptor = os.open(folder, os.O_RDONLY)
+    try:
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadInput(f"another follower is writing to {folder}") from None
+        # Only the archive's label tells whose spans these are.
+        others = [path.name for path in folder.iterdir() if path.name not in ("raw", "lost+found")]
+        if others and not (folder / "raw/kahn-export.json").exists():
+            raise BadInput(f"{folder} has other files, such as {min(others)}; use a new or empty folder")
+        yield
+    finally:
+        os.close(descriptor)
+
+
+class _Follower:
+    def __init__(
+        self, job: Job, observation: Observation, folder: Path, seconds: float, free: bool, telescope: str
+    ) -> None:
+        self._job, self._folder, self._free, self._telescope = job, folder, free, telescope
+        self._length = max(1, round(seconds / observation.manifest.integration_seconds))
+        self._next = freed.first_integration(observation.status, observation.manifest)
+        job.export_beside_products(folder / "raw", 0, free=False)
+        clear_partial(folder)
+        # The last follower may have been killed between naming a span and syncing that name.
+        sync(folder)
+        found = filter(None, (SPAN.fullmatch(path.name) for path in folder.iterdir()))
+        self._earlier = [range(int(name[1]), int(name[2]) + 1) for name in found]
+        marks = folder / CALIBRATED
+        self._calibrated = dict[int, bool](json.loads(marks.read_text()) if marks.exists() else ())
+
+    def catch_up(self, observation: Observation) -> Iterator[Path]:
+        is_over, saved = observation.status.stopped_at is not None, _saved_integrations(observation)
+        while span := self._next_span(saved, is_over):
+            path = self._folder / f"{span[0]:06}-{span[-1]:06}"
+            if span not in self._earlier:
+                # With the raw sinks ahead of every span, other output after a restore cannot pass for the span's.
+                self._job.export_beside_products(self._folder / "raw", 0, free=False)
+                self._write(observation, span, path)
+                self._earlier.append(span)
+            _check_sizes(path)
+            self._note_calibration(observation, span, path)
+            self._settle(observation, span.stop)
+            self._next = span.stop
+            # Only now, since whoever is told of a span may move it away.
+            yield path
+        if is_over:
+            self._settle(observation, self._next)
+
+    def _next_span(self, saved: int, is_over: bool) -> range | None:
+        """Spans end at multiples of their length, but give way to those that are there already."""
+        if written := [span for span in self._earlier if self._next in span]:
+            return written[0]
+        ends = [span.start for span in self._earlier if span.start > self._next]
+        end = min([(self._next // self._length + 1) * self._length, *ends])
+        return range(self._next, min(end, saved)) if end <= saved or is_over else None
+
+    def _write(self, observation: Observation, span: range, path: Path) -> None:
+        values = [end * observation.manifest.integration_values for end in (span.start, span.stop)]
+        with new_folder(path) as partial:
+            with ThreadPoolExecutor(1) as beside:
+                beams = beside.submit(write_filterbanks, observation, partial, *values)
+                write_uvh5(
+                    observation, partial / VISIBILITIES, span.start, span.stop, telescope=self._telescope
+                )
+                beams.result()
+            sizes = {file.name: file.stat().st_size for file in partial.iterdir()}
+            with replacing(partial / SIZES) as file:
+                file.write_text(json.dumps(sizes))
+
+    def _note_calibration(self, observation: Observation, span: range, path: Path) -> None:
+        with h5py.File(path / VISIBILITIES) as file:
+            rows = zip(span, file["Kahn/calibrated"], strict=True)
+            self._calibrated |= {n: observation.manifest.calibrates_beams(row) for n, row in rows}
+        with replacing(self._folder / CALIBRATED) as partial:
+            partial.write_text(json.dumps(sorted(self._calibrated.items())))
+
+    def _settle(self, observation: Observation, integrations: int) -> None:
+        """Does what is left to do once so many are in synced spans."""
+        candidates = observation.candidates()
+        own = candidates["peak_block"] // observation.manifest.integration_blocks
+        is_known = np.isin(own, list(self._calibrated))
+        marks = [self._calibrated[integration] for integration in own[is_known].tolist()]
+        write_candidates(self._folder / "candidates.csv", candidates[is_known], marks)
+        self._job.export_beside_products(self._folder / "raw", integrations, free=self._free)
+
+
+def _saved_integrations(observation: Observation) -> int:
+    """Those whose beams are saved too."""
+    sinks, manifest = observation.status.sinks, observation.manifest
+    running = [beam for beam in range(len(manifest.beams)) if not sinks[f"beam_{beam}"].ended]
+    wholes = (len(observation.beam_values(beam)) // manifest.integration_values for beam in running)
+    return min([observation.integrations, *wholes])
+
+
+def _check_sizes(span: Path) -> None:
+    try:
+        sizes = json.loads((span / SIZES).read_text())
+        is_whole = all((span / name).stat().st_size == size for name, size in sizes.items())
+    except (FileNotFoundError, ValueError):
+        is_whole = False
+    if not is_whole:
+        raise BadInput(f"{span} is no longer as it was written; move it away, and it is written again")
