@@ -221,7 +221,7 @@ def test_a_running_night_is_followed_through_kills(bucket, tmp_path, monkeypatch
         return follower, start(PRODUCTS, "alerts", "night", "--follow", *after)
 
     network = observation_network(cluster, array=array, seconds=30, integration=20, name="night", pace=4)
-    job = cluster.submit(network)
+    cluster.submit(network)
     try:
         follower, alerts = start_both()
         worker = start(cluster.binary.path, "worker", "--threads=1")
