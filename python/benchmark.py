@@ -62,12 +62,12 @@ def pipes(scratch: Path, megabytes: int) -> None:
 
 
 def products(scratch: Path, store: str) -> None:
-    observation = Observation(kahn.Cluster(store).job("observation"))
+    observation = Observation(job := kahn.Cluster(store).job("observation"))
     sinks = observation.status.sinks
     for pattern in ("beam_", "visibilities_"):
         size = sum(sink.saved_bytes for name, sink in sinks.items() if name.startswith(pattern))
         with timed(f"kahn export {pattern}*", size):
-            observation.job.export(scratch / "raw", [f"{pattern}*"])
+            job.export(scratch / "raw", [f"{pattern}*"])
         shutil.rmtree(scratch / "raw")
         if pattern == "beam_":
             with timed("write_filterbanks", size):
