@@ -35,13 +35,30 @@ Frames that fall due are judged by what has come. It is in `assembler/run.rs` an
 
 ## What later trials found
 
-- **18,000 new nights had five kinds of failure,** so the first 27,000 had been fitted. Three were wrong frames, and are fixed. One is a wrong frame after a step that a loss hid. One is open: a sender with shuffled bursts of 0.44 s lost
-  three frames in its first second (`long_shuffled_bursts_lose_nothing_when_they_are_first_heard`).
+- **18,000 new nights had five kinds of failure,** so the first 27,000 had been fitted. Three were wrong frames, and are fixed. The other two are in the next section.
 - **A capture that restarted on starved cores,** while its sender caught up at 1.5 times the sky's pace, believed a new time every 0.5 s and lost frames. The time stood while the first frames waited.
   It now follows them. The others' lag could also excuse a step back there, so it now excuses only frames that keep up with theirs.
 
+## The tail
+
+60,000 further nights had eight failures, and some were hundreds of wrong frames. Each later batch was of fresh seeds. `KAHN_SEEDS=N` runs N more for each of the three tests.
+
+| what happened | seeds | the rule now |
+| --- | --- | --- |
+| A run that fell due took the benefit of the doubt from two or three frames at its end, after a long stretch had shown a wrong time | 10248, 100012, 103491, 105798, 111717 | once a stretch has shown a wrong time, the others need proof. A burst is as long as the longest in the run |
+| Half a second did not show the delay of bursts of 0.44 s, so sound frames were early, or a step fitted between two measurements | 14079, 206446 | a delay is measured for as long as any stretch needs to show one, and only its last value counts |
+| A step back contradicted a frame that was not yet kept, or only just | 104247, 109161, 401025 | that is a step too |
+| A straggler of the old clock vouched for the new one, or was kept in its place | 117376, 203192, 318244, 404242 | it joins no run, and a run that is contradicted keeps nothing |
+
+The batches had 8, 3, 1 and 3 failing seeds in 60,000, 60,000, 60,000 and 24,000 nights. The last, of 36,000, had no wrong frame and no gap too many.
+So this bounds a rate, of about one in 30,000 such nights, and proves nothing. A wrong guess: 111717 was blamed on the others' lag, and measuring that by their quickest frames changed nothing.
+
+Two seeds miss the test's margins, with no wrong frame. In 401872 a lone antenna's gap begins 1.51 s before its step, where 1.5 s are allowed. In 501416 the night ends while
+over a second of frames waits, within a lateness of 2 s.
+
 ## What still looks alike
 
+- If the last packet before a silence is 50 ms late, and the clock steps back by 70 ms within that silence, the route seems to have stayed slow (seed 109031).
 - A frame that steps back, and overtakes every packet that could show it, comes in its turn and is kept. That was 1 to 4 frames in about 18 of 18,000 nights with steps, all with
   shuffled bursts. Only holding every frame would catch it. The test excuses just those frames.
 - A route that drops 100 ms and returns 60 ms slower gives the same timestamps at the same moments as a loss of 160 ms with a step back of 60 ms. Samples are noise, so they don't tell either.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::pace::Pace;
-use super::run::{Run, Stretch};
+use super::run::{Run, SPREADS, Stretch};
 use super::senders::MOST_SENDERS;
 use super::{Arrival, JITTER};
 
@@ -43,7 +43,7 @@ pub struct Terms {
     pub heard_at: Duration,
     /// The leads at which a station may first be heard.
     pub first: RangeInclusive<i64>,
-    /// A delay is measured over this many samples, since the first frames may have been held up.
+    /// A delay is measured over at least this many samples, since the first frames may have been held up.
     pub measured_over: u64,
     /// Delays differ by this much for no reason.
     pub jitter: i64,
@@ -58,6 +58,11 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// The samples that show the delay of frames whose leads differ by this much. No burst is longer than the lateness.
+    pub fn proof(&self, spread: u64) -> u64 {
+        spread.saturating_mul(SPREADS).min(self.lateness)
+    }
+
     /// Whether there is no break between these frames and a position. A hole that is shorter than the jitter is none.
     pub fn follows(&self, frames: &Pace, position: u64) -> bool {
         position <= frames.last.0 + self.jitter as u64
@@ -79,8 +84,8 @@ fn checksum(Arrival { frame, .. }: &Arrival) -> u32 {
 pub struct Route {
     /// Unknown until it is stated, recalled or measured.
     pub delay: Option<Delay>,
-    /// How many more samples its measurement takes.
-    unmeasured: u64,
+    /// How many samples have been kept, while its delay is being measured.
+    measuring: Option<u64>,
     /// The lead of its frames when the delay last changed.
     lead: Option<i64>,
     /// That of the frames that are kept, and who sent the last.
@@ -113,7 +118,7 @@ impl Route {
     /// By how much a lead is later than any delay that the route has had, or earlier if that is negative.
     /// It is 0 within the jitter, and if `lag` explains it.
     fn offset(&self, lead: i64, lag: i64, terms: &Terms) -> i64 {
-        let (mut slowest, mut quickest) = match self.delay.filter(|_| self.unmeasured == 0) {
+        let (mut slowest, mut quickest) = match self.delay.filter(|_| self.is_measured()) {
             Some(Delay { least, latest }) => (terms.time - least.max(latest), terms.time - least.min(latest)),
             None => terms.first.clone().into_inner(),
         };
@@ -139,7 +144,9 @@ impl Route {
     /// Whether it goes on from the kept frames, or fills a hole between them.
     fn follows(&self, arrival @ Arrival { frame, .. }: &Arrival, terms: &Terms) -> bool {
         self.kept.is_some_and(|(pace, _)| {
-            terms.follows(&pace, frame.position) && pace.last.0 <= frame.position + terms.reach
+            terms.follows(&pace, frame.position)
+                && pace.last.0 <= frame.position + terms.reach
+                && (frame.position <= pace.last.0 || !self.contested.contains(&frame.position))
         }) && self.agrees_with(arrival) != Some(false)
     }
 
@@ -147,7 +154,11 @@ impl Route {
     pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) -> Option<Arrival> {
         let (sender, position) = (arrival.sender, arrival.frame.position);
         let run = self.runs.get(&sender);
-        let steps = run.is_none_or(|it| !it.has_stepped) && self.agrees_with(&arrival) == Some(false);
+        let differs = |it: &Arrival| {
+            (it.sender, it.frame.position) == (sender, position) && it.frame.samples != arrival.frame.samples
+        };
+        let steps = run.is_none_or(|it| !it.has_stepped)
+            && (self.agrees_with(&arrival) == Some(false) || self.overtaken.iter().any(differs));
         if run.is_none() && self.runs.len() == MOST_SENDERS {
             self.settle(arrival.at, u64::MAX, terms, judged);
             self.runs.pop_last();
@@ -162,6 +173,8 @@ impl Route {
             return None;
         }
         let mut run = self.runs.remove(&sender).filter(|it| !it.is_over(&arrival, terms));
+        // The frame that it contradicts may only just have been kept.
+        let steps = steps || agrees == Some(false) && run.as_ref().is_none_or(|it| !it.has_stepped);
         if let Some(run) = run.as_mut().filter(|it| it.contradicts(&arrival)) {
             let end = run.step_back(&arrival, &mut judged.doubted).max(self.contested.end);
             self.contested = position..end.min(position + terms.lateness);
@@ -169,7 +182,7 @@ impl Route {
             // Right frames from before the step must not vouch for those after it.
             judged.doubted.extend(run.take().into_iter().flat_map(Run::into_frames));
         }
-        let (follows, is_behind) = (self.follows(&arrival, terms), self.is_behind(position));
+        let (follows, is_behind) = (!steps && self.follows(&arrival, terms), self.is_behind(position));
         let offset = self.offset(arrival.lead, 0, terms);
         let is_right = match run.as_ref().filter(|it| it.has_stepped) {
             _ if is_behind => offset == 0,
@@ -199,7 +212,10 @@ impl Route {
         let mut run = run.unwrap_or_else(|| Run::new(&arrival));
         (run.last, run.is_latest) = (position, true);
         run.has_stepped |= is_behind;
-        if offset < 0 && (self.contested.start..self.contested.end + terms.lateness).contains(&position) {
+        // What the clock stamped before it went back must not vouch for the run either.
+        let is_old = run.has_stepped && follows && !terms.follows(&run.pace, position);
+        let is_contested = (self.contested.start..self.contested.end + terms.lateness).contains(&position);
+        if is_old || offset < 0 && is_contested {
             judged.doubted.push(arrival.clone());
         } else {
             run.add(arrival.clone());
@@ -252,7 +268,9 @@ impl Route {
     /// ahead for a moment.
     fn has_overtaken(&self, run: &Run, terms: &Terms) -> bool {
         let first = run.first().filter(|it| run.is_sound() && self.follows(it, terms));
-        first.is_some_and(|it| !self.is_behind(it.frame.position) || self.offset(it.lead, 0, terms) >= 0)
+        first
+            .filter(|it| !self.contested.contains(&it.frame.position))
+            .is_some_and(|it| !self.is_behind(it.frame.position) || self.offset(it.lead, 0, terms) >= 0)
     }
 
     /// Keeps one of a run's stretches, and those before it that it vouches for.
@@ -277,7 +295,7 @@ impl Route {
         }
         let leads = all.iter().filter(|it| !self.is_early(it, terms)).map(|it| it.pace.quickest);
         let quickest = leads.fold(pace.quickest, i64::max);
-        self.unmeasured = self.delay.map_or(terms.measured_over, |_| self.unmeasured);
+        self.measuring = self.delay.map_or(Some(0), |_| self.measuring);
         self.delay.get_or_insert(Delay::steady(terms.time - quickest));
         self.lead.get_or_insert(quickest);
         run.take(|it| it.frame.position < pace.last.0)
@@ -286,7 +304,7 @@ impl Route {
     }
 
     fn is_measured(&self) -> bool {
-        self.delay.is_some() && self.unmeasured == 0
+        self.delay.is_some() && self.measuring.is_none()
     }
 
     fn is_early(&self, stretch: &Stretch, terms: &Terms) -> bool {
@@ -295,33 +313,41 @@ impl Route {
 
     /// The first of a run's stretches that is known to come when it is due, or seems to and can wait no longer.
     fn timely<'a>(&self, run: &Run, all: &'a [Stretch], is_due: bool, terms: &Terms) -> Option<&'a Stretch> {
-        let is_timely = |&Stretch { pace, rise, .. }: &Stretch| {
+        let rise = all.iter().map(|it| it.rise).max()?;
+        let is_timely = |&Stretch { pace, .. }: &Stretch, is_sound: bool| {
             // It may be held up as the others are, or as it was before the break, but that ends no doubt.
             // The break may have cut a burst short, which would have risen as these do.
             let keeps_up = pace.last.1.abs_diff(terms.heard_at) <= JITTER
                 && self.offset(pace.latest, terms.lag, terms) == 0;
-            let lag = run.lag.filter(|_| run.is_sound() && keeps_up).unwrap_or(0);
-            let before = self.pace().filter(|_| run.is_sound()).map(|it| it.latest.max(it.slowest + rise));
+            let lag = run.lag.filter(|_| is_sound && keeps_up).unwrap_or(0);
+            let before = self.pace().filter(|_| is_sound).map(|it| it.latest.max(it.slowest + rise));
             self.offset(pace.quickest, lag, terms) == 0
                 || before.is_some_and(|it| pace.quickest + terms.jitter >= it)
         };
-        let mut first = None;
+        // After one stretch has shown a wrong time, no other gets the benefit of the doubt.
+        let (mut first, mut is_sound) = (None, run.is_sound());
         for stretch in all {
+            let is_shown = stretch.has_shown_its_delay(self.pace(), terms);
             if self.is_early(stretch, terms) {
-                first = None;
-            } else if is_timely(stretch) {
+                (first, is_sound) = (None, false);
+            } else if is_timely(stretch, is_sound) {
                 first = first.or(Some(stretch));
-                if stretch.has_shown_its_delay(self.pace(), terms) {
+                if is_shown {
                     return first;
                 }
+            } else if is_shown && first.is_none() {
+                is_sound = false;
             }
         }
-        first.filter(|_| is_due && run.is_sound() || !self.is_measured())
+        first.filter(|_| is_due && is_sound || !self.is_measured())
     }
 
     fn keep(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
         let (position, note) = (arrival.frame.position, (arrival.frame.position, checksum(&arrival)));
-        self.unmeasured = self.unmeasured.saturating_sub(arrival.frame.samples.len() as u64);
+        let spread = self.pace().map_or(0, |it| it.quickest.abs_diff(it.slowest));
+        let needed = terms.proof(spread).max(terms.measured_over);
+        self.measuring =
+            self.measuring.map(|it| it + arrival.frame.samples.len() as u64).filter(|&it| it < needed);
         if self.notes.back().is_none_or(|last| last.0 < position) {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);
@@ -344,8 +370,8 @@ impl Route {
                 // A delay also falls while most other routes get slower, and this one was no quicker for that.
                 let gain = self.lead.replace(pace.quickest).map_or(0, |before| pace.quickest - before);
                 let is_quicker = 2 * gain > (delay.latest - latest).abs();
-                *delay =
-                    Delay { least: if is_quicker { delay.least.min(latest) } else { delay.least }, latest };
+                let least = if is_quicker { delay.least.min(latest) } else { delay.least };
+                *delay = Delay { least: self.measuring.map_or(least, |_| latest), latest };
             }
         }
     }

@@ -11,7 +11,7 @@ use super::pace::Pace;
 use super::route::Terms;
 
 /// Frames have shown their delay once they last this many times as long as their leads differ.
-const SPREADS: u64 = 4;
+pub const SPREADS: u64 = 4;
 
 /// Frames with no break between them, so that they have one clock.
 #[derive(Clone, Copy)]
@@ -41,15 +41,14 @@ impl Stretch {
         belongs
     }
 
-    /// Whether no later frame will be much quicker. No burst is longer than the lateness, and a route that was even
-    /// `before` the break needs only one frame that comes just as they did.
+    /// Whether no later frame will be much quicker. A route that was even `before` the break needs only one frame
+    /// that comes just as they did.
     pub fn has_shown_its_delay(&self, before: Option<Pace>, terms: &Terms) -> bool {
         let Pace { quickest, slowest, .. } = self.pace;
         let change =
             before.map_or(u64::MAX, |it| it.quickest.abs_diff(quickest)).min(terms.jitter as u64 / SPREADS);
         let usual = before.map_or(0, |it| it.quickest.abs_diff(it.typical));
-        self.length
-            >= quickest.abs_diff(slowest).max(usual).max(change).saturating_mul(SPREADS).min(terms.lateness)
+        self.length >= terms.proof(quickest.abs_diff(slowest).max(usual).max(change))
     }
 }
 
@@ -125,14 +124,11 @@ impl Run {
         arrival.frame.position != end && at + terms.patience < arrival.at
     }
 
-    /// Begins again, since this frame contradicts it, with those that came after its clock went back.
-    /// Returns how far that had got.
+    /// Begins again, since this frame contradicts it. Returns how far its clock had got.
     pub fn step_back(&mut self, arrival: &Arrival, doubted: &mut Vec<Arrival>) -> u64 {
-        let (end, at) =
-            self.waiting.values().next_back().map_or(self.pace.last, |it| (it.frame.end(), it.at));
-        doubted.extend(self.take(|it| it.at <= at || it.frame.position >= arrival.frame.position));
-        let waiting = std::mem::take(&mut self.waiting);
-        *self = Self { has_stepped: true, waiting, cost: self.cost, ..Self::new(arrival) };
+        let end = self.waiting.values().next_back().map_or(self.pace.last.0, |it| it.frame.end());
+        doubted
+            .extend(std::mem::replace(self, Self { has_stepped: true, ..Self::new(arrival) }).into_frames());
         end
     }
 

@@ -106,7 +106,10 @@ impl Plan {
 
 /// The later ones have rare coincidences.
 fn seeds() -> impl Iterator<Item = u64> {
-    (0..600).chain([1552, 1855, 4697, 7020, 7581, 8781, 9286, 12559, 14127])
+    let rare = [1552, 1855, 4697, 7020, 7581, 8781, 9286, 10248, 12559, 14079, 14127, 100012, 103491];
+    let rarer = [104247, 105798, 109161, 111717, 117376, 203192, 206446, 318244, 401025, 404242];
+    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+    (0..600).chain(rare).chain(rarer).chain((500_000..).take(more))
 }
 
 /// No frame is at a wrong time, and none that came is a gap unless it is `near` a fault.
@@ -154,18 +157,4 @@ fn without_hiding_losses(plan: &mut Plan) {
 #[test]
 fn an_uneven_senders_step_is_a_gap_among_losses() {
     check(seeds(), without_hiding_losses);
-}
-
-/// A known issue: half a second has not shown the delay, so a burst's last frame seems early.
-#[test]
-#[should_panic(expected = "station 2: lost (3")]
-fn long_shuffled_bursts_lose_nothing_when_they_are_first_heard() {
-    check([14079], |plan| plan.step = 0);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "wrong (1")]
-fn a_step_within_a_loss_leaves_no_wrong_frame() {
-    check([10248], without_hiding_losses);
 }
