@@ -184,6 +184,10 @@ impl Kind for Live {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.size.0 as f64 / (2.0 * f64::from(self.antenna?.sample_rate)))
+    }
+
     #[inline(always)]
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Token> {
         reads.read(FED)

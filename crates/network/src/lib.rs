@@ -53,3 +53,8 @@ pub use paths::{NamedFiles, real_path};
 pub use size::ByteSize;
 pub use stages::{Stage, Stages};
 pub use trial::{Outcome, Trial};
+
+/// The seconds of signal that the slowest of these processes gives in a second, if any states a `pace`.
+pub fn slowest_pace<'a>(params: impl Iterator<Item = &'a kahn_process::Params>) -> Option<f64> {
+    params.filter_map(|params| params.get("pace")?.as_f64()).reduce(f64::min)
+}

@@ -109,6 +109,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         None
     }
 
+    /// The seconds of signal in each token of its last output, if that is always exactly the same. A paced or live job
+    /// then shows how long after their samples these tokens are written.
+    fn step(&self) -> Option<f64> {
+        None
+    }
+
     /// Whether this is a cheap moment to save the state, such as just after an accumulator was emptied.
     /// A checkpoint waits a while for one.
     fn is_cheap_to_save(&self, _state: &Self::State) -> bool {

@@ -8,6 +8,7 @@ pub mod assignment;
 pub mod budget;
 pub mod checkpoint;
 pub mod control;
+pub mod delay;
 pub mod directive;
 pub mod finding;
 pub mod floors;

@@ -6,6 +6,7 @@ use std::ops::Range;
 use kahn_network::ProcessId;
 use serde::{Deserialize, Serialize};
 
+use crate::delay::{Delay, Hop};
 use crate::time::{SECOND, Time};
 
 /// Rates and trends cover this long. It is longer than the observation's integration, so that its correlators never
@@ -47,6 +48,9 @@ pub struct Usage {
     pub written: BTreeMap<ProcessId, u64>,
     /// How saving keeps up. The leader adds this.
     pub saving: Option<Box<Saving>>,
+    /// The recent delays, by stage.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub delays: BTreeMap<StageId, BTreeMap<Hop, Delay>>,
 }
 
 /// How a run's output gets into the store.
@@ -135,6 +139,14 @@ impl Usage {
         self.next_tokens.extend(other.next_tokens.clone());
         self.written.extend(&other.written);
         self.spill_seconds_left = self.spill_seconds_left.into_iter().chain(other.spill_seconds_left).min();
+        for (&stage, delays) in &other.delays {
+            delays.iter().for_each(|(&hop, delay)| self.add_delay(stage, hop, delay));
+        }
+    }
+
+    /// Adds the delays of more of a stage's processes.
+    pub fn add_delay(&mut self, stage: StageId, hop: Hop, delay: &Delay) {
+        self.delays.entry(stage).or_default().entry(hop).and_modify(|sum| sum.add(delay)).or_insert(*delay);
     }
 
     /// For how long the counters have been counting, on average.

@@ -18,6 +18,7 @@
 //! | `staging` | who waits for room on the way to the store |
 //! | `permits` | the request for leave to write outside the store |
 //! | `repeating` | who is needed, in a run that only repeats |
+//! | `lags` | how long after their samples processes write |
 //! | `detection` | the deadlock detector, and its view of the rest |
 //!
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
@@ -36,6 +37,7 @@ mod floors;
 mod flush;
 mod index;
 mod inspect;
+mod lags;
 mod lives;
 mod load;
 mod message;
@@ -144,6 +146,7 @@ pub struct Shard {
     floors: Floors,
     staging: Staging,
     detection: Detection,
+    lags: lags::Lags,
     alarms: Alarms,
     outbox: Outbox,
 }
@@ -185,6 +188,7 @@ impl Shard {
             channels,
             neighbours: Default::default(),
             processes,
+            lags: lags::Lags::new(plan.pace),
             alarms: Alarms::default(),
         };
         for (index, process) in shard.processes.indexes().zip(&plan.processes) {
@@ -347,7 +351,7 @@ impl Shard {
 
     /// Its counters.
     pub fn usage(&self) -> Usage {
-        Usage {
+        let mut usage = Usage {
             shard_nanoseconds: self.running_time(),
             detector_nanoseconds: self.detection.nanoseconds,
             detector_bytes: self.detection.bytes,
@@ -355,7 +359,9 @@ impl Shard {
             spilled_bytes: self.spills.all_stored(),
             spill_seconds_left: self.spills.seconds_left,
             ..usage::count(&self.processes, &self.channels, self.job_age())
-        }
+        };
+        self.count_lags(&mut usage);
+        usage
     }
 
     /// Moves every queued token to a new allocation. A few tokens that stay can pin the pages of many that
@@ -370,6 +376,7 @@ impl Shard {
         };
         let over = std::mem::take(over);
         self.phase = Phase::Running { since: self.now, age };
+        self.start_timing();
         self.alarms.set(self.now + SECOND, Alarm::Housekeeping);
         for queue in self.channels.indexes() {
             self.channels.note_moved(queue, self.now);

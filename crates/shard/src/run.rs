@@ -343,6 +343,7 @@ impl Shard {
 
     /// Tells a process's neighbours what it read and wrote, and decides what it waits for next.
     pub(crate) fn settle(&mut self, process: ProcessIndex, blocked: Option<Blocked>) {
+        self.time_output(process);
         self.settle_inputs(process);
         while let Some(queue) = self.processes.pop_written(process) {
             self.note_tokens(queue);

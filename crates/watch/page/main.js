@@ -5,6 +5,7 @@ import { byId, html, show } from "./dom.js";
 import { namePoint, showFigures } from "./figures.js";
 import { clock, counted, duration, moment, sum, words } from "./format.js";
 import { showGraph } from "./graph.js";
+import { showHops } from "./hops.js";
 import { showJobs } from "./jobs.js";
 import { showLosses } from "./losses.js";
 import { showHeaviest, showStage } from "./stage.js";
@@ -137,6 +138,7 @@ function draw() {
   showWorkers(cluster, job?.name);
   showStage(job, chosen.stage);
   showHeaviest(job);
+  showHops(job);
   showWaits(chosen.waits);
   byId("pipeline").hidden = byId("events").hidden = !job;
   if (!job) return;

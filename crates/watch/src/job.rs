@@ -21,7 +21,7 @@ use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
 use crate::workers::Worker;
-use crate::{Alarms, Behind, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
+use crate::{Alarms, Behind, Hops, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -43,6 +43,7 @@ pub struct JobView {
     pub lag: Lag,
     /// The time from a sample to its saved output.
     pub behind_seconds: Option<f64>,
+    pub hops: Option<Hops>,
     pub weight: Option<Weight>,
     /// The sums over its live sources.
     pub fed: Option<Progress>,
@@ -261,6 +262,7 @@ impl JobWatch {
             unfit_workers: unfit_workers(workers, status.name),
             lag,
             behind_seconds,
+            hops: Hops::of(job, &now, &self.outline),
             weight: now.weight().filter(|_| !job.state.has_stopped()).cloned(),
             fed,
             losses: Loss::all(&now, earlier),

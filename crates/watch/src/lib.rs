@@ -11,6 +11,7 @@ mod access;
 mod connections;
 mod ends;
 mod episodes;
+mod hops;
 mod job;
 mod lag;
 mod lateness;
@@ -28,6 +29,7 @@ mod window;
 mod workers;
 
 pub use access::Access;
+pub use hops::Hops;
 pub use lag::Lag;
 pub use lateness::Behind;
 pub use loss::{Loss, input_progress};

@@ -12,10 +12,10 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 
-use crate::Health;
 use crate::episodes::Sort;
 use crate::job::{JobView, LinkView, StageView};
 use crate::observer::{Cluster, Snapshot};
+use crate::{Health, Hops};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -159,8 +159,24 @@ impl Metrics {
                 });
             }
         }
+        job.hops.iter().for_each(|hops| self.add_hops(job, hops));
         job.stages.iter().for_each(|stage| self.add_stage(job, stage));
         job.links.iter().for_each(|link| self.add_link(job, link));
+    }
+
+    fn add_hops(&mut self, job: &JobView, Hops { stages, waits_for }: &Hops) {
+        for (stage, (hop, view)) in stages.iter().flat_map(|it| it.hops.iter().map(|hop| (&*it.stage, hop))) {
+            series!(self, [(JOB, &*job.name), ("stage", stage), ("hop", &spelling(hop))], {
+                "kahn_hop_mean_seconds", "The recent delay at a hop, over a stage's processes": view.mean_seconds;
+                "kahn_hop_slowest_seconds", "That of the slowest of them": view.slowest_seconds;
+                "kahn_hop_longest_seconds", "The longest single one": view.longest_seconds;
+            });
+        }
+        if let Some(straggler) = waits_for {
+            series!(self, [(JOB, &*job.name), ("worker", &straggler.worker.to_string())], {
+                "kahn_job_waits_for_seconds", "How late the worker is that the others wait for": straggler.seconds;
+            });
+        }
     }
 
     fn add_stage(&mut self, job: &JobView, view: &StageView) {

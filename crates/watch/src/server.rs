@@ -39,7 +39,7 @@ const ASSETS: &[(&str, &str, &str)] = &assets! {
     "text/css": "style.css";
     "image/svg+xml": "icon.svg";
     "text/javascript": "main.js" "api.js" "dom.js" "figures.js" "format.js" "graph.js" "jobs.js" "layout.js"
-        "losses.js" "stage.js" "tiles.js" "timeline.js" "waits.js" "workers.js";
+        "hops.js" "losses.js" "stage.js" "tiles.js" "timeline.js" "waits.js" "workers.js";
 };
 
 /// The page runs only its own scripts, which cannot turn text into markup.

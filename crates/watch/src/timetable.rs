@@ -18,10 +18,9 @@ impl Timetable {
     pub(crate) fn of(network: &Network, views: &[(String, Box<dyn View>)]) -> Self {
         let step = |sink: &str| views.iter().find_map(|(_, view)| guarded(|| Ok(view.step(sink))).ok()?);
         let sinks = network.processes.iter().filter(|process| process.kind == "sink");
-        let paces = network.processes.iter().filter_map(|process| process.params.get("pace")?.as_f64());
         Self {
             steps: sinks.filter_map(|sink| Some((sink.name.clone(), step(&sink.name)?))).collect(),
-            pace: paces.reduce(f64::min),
+            pace: kahn_network::slowest_pace(network.processes.iter().map(|process| &process.params)),
         }
     }
 

@@ -279,7 +279,12 @@ impl Planner<'_> {
 
     fn shards(&self, slots: &[Slot], restored: &Weights) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
+        let pace = match self.job.submission.live_sources.is_empty() {
+            true => kahn_network::slowest_pace(self.graph.processes.iter().map(|process| &process.params)),
+            false => Some(1.0),
+        };
         let empty = |slot: Slot| ShardPlan {
+            pace,
             folder: self.job.submission.folder.clone(),
             slot,
             life: self.job.lives.of(slot.worker),

@@ -2,6 +2,7 @@
 //! leader. A run goes on while there is no leader, and keeps what the next one must be told.
 
 mod access;
+mod delays;
 mod floors;
 mod kept;
 mod outbox;
@@ -20,6 +21,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::budget::{Account, Budget, Claim};
 use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
+use kahn_protocol::delay::Hop;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
@@ -170,7 +172,7 @@ impl Worker {
             file_system: self.budget.disk.file_system(),
             resident: self.budget.resident(),
             store: self.access.status(now),
-            usages: self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect(),
+            usages: self.runs.iter().map(|(&id, run)| (id, run.usage(now))).collect(),
             ..Status::default()
         }
     }
@@ -199,7 +201,10 @@ impl Worker {
             }
             Control::Committed(id, number) => {
                 if let Some(run) = self.runs.get_mut(&id) {
-                    run.outbox.output_until(number).for_each(|segment| run.floors.note_saved(segment));
+                    for segment in run.outbox.output_until(number) {
+                        run.floors.note_saved(segment);
+                        run.uploads.delays.note_passed(io.now, Hop::Committed, segment);
+                    }
                     for permit in run.outbox.permits_until(number) {
                         io.act(Action::Order(id, permit.thread, Order::Permit(permit.clone())));
                     }
@@ -392,7 +397,7 @@ impl Worker {
             }
             run.uploads.pacing.gap = self.output_gap;
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
-            for mut news in run.uploads.take_news() {
+            for mut news in run.uploads.take_news(io.now) {
                 if let News::Part(part) = &mut news {
                     run.floors.keep_input(io.now, &mut part.fed);
                 }
@@ -457,6 +462,12 @@ impl Run {
         }
     }
 
+    fn usage(&self, now: Time) -> Usage {
+        let mut usage = self.usage.values().sum();
+        self.uploads.delays.count(now, &mut usage);
+        usage
+    }
+
     fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive, keeper: &Keeper) {
         if !self.report.assignment.apply(&directive) {
             return;
@@ -490,7 +501,7 @@ impl Run {
 
     fn add_output(&mut self, now: Time, keeper: &Keeper, output: Output) {
         self.floors.note_written(now, keeper, &output);
-        self.uploads.add_output(output);
+        self.uploads.add_output(now, output);
     }
 
     /// Returns whether it has given its shards any piece of a floor.

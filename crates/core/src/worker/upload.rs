@@ -13,6 +13,7 @@ use kahn_process::engine::{Ending, Run};
 use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, TokenSpan};
 use kahn_protocol::control::{News, Part};
+use kahn_protocol::delay::Hop;
 use kahn_protocol::ledger::{
     Copies, Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
@@ -20,6 +21,7 @@ use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
+use super::delays::Delays;
 use super::kept::Kept;
 use super::pacing::Pacing;
 use super::pack::Pack;
@@ -49,6 +51,10 @@ impl Upload {
     fn is_output(&self) -> bool {
         matches!(self.news, Some(News::Output(..)))
     }
+}
+
+fn segments(news: &News) -> &[Segment] {
+    if let News::Output(Some(output), _) = news { &output.segments } else { &[] }
 }
 
 /// A stretch of the sinks' output.
@@ -101,6 +107,7 @@ pub(super) struct Uploads {
     open: Option<OpenPart>,
     pub states: LargeStates,
     pub kept: Kept,
+    pub delays: Delays,
     in_order: VecDeque<Upload>,
 }
 
@@ -132,11 +139,12 @@ impl Uploads {
             open: None,
             states: LargeStates::default(),
             kept: Kept::default(),
+            delays: Delays::new(plan),
             in_order: VecDeque::new(),
         }
     }
 
-    pub fn add_output(&mut self, Output { sink, from, to, batch, ending, staged }: Output) {
+    pub fn add_output(&mut self, now: Time, Output { sink, from, to, batch, ending, staged }: Output) {
         let bytes = to.bytes - from.bytes;
         if bytes == 0 && ending.is_none() {
             return;
@@ -147,6 +155,7 @@ impl Uploads {
         if bytes == 0 {
             return;
         }
+        self.delays.note_written(now, sink, to.bytes);
         let (segment, pack) =
             written.sinks.entry(sink).or_insert_with(|| (Segment { sink, from, to }, Pack::default()));
         segment.to = to;
@@ -266,27 +275,25 @@ impl Uploads {
     }
 
     /// What the leader may now be told.
-    pub fn take_news(&mut self) -> impl Iterator<Item = News> {
+    pub fn take_news(&mut self, now: Time) -> impl Iterator<Item = News> {
+        let (in_order, kept, delays) = (&mut self.in_order, &mut self.kept, &mut self.delays);
         let durable = std::iter::from_fn(|| {
-            let first_output = self.in_order.iter().position(Upload::is_output);
-            let is_durable =
-                |&index: &usize| self.in_order.get(index).is_some_and(|upload| upload.is_durable);
+            let first_output = in_order.iter().position(Upload::is_output);
+            let is_durable = |&index: &usize| in_order.get(index).is_some_and(|upload| upload.is_durable);
             let index = [0].into_iter().chain(first_output).find(is_durable)?;
-            self.in_order.remove(index)
+            in_order.remove(index)
         });
-        durable.filter_map(|upload| upload.news).inspect(|news| {
+        durable.filter_map(|upload| upload.news).inspect(move |news| {
+            segments(news).iter().for_each(|segment| delays.note_passed(now, Hop::Stored, segment));
             if let News::Part(part) = news {
-                self.kept.note_finished(part.number, &part.pieces);
+                kept.note_finished(part.number, &part.pieces);
             }
         })
     }
 
     /// The sinks whose output is on its way.
     pub fn waiting_sinks(&self) -> Vec<ProcessId> {
-        let segments = self.in_order.iter().flat_map(|upload| match &upload.news {
-            Some(News::Output(Some(output), _)) => &output.segments[..],
-            _ => &[],
-        });
+        let segments = self.in_order.iter().flat_map(|upload| &upload.news).flat_map(segments);
         BTreeSet::from_iter(segments.map(|segment| segment.sink)).into_iter().collect()
     }
 
@@ -439,6 +446,7 @@ impl Uploads {
         news: Option<News>,
     ) {
         let (number, bytes, (chunks, charges)) = (io.number(), pack.len, pack.finish());
+        news.iter().flat_map(segments).for_each(|it| self.delays.note_passed(io.now, Hop::Held, it));
         self.in_order.push_back(Upload { number, is_durable: chunks.is_empty(), news });
         if !chunks.is_empty() {
             let sent = Sent { number, place: self.window.enter(io.now, bytes), _charges: charges };

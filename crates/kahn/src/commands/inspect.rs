@@ -12,7 +12,7 @@ use kahn_process::Registry;
 use kahn_process::view::Weight;
 use kahn_runtime::Overview;
 use kahn_watch::{
-    Alarms, Behind, Health, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_weight,
+    Alarms, Behind, Health, Hops, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_weight,
     is_restarting, unfit_workers,
 };
 use serde::Serialize;
@@ -46,6 +46,7 @@ struct FullStatus<'a> {
     #[serde(flatten)]
     lag: Lag,
     behind_seconds: Option<f64>,
+    hops: Option<Hops>,
     weight: Option<&'a Weight>,
     verdict: Verdict,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -79,7 +80,7 @@ impl Status {
         let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
         let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
         let is_running = client.status(name)?.state == JobState::Running;
-        let mut before = None;
+        let (mut before, mut outline) = (None, None);
         let later = tokio::time::sleep(TREND_SPAN);
         // A network that cannot be read costs only the trend and the views.
         if (is_running || is_restarting(client.job(name)?, &client.status(name)?))
@@ -87,16 +88,16 @@ impl Status {
         {
             let views = Views::of(&network, registry);
             let timetable = views.as_deref().map(Views::timetable);
-            now.timetable = timetable.clone();
+            (now.timetable, outline) = (timetable.clone(), Some(Outline::of(&network)?));
             if is_running && now.needs_trend(client.job(name)?) {
                 later.await;
                 let object = client.job(name)?.submission.network.object.clone();
-                before = Some((now, Outline::of(&network)?));
+                before = Some(now);
                 client.refresh().await?;
                 (journal, now, _) = sample(&client, name).await?;
                 // A mend numbers the stages anew.
                 let is_same = client.job(name)?.submission.network.object == object;
-                before = before.filter(|_| is_same);
+                outline = outline.filter(|_| is_same);
             }
             // Last, so that they are of the output that the status lists.
             let alarms = alarms(&client, name, views.as_ref().filter(|_| is_running)).await?;
@@ -104,7 +105,8 @@ impl Status {
         }
         let confirmed = client.store().mark_sight().await;
         let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
-        let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
+        let trend =
+            before.as_ref().zip(outline.as_ref()).map(|(earlier, outline)| Trend { earlier, outline });
         let (job, mut status, lag) = (client.job(name)?, client.status(name)?, now.lag);
         let verdict = Verdict::of(job, &status, &now, trend);
         let behind_seconds =
@@ -124,6 +126,7 @@ impl Status {
                 journal,
                 lag,
                 behind_seconds,
+                hops: outline.and_then(|outline| Hops::of(job, &now, &outline)),
                 weight: now.weight(),
                 verdict,
                 data_unchecked,

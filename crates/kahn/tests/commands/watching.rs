@@ -1,5 +1,7 @@
 //! Asking a running cluster.
 
+use std::time::UNIX_EPOCH;
+
 use serde_json::Value;
 
 use crate::scene;
@@ -73,4 +75,28 @@ fn a_source_that_has_ended_hides_no_unread_input() {
     run.expect(1);
     scene.expect(0, "feed behind fed -- head -c 800 /dev/zero");
     assert_eq!(scene.status("behind")["unread_bytes"], 800);
+}
+
+#[test]
+fn a_status_divides_a_paced_beams_lag_among_its_hops() {
+    let scene = scene("");
+    scene.expect(0, "observe --antennas 4 --seconds 3000 --pace 0.5 --submit --workers 2");
+    let _workers = [(); 2].map(|()| scene.start("worker --threads 1 --memory 1GiB"));
+    scene.await_saved("observation", "beam_0", 0);
+    let origin = scene.status("observation")["origin"].as_f64().unwrap();
+    eventually("every hop to have its share", || {
+        let status = scene.status("observation");
+        let stages = status["hops"]["stages"].as_array()?;
+        let hop = |name: &str, hop: &str| Some(&stages.iter().find(|it| it["stage"] == name)?[hop]);
+        let way = ["antenna_*", "rfi_filter_*", "calibrator_*", "beamformer_*", "assembler_0"];
+        let lags = way.map(|name| hop(name, "written")?["mean_seconds"].as_f64());
+        let is_saved =
+            ["held", "stored", "committed"].map(|it| hop("beam_0", it).is_some_and(Value::is_object));
+        let awaited = &status["hops"]["waits_for"]["worker"];
+        // Taken for a job at full pace, it would by then be 4 s late.
+        let is_old = UNIX_EPOCH.elapsed().unwrap().as_secs_f64() > origin + 8.0;
+        (is_old && lags[0].is_some() && lags.is_sorted() && lags[4]? < 2.0 && is_saved == [true; 3])
+            .then_some(())?;
+        status["workers"].as_array()?.contains(awaited).then_some(())
+    });
 }

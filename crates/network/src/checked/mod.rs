@@ -108,6 +108,10 @@ impl Process for Checked {
         self.process.is_paced()
     }
 
+    fn step(&self) -> Option<f64> {
+        self.process.step()
+    }
+
     fn is_cheap_to_save(&self) -> bool {
         self.process.is_cheap_to_save()
     }

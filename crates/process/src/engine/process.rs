@@ -87,6 +87,9 @@ pub trait Process: Send {
     /// Whether [`Kind::due`] gives a time.
     fn is_paced(&self) -> bool;
 
+    /// Calls [`Kind::step`].
+    fn step(&self) -> Option<f64>;
+
     /// Calls [`Kind::is_cheap_to_save`].
     fn is_cheap_to_save(&self) -> bool;
 
@@ -281,6 +284,10 @@ impl<K: Kind> Process for Instance<K> {
 
     fn is_paced(&self) -> bool {
         self.kind.due(&self.state).is_some()
+    }
+
+    fn step(&self) -> Option<f64> {
+        self.kind.step()
     }
 
     fn is_cheap_to_save(&self) -> bool {

@@ -93,6 +93,15 @@ pub struct ShardPlan {
     /// Whether it keeps the tokens that it sends, and raises floors, unless it is told to
     /// [keep nothing](crate::directive::Directive::KeepNothing).
     pub keeps: bool,
+    /// The seconds of signal that its job's sources give in a second, if they follow a clock.
+    pub pace: Option<f64>,
+}
+
+impl ShardPlan {
+    /// Whether one of its processes writes to the store.
+    pub fn is_sink(&self, process: &ProcessPlan) -> bool {
+        process.outputs.iter().any(|&end| matches!(self.ends[end as usize].beyond, Beyond::Store { .. }))
+    }
 }
 
 /// One process.

@@ -36,6 +36,10 @@ impl Kind for Calibrator {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
         Ok((reads.read(VOLTAGES)?, reads.read(FACTORS)?))
     }

@@ -65,6 +65,10 @@ impl Kind for Channelizer {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, _: &History, reads: &mut Reads) -> Read<Token<Sample>> {
         reads.read(RAW)
     }

@@ -54,6 +54,10 @@ impl Kind for Generator {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.antenna.simulation.band.block_seconds())
+    }
+
     fn read(&self, &block: &u64, reads: &mut Reads) -> Read<()> {
         if block < self.blocks { Ok(()) } else { reads.end() }
     }

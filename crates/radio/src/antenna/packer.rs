@@ -38,6 +38,10 @@ impl Kind for Packer {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
         reads.read_row(ANTENNAS, reads.input_count())
     }

@@ -124,6 +124,10 @@ impl Kind for RfiFilter {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, _: &Option<f32>, reads: &mut Reads) -> Read<Self::Input> {
         Ok((reads.read(VOLTAGES)?, (reads.input_count() > 1).then(|| reads.read(GIVEN)).transpose()?))
     }

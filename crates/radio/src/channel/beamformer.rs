@@ -126,6 +126,10 @@ impl Kind for Beamformer {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, state: &Forming, reads: &mut Reads) -> Read<Self::Input> {
         let is_due = takes_solution(state.next_block, self.integration);
         Ok((

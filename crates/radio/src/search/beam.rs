@@ -34,6 +34,10 @@ impl Kind for BeamAssembler {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
         reads.read_row(SUBBANDS, self.band.channels / SUBBAND_CHANNELS)
     }

@@ -33,6 +33,10 @@ impl Kind for Subband {
         Ok(())
     }
 
+    fn step(&self) -> Option<f64> {
+        Some(self.band.block_seconds())
+    }
+
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
         reads.read_row(CHANNELS, SUBBAND_CHANNELS)
     }

@@ -59,6 +59,8 @@ pub(crate) struct Process {
     gaps_told: u64,
     /// It reads the journal.
     is_live: bool,
+    /// As in [`Kind::step`](kahn_process::Kind::step), once it is open.
+    pub step: Option<f64>,
     pub ports: Ports,
     pub wait: Wait,
     /// When it began this wait, or last ran.
@@ -177,13 +179,14 @@ impl Processes {
             });
             Process {
                 id: plan.id,
-                is_sink: plan.outputs.iter().any(|index| matches!(end(index).1.beyond, Beyond::Store { .. })),
+                is_sink: shard.is_sink(plan),
                 runs_users_code: false,
                 is_own_sink: false,
                 has_own_open: false,
                 is_guarded: false,
                 left_outside: 0,
                 gaps_told: 0,
+                step: None,
                 is_live: plan
                     .inputs
                     .iter()

@@ -87,6 +87,7 @@ impl Processes {
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
             let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
             process.has_own_open = is_defined(|| instance.open())?;
+            process.step = instance.step();
             Ok(instance)
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);

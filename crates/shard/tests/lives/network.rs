@@ -258,6 +258,7 @@ impl Network {
             grows_largest: false,
             is_live: false,
             keeps: true,
+            pace: None,
         }
     }
 }

@@ -16,10 +16,12 @@ use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 impl Job {
-    pub fn note_usage(&mut self, link: Link, usage: Usage) {
+    pub fn note_usage(&mut self, link: Link, mut usage: Usage) {
         if let State::Placed(run) = &mut self.state
-            && run.roster.links.contains_key(&link)
+            && let Some(worker) = run.roster.worker(link)
         {
+            let delays = usage.delays.values_mut().flat_map(|delays| delays.values_mut());
+            delays.for_each(|delay| delay.worker = Some(worker.address));
             run.usage.insert(link, usage);
         }
     }

@@ -141,7 +141,7 @@ impl Job {
     pub(super) fn enter(&mut self, next: State) -> Option<Box<Run>> {
         assert!(self.state.may_become(&next), "a job's states come in order");
         let State::Placed(run) = std::mem::replace(&mut self.state, next) else { return None };
-        self.last_usage = run.usage.values().sum();
+        self.last_usage = Usage { delays: Default::default(), ..run.usage.values().sum() };
         Some(run)
     }
 
