@@ -80,6 +80,7 @@ fn a_source_that_has_ended_hides_no_unread_input() {
 #[test]
 fn a_status_divides_a_paced_beams_lag_among_its_hops() {
     let scene = scene("");
+    scene.expect(0, "init");
     scene.expect(0, "observe --antennas 4 --seconds 3000 --pace 0.5 --submit --workers 2");
     let _workers = [(); 2].map(|()| scene.start("worker --threads 1 --memory 1GiB"));
     scene.await_saved("observation", "beam_0", 0);
