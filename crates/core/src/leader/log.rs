@@ -142,7 +142,7 @@ enum Purpose {
     Watch,
     Compact,
     /// Part of a job leaves the log for the store, and this change follows.
-    Object(String, JobChange),
+    Object(String, Box<JobChange>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -305,7 +305,7 @@ impl Log {
                 }
             }
             // It goes first, or the open chapter would grow by all that is waiting.
-            (Purpose::Object(job, change), _) => self.commits.changes.insert(0, Change::Job(job, change)),
+            (Purpose::Object(job, change), _) => self.commits.changes.insert(0, Change::Job(job, *change)),
             _ => {}
         }
         vec![]
@@ -335,7 +335,7 @@ impl Log {
             self.requests.ask(
                 io,
                 Request::Put { name: object, chunks: vec![bytes] },
-                Purpose::Object(name.clone(), change),
+                Purpose::Object(name.clone(), change.into()),
             );
         }
         for (name, job) in &self.ledger.jobs {
@@ -356,7 +356,7 @@ impl Log {
                 self.requests.ask(
                     io,
                     Request::Put { name: object, chunks: vec![bytes] },
-                    Purpose::Object(name.clone(), change),
+                    Purpose::Object(name.clone(), change.into()),
                 );
             }
         }
