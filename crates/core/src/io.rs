@@ -7,7 +7,8 @@ use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
 use kahn_protocol::control::{Control, Listening};
-use kahn_protocol::ledger::{LogTail, RunId};
+use kahn_protocol::ledger::LogTail;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, NEVER, SECOND, Time};
@@ -194,19 +195,19 @@ pub enum Action {
     /// Close a link, after what has been sent. No more of its input is wanted.
     HangUp(Link),
     /// A run has these workers, to which its shards' messages go.
-    StartRun(RunId, Vec<Contact>),
+    StartRun(Tenure, Vec<Contact>),
     /// Open connections for shards' messages to the others among these workers.
     Warm(Vec<Contact>),
     /// Build a shard on the thread that its slot names.
-    StartShard(RunId, ShardSeed),
+    StartShard(Tenure, ShardSeed),
     /// Give an order to a run's shard on this thread, after any given before.
-    Order(RunId, u32, Order),
+    Order(Tenure, u32, Order),
     /// Call [`Saving::save`] on a thread of its own, and give the run's shard on this thread an [`Order::Saved`].
-    Save(RunId, u32, Box<Saving>),
+    Save(Tenure, u32, Box<Saving>),
     /// Call [`Split::split`] on a thread of its own, and answer with [`Input::Split`].
-    Split(RunId, Box<Split>),
+    Split(Tenure, Box<Split>),
     /// Drop a run's shards, and any message for it from now on.
-    StopRun(RunId),
+    StopRun(Tenure),
     /// The worker is drained: end it.
     Exit,
 }
@@ -237,13 +238,13 @@ pub enum Input {
         how: Closing,
     },
     /// A run's shard on this thread has reported.
-    Report(RunId, u32, Report),
+    Report(Tenure, u32, Report),
     /// A large state has been split.
-    Split(RunId, Box<Split>),
+    Split(Tenure, Box<Split>),
     /// Messages of a run to this worker may have been lost.
-    PeerLost(RunId, kahn_protocol::ledger::WorkerId),
+    PeerLost(Tenure, kahn_protocol::ledger::WorkerId),
     /// This process has kept its shard for seconds without returning.
-    Hung(RunId, ProcessId),
+    Hung(Tenure, ProcessId),
     /// A shard is to start users' sinks afresh. It holds this, its job's folder, until it has or never will. That comes
     /// before its report that it is ready.
     Starting(std::sync::Weak<String>),

@@ -147,7 +147,7 @@ impl Node {
             }
             (Input::Report(run, thread, report), _) => self.worker.take_report(io, run, thread, report),
             (Input::Split(run, split), _) => self.worker.take_split(run, *split),
-            (Input::PeerLost(run, peer), _) => self.worker.pass_on(run, News::PeerLost(peer)),
+            (Input::PeerLost(run, peer), _) => self.worker.lose_peer(run, peer),
             (Input::Listening(listening), _) => {
                 (self.profile.listening, self.has_new_listening) = (listening, true);
             }

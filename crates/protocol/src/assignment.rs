@@ -47,6 +47,11 @@ impl Assignment {
         }
     }
 
+    /// The latest that it has been told of.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch as Epoch
+    }
+
     /// The number of the latest checkpoint that was ordered, or 0. A new life is told only to abandon the last before it.
     pub fn last_checkpoint(&self) -> u64 {
         self.checkpoint.as_ref().map_or(0, |(number, _)| *number).max(self.abandoned)

@@ -251,8 +251,8 @@ pub enum News {
     FloorsLost(String),
     /// From one of its shards.
     Notice(Notice),
-    /// It cannot reach this worker, whose life may be over already.
-    PeerLost(WorkerId),
+    /// It cannot reach this worker, which had a seat in this epoch. That life may be over already.
+    PeerLost(WorkerId, crate::lives::Epoch),
     /// It has waited seconds for the store, or with `None`, no longer does.
     StoreWait(Option<StoreWait>),
     /// This process doesn't return.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Snapshot, TokenSpan};
 use crate::ledger::{RunId, SinkPosition};
-use crate::lives::Epoch;
+use crate::lives::{Epoch, Tenure};
 use crate::plan::Contact;
 
 /// Names one shard's floor, however far it has risen.
@@ -23,6 +23,13 @@ pub struct FloorId {
     pub slot: Slot,
     /// Its worker's life in that seat.
     pub life: Epoch,
+}
+
+impl FloorId {
+    /// The life that raises it.
+    pub fn tenure(self) -> Tenure {
+        Tenure { run: self.run, life: self.life }
+    }
 }
 
 /// How far a floor has risen: its shard's number for it, from 1.
@@ -145,10 +152,12 @@ pub struct FloorSource {
 }
 
 /// A floor that a worker holds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     /// Which floor.
     pub id: FloorId,
     /// Whether it holds it as the keeper.
     pub is_copy: bool,
+    /// Its shard's processes. A new leader knows no other way where those of a lost worker were.
+    pub processes: Vec<ProcessId>,
 }

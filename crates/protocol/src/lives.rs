@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ledger::RunId;
 use crate::plan::Contact;
 
 /// An index among a run's workers, as in a [`Slot`](kahn_network::placement::Slot).
@@ -14,6 +15,23 @@ pub type Seat = u32;
 
 /// How many new lives a run has had, or the number of the life that made them so many.
 pub type Epoch = u32;
+
+/// What a worker knows its part of a run by. It may have several lives in one run, one after another, and nothing that
+/// was meant for one may reach the next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tenure {
+    /// The run.
+    pub run: RunId,
+    /// The number of its life.
+    pub life: Epoch,
+}
+
+impl Tenure {
+    /// Its news has higher numbers than this, and that of any earlier life lower ones.
+    pub fn first_news(self) -> u64 {
+        u64::from(self.life) << 32
+    }
+}
 
 /// One worker's time in a seat that another had before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,12 +67,16 @@ impl Lives {
         self.0.iter().map(|(&seat, &life)| (seat, life))
     }
 
-    /// Brings a list of the run's workers up to date. Returns the seats that have changed hands.
-    pub fn seat_in(&self, workers: &mut [Contact]) -> Vec<Seat> {
-        let is_new = |&(seat, life): &(Seat, Life)| {
-            std::mem::replace(&mut workers[seat as usize], life.worker) != life.worker
-        };
-        self.iter().filter(is_new).map(|(seat, _)| seat).collect()
+    /// A seat's latest life, in the run that these are of.
+    pub fn tenure(&self, run: RunId, seat: Seat) -> Tenure {
+        Tenure { run, life: self.of(seat) }
+    }
+
+    /// Takes later lives, and puts their workers in a list of the run's. Returns the seats that have new ones.
+    pub fn follow(&mut self, later: &Self, workers: &mut [Contact]) -> Vec<Seat> {
+        let before = std::mem::replace(self, later.clone());
+        later.iter().for_each(|(seat, life)| workers[seat as usize] = life.worker);
+        later.iter().map(|(seat, _)| seat).filter(|&seat| later.of(seat) > before.of(seat)).collect()
     }
 
     /// Gives a seat to a worker, which begins the next epoch.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use kahn_network::ProcessId;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 
 const SIGNALS: [(c_int, &str); 5] = [
     (libc::SIGSEGV, "a segmentation fault or a stack overflow"),
@@ -25,19 +25,20 @@ const UNDECLARED_MEMORY: c_int = -2;
 const HOLD: Duration = Duration::from_secs(1);
 
 thread_local! {
-    static CURRENT: Cell<Option<(RunId, ProcessId)>> = const { Cell::new(None) };
+    static CURRENT: Cell<Option<(Tenure, ProcessId)>> = const { Cell::new(None) };
     /// The last process that was refused memory on this thread.
-    static REFUSED: Cell<Option<(RunId, ProcessId)>> = const { Cell::new(None) };
+    static REFUSED: Cell<Option<(Tenure, ProcessId)>> = const { Cell::new(None) };
 }
 
 static RUN: AtomicU64 = AtomicU64::new(0);
+static LIFE: AtomicU32 = AtomicU32::new(0);
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 /// Set last, and 0 while there has been no crash.
 static CAUSE: AtomicI32 = AtomicI32::new(0);
 
 /// Notes whose code this thread runs from now on.
 #[inline]
-pub(crate) fn enter(process: Option<(RunId, ProcessId)>) {
+pub(crate) fn enter(process: Option<(Tenure, ProcessId)>) {
     CURRENT.set(process);
 }
 
@@ -47,14 +48,15 @@ pub(crate) fn note_refused_allocation() {
 }
 
 /// The process that has just crashed, and what it did.
-pub(crate) fn take() -> Option<(RunId, ProcessId, String)> {
+pub(crate) fn take() -> Option<(Tenure, ProcessId, String)> {
     let cause = Some(CAUSE.swap(0, SeqCst)).filter(|&cause| cause != 0)?;
     let how = match SIGNALS.iter().find(|(signal, _)| *signal == cause) {
         Some((_, how)) => how,
         None if cause == EXIT => "a call of `exit`",
         None => "an allocation past `--memory`: it takes more memory than it declared",
     };
-    Some((RUN.load(SeqCst), PROCESS.load(SeqCst), format!("it ended its worker with {how}")))
+    let tenure = Tenure { run: RUN.load(SeqCst), life: LIFE.load(SeqCst) };
+    Some((tenure, PROCESS.load(SeqCst), format!("it ended its worker with {how}")))
 }
 
 pub(crate) fn install() {
@@ -73,7 +75,8 @@ pub(crate) fn install() {
 
 fn hold(cause: c_int) {
     if let Some((run, process)) = CURRENT.take() {
-        RUN.store(run, SeqCst);
+        RUN.store(run.run, SeqCst);
+        LIFE.store(run.life, SeqCst);
         PROCESS.store(process, SeqCst);
         let was_refused = cause == libc::SIGABRT && REFUSED.get() == Some((run, process));
         CAUSE.store(if was_refused { UNDECLARED_MEMORY } else { cause }, SeqCst);

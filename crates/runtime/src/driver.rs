@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kahn_core::io::{Action, Input, Link, Ticket};
 use kahn_ingest::Journal;
 use kahn_protocol::control::Control;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_store::Store;
 use kahn_transport::{Credentials, Stream};
@@ -22,7 +22,7 @@ use crate::links;
 use crate::requests::Storage;
 
 /// Each run's workers.
-pub(crate) type Runs = HashMap<RunId, Arc<[Contact]>>;
+pub(crate) type Runs = HashMap<Tenure, Arc<[Contact]>>;
 
 pub(crate) struct Driver {
     storage: Storage,

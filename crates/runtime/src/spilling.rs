@@ -11,7 +11,7 @@ use kahn_ingest::Service;
 use kahn_process::Filling;
 use kahn_process::engine::Batch;
 use kahn_protocol::budget::{Account, Budget, FileSystem};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_shard::{ChunkId, DiskReply, DiskRequest, Order};
 
 use crate::lane::{Lanes, Mail, lock};
@@ -47,7 +47,7 @@ pub(crate) struct Spilled {
 
 /// What a thread needs while it serves a shard.
 struct Files {
-    run: RunId,
+    run: Tenure,
     thread: u32,
     scratch: Scratch,
     /// With the length of the part before the long tokens.
@@ -104,7 +104,7 @@ impl Spiller {
         }
     }
 
-    pub fn open(&self, run: RunId, thread: u32) -> Arc<Spilled> {
+    pub fn open(&self, run: Tenure, thread: u32) -> Arc<Spilled> {
         let (scratch, in_hand) = (Scratch::new(self.space.clone()), (0, Account::new(&self.budget)).into());
         let files = Files { run, thread, scratch, chunks: Mutex::default(), in_hand }.into();
         Arc::new(Spilled { requests: Mutex::default(), files })

@@ -71,7 +71,7 @@ pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unp
 #[cfg(test)]
 mod tests {
     use kahn_protocol::control::Control;
-    use kahn_protocol::ledger::RunId;
+    use kahn_protocol::lives::Tenure;
     use kahn_shard::Letter;
 
     use super::*;
@@ -122,7 +122,7 @@ mod tests {
             let frame = garbage(&mut random);
             taken[0] += usize::from(read::<(u32, Greeting)>(&mut &frame[..]).await.is_ok());
             _ = Control::decode(&frame[4..]);
-            taken[1] += usize::from(read::<(RunId, u32, Letter)>(&mut &frame[..]).await.is_ok());
+            taken[1] += usize::from(read::<(Tenure, u32, Letter)>(&mut &frame[..]).await.is_ok());
         }
         assert!(taken.iter().all(|taken| (1000..99_000).contains(taken)), "{taken:?}");
     }

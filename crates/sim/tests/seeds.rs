@@ -28,6 +28,8 @@ fn a_batch_keeps_every_promise_and_reaches_the_rare_paths() {
         "floors given up",
         "floors with unsaved output",
         "restores of floors",
+        "lives",
+        "shards on a worker that had an earlier life",
         "restores that had lost a floor",
         "large states saved",
         "older snapshots",

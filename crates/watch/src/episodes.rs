@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kahn_network::stage_of;
-use kahn_protocol::ledger::{Event, EventKind, Reason};
+use kahn_protocol::ledger::{Event, EventKind, Reason, replacements};
 use serde::Serialize;
 
 /// Like events belong to one episode while they come at least this often.
@@ -127,7 +127,7 @@ impl Episode {
                 Reason::SinkWaits(wait) => (Sort::Stall, wait.on.clone(), 0.0, 0),
                 _ => (Sort::Stall, cause.to_string(), 0.0, 0),
             },
-            EventKind::Recovery { cause, paused_ms, lost } => {
+            EventKind::Recovery { cause, paused_ms, lost, replaced } => {
                 let named = if let Reason::WorkerLost(worker) = cause.reason {
                     worker.to_string()
                 } else {
@@ -136,9 +136,11 @@ impl Episode {
                 let unnamed = Vec::from_iter(lost.iter().map(String::as_str).filter(|lost| *lost != named));
                 let lost =
                     if unnamed.is_empty() { String::new() } else { format!("; lost {}", unnamed.join(", ")) };
-                (Sort::Recovery, format!("{cause}{lost}"), *paused_ms, 0)
+                (Sort::Recovery, format!("{cause}{lost}{}", replacements(replaced)), *paused_ms, 0)
             }
-            EventKind::Move { cause, paused_ms } => (Sort::Move, cause.to_string(), *paused_ms, 0),
+            EventKind::Move { cause, paused_ms, replaced } => {
+                (Sort::Move, format!("{cause}{}", replacements(replaced)), *paused_ms, 0)
+            }
             EventKind::Gap { sources, cause, .. } if sources.is_empty() => (Sort::Gap, cause.clone(), 0.0, 0),
             EventKind::Gap { sources, .. } => (Sort::Gap, stages(sources), 0.0, 0),
             EventKind::Lost { sources, .. } => (Sort::Lost, stages(sources), 0.0, 0),
@@ -224,7 +226,12 @@ mod tests {
     #[test]
     fn a_long_night_stays_small_and_keeps_its_recovery() {
         let mut history = History::default();
-        let recovery = EventKind::Recovery { lost: vec![], paused_ms: 300.0, cause: "a worker died".into() };
+        let recovery = EventKind::Recovery {
+            lost: vec![],
+            replaced: BTreeMap::new(),
+            paused_ms: 300.0,
+            cause: "a worker died".into(),
+        };
         history.add(&Event { time: 0.0, kind: recovery });
         (0..5000).for_each(|minute| history.add(&stall(f64::from(minute * 60), 0, "quiet")));
         assert_eq!((history.episodes.len(), history.episodes[0].sort), (MOST_EPISODES + 1, Sort::Recovery));

@@ -37,6 +37,8 @@ const LAST_CHAPTER_ITEMS: usize = 50;
 pub(super) enum OnCommit {
     /// The run has begun.
     Prepare,
+    /// A seat has its next life.
+    Seat,
     /// A true deadlock is reported, so its members may stop.
     Stick(BTreeMap<ProcessId, kahn_protocol::lives::Epoch>),
     /// A checkpoint is committed, which needs these objects.

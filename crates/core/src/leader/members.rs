@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_network::ProcessId;
 use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::floors::{FloorId, Holding, Outline};
 use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, SILENCE};
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -21,6 +23,8 @@ const LOSS_MEMORY: Time = 600 * SECOND;
 /// A worker's part of a run.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Share {
+    /// Its seat, and the number of its life in that.
+    pub life: (Seat, Epoch),
     pub reserved: u64,
     /// The weight in its queues.
     pub queued: u64,
@@ -31,6 +35,7 @@ pub(super) struct Share {
 /// A floor that a worker holds.
 pub(super) struct HeldFloor {
     pub is_copy: bool,
+    pub processes: Vec<ProcessId>,
     is_sealed: bool,
     /// Once it is sealed, and the worker has answered.
     pub outline: Option<Outline>,
@@ -63,6 +68,11 @@ impl Member {
     /// Whether it is leaving, or is about to.
     pub fn is_going(&self, now: Time) -> bool {
         self.status.is_leaving || now < self.may_leave_until
+    }
+
+    /// Whether it has missed a heartbeat, and so may be the next to be given up.
+    pub fn is_quiet(&self, now: Time) -> bool {
+        now >= self.heard_at + 2 * HEARTBEAT
     }
 
     pub fn other_runs(&self, run: RunId) -> impl Iterator<Item = &Share> {
@@ -172,8 +182,12 @@ impl Members {
         self.lost_starting.retain(|(lost, until)| lost.contact != profile.contact && now < *until);
         self.links.insert(profile.contact.id, link);
         self.changes += 1;
-        let share =
-            |report: &RunReport| (report.run, Share { reserved: report.reserved, ..Share::default() });
+        let share = |report: &RunReport| {
+            (
+                report.run,
+                Share { life: (report.index, report.life), reserved: report.reserved, ..Share::default() },
+            )
+        };
         let member = Member {
             status: Status { room: profile.memory, ..Status::default() },
             profile,
@@ -265,7 +279,9 @@ impl Members {
     pub fn note_floors(&mut self, link: Link, gained: Vec<Holding>, lost: &[FloorId]) {
         let floors = &mut self.by_link.get_mut(&link).expect("only members report").floors;
         floors.retain(|id, _| !lost.contains(id));
-        let held = |Holding { id, is_copy }| (id, HeldFloor { is_copy, is_sealed: false, outline: None });
+        let held = |Holding { id, is_copy, processes }| {
+            (id, HeldFloor { is_copy, processes, is_sealed: false, outline: None })
+        };
         floors.extend(gained.into_iter().map(held));
         self.changes += 1;
     }
@@ -305,9 +321,9 @@ impl Members {
         self.by_link.get_mut(&link).expect("runs are placed on members").runs.insert(run, share);
     }
 
-    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId, WorkerId) -> bool) {
+    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId, &Share) -> bool) {
         for (&link, member) in &mut self.by_link {
-            for (run, _) in member.runs.extract_if(.., |&run, _| has_ended(run, member.profile.contact.id)) {
+            for (run, _) in member.runs.extract_if(.., |&run, share| has_ended(run, share)) {
                 io.send(link, Control::Stop(run));
                 (self.released_at, member.released_at) = (io.now, io.now);
             }

@@ -33,7 +33,7 @@ use self::job::Job;
 use self::late_puts::LatePuts;
 use self::leaving::Departure;
 use self::log::Log;
-use self::members::Members;
+use self::members::{Members, Share};
 use self::output_gap::OutputGap;
 use self::scope::{OwnWorker, Scope};
 use self::unsaved::Unsaved;
@@ -267,9 +267,9 @@ impl Leader {
     fn stop_ended_runs(&mut self, io: &mut Io) {
         let ledger = self.log.ledger();
         let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
-        let current = BTreeMap::from_iter(live.map(|job| (job.run, BTreeSet::from_iter(&job.unseated))));
-        self.members.stop_runs(io, |run, worker| {
-            run <= ledger.last_run && current.get(&run).is_none_or(|unseated| unseated.contains(&worker))
+        let current = BTreeMap::from_iter(live.map(|job| (job.run, &job.lives)));
+        self.members.stop_runs(io, |run, &Share { life: (seat, life), .. }| {
+            run <= ledger.last_run && current.get(&run).is_none_or(|lives| life < lives.of(seat))
         });
     }
 

@@ -85,8 +85,8 @@ impl Planner<'_> {
     }
 
     /// For a run that has these slots. The other seats' plans only give the windows of the channels that they write.
-    pub fn plan_seat(&self, slots: &[Slot], seat: u32) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        self.lay_out_for(slots, &self.restored_weights(), self.may_overdraw, Some(seat))
+    pub fn plan_seats(&self, slots: &[Slot], seats: &[u32]) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        self.lay_out_for(slots, &self.restored_weights(), self.may_overdraw, Some(seats))
     }
 
     /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that doesn't fit
@@ -221,7 +221,7 @@ impl Planner<'_> {
         slots: &[Slot],
         restored: &Weights,
         may_overdraw: bool,
-        seat: Option<u32>,
+        seats: Option<&[u32]>,
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let (mut shards, places) = self.shards(slots, restored);
         let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
@@ -235,7 +235,7 @@ impl Planner<'_> {
                 && promised == 0
                 && host.memory >= OVERDRAWING_BUDGET
                 && certain() <= host.memory;
-            if plan.overdraft > 0 && !can_overdraw && seat.is_none_or(|seat| seat == plan.index) {
+            if plan.overdraft > 0 && !can_overdraw && seats.is_none_or(|seats| seats.contains(&plan.index)) {
                 return Err(Unfit(format!(
                     "worker {} would need {} for processes and queues, but has {}{}",
                     plan.index,

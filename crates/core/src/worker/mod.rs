@@ -23,6 +23,7 @@ use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::{ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -57,7 +58,7 @@ impl Purpose {
     }
 }
 
-type RunRequests = Requests<(RunId, Purpose)>;
+type RunRequests = Requests<(Tenure, Purpose)>;
 
 enum Phase {
     Reserving {
@@ -103,14 +104,14 @@ struct OpenSurveys {
 
 pub(crate) struct Worker {
     budget: Arc<Budget>,
-    runs: BTreeMap<RunId, Run>,
+    runs: BTreeMap<Tenure, Run>,
     requests: RunRequests,
     access: Access,
     pub keeper: Keeper,
     /// When a leader was last heard.
     led_at: Time,
     output_gap: Time,
-    last_to_fetch: RunId,
+    last_to_fetch: Tenure,
 }
 
 impl Worker {
@@ -124,7 +125,7 @@ impl Worker {
             access: Access::new(id),
             led_at: 0,
             output_gap: SHORTEST_OUTPUT_GAP,
-            last_to_fetch: 0,
+            last_to_fetch: Tenure::default(),
         }
     }
 
@@ -136,9 +137,15 @@ impl Worker {
         self.runs.is_empty()
     }
 
-    pub fn pass_on(&mut self, run: RunId, news: News) {
+    pub fn pass_on(&mut self, run: Tenure, news: News) {
         if let Some(run) = self.runs.get_mut(&run) {
             run.outbox.push(news);
+        }
+    }
+
+    pub fn lose_peer(&mut self, id: Tenure, peer: WorkerId) {
+        if let Some(run) = self.runs.get_mut(&id) {
+            run.outbox.push(News::PeerLost(peer, run.report.assignment.epoch().max(id.life)));
         }
     }
 
@@ -157,7 +164,7 @@ impl Worker {
         let mut messages = vec![];
         for (&id, run) in &mut self.runs {
             let unsent = run.outbox.take_unsent().into_iter();
-            messages.extend(unsent.map(|(number, news)| Control::News(id, number, news)));
+            messages.extend(unsent.map(|(number, news)| Control::News(id.run, number, news)));
         }
         messages
     }
@@ -170,7 +177,7 @@ impl Worker {
             file_system: self.budget.disk.file_system(),
             resident: self.budget.resident(),
             store: self.access.status(now),
-            usages: self.runs.iter().map(|(&id, run)| (id, run.usage.values().sum())).collect(),
+            usages: self.runs.iter().map(|(&id, run)| (id.run, run.usage.values().sum())).collect(),
             ..Status::default()
         }
     }
@@ -189,16 +196,16 @@ impl Worker {
                 }
             }
             Control::Prepare(plan) => {
-                let earlier = self.runs.insert(plan.run, Run::new(io.now, plan, &self.budget));
-                assert!(earlier.is_none(), "a run is placed only once");
+                assert!(self.tenure_in(plan.run).is_none(), "a worker has one life at a time in a run");
+                self.runs.insert(plan.tenure(), Run::new(io.now, plan, &self.budget));
             }
-            Control::Direct(id, directive) => {
-                if let Some(run) = self.runs.get_mut(&id) {
+            Control::Direct(run, directive) => {
+                if let Some((&id, run)) = self.runs.iter_mut().find(|(id, _)| id.run == run) {
                     run.direct(io, id, directive, &self.keeper);
                 }
             }
-            Control::Committed(id, number) => {
-                if let Some(run) = self.runs.get_mut(&id) {
+            Control::Committed(run, number) => {
+                if let Some((&id, run)) = self.runs.iter_mut().find(|(id, _)| id.run == run) {
                     run.outbox.output_until(number).for_each(|segment| run.floors.note_saved(segment));
                     for permit in run.outbox.permits_until(number) {
                         io.act(Action::Order(id, permit.thread, Order::Permit(permit.clone())));
@@ -207,22 +214,26 @@ impl Worker {
                 }
             }
             Control::Warm(workers) => io.act(Action::Warm(workers)),
-            Control::Stop(run) => self.stop(io, run),
+            Control::Stop(run) => self.tenure_in(run).into_iter().for_each(|id| self.stop(io, id)),
             Control::Seal(ids) => self.keeper.seal(ids),
             Control::DropFloors(ids) => self.keeper.drop_floors(&ids),
             _ => {}
         }
     }
 
-    fn stop(&mut self, io: &mut Io, id: RunId) {
+    fn tenure_in(&self, run: RunId) -> Option<Tenure> {
+        self.runs.keys().copied().find(|id| id.run == run)
+    }
+
+    fn stop(&mut self, io: &mut Io, id: Tenure) {
         if self.runs.remove(&id).is_some() {
             self.requests.cancel(io, |(run, _)| *run == id);
-            self.keeper.end_run(id);
+            self.keeper.end_run(id.run);
             io.act(Action::StopRun(id));
         }
     }
 
-    pub fn take_report(&mut self, io: &mut Io, id: RunId, thread: u32, report: Report) {
+    pub fn take_report(&mut self, io: &mut Io, id: Tenure, thread: u32, report: Report) {
         let Some(run) = self.runs.get_mut(&id) else { return };
         match report {
             Report::Ready => {
@@ -269,7 +280,7 @@ impl Worker {
         }
     }
 
-    pub fn take_split(&mut self, id: RunId, split: Split) {
+    pub fn take_split(&mut self, id: Tenure, split: Split) {
         if let Some(run) = self.runs.get_mut(&id) {
             run.uploads.take_split(split);
         }
@@ -290,7 +301,7 @@ impl Worker {
         }
     }
 
-    pub fn reclaim(&self, io: &mut Io, squeeze: bool, except: Option<(RunId, u32)>) {
+    pub fn reclaim(&self, io: &mut Io, squeeze: bool, except: Option<(Tenure, u32)>) {
         for (&id, run) in self.runs.iter().filter(|(_, run)| matches!(run.phase, Phase::Armed(0))) {
             for &thread in run.usage.keys().filter(|&&thread| except != Some((id, thread))) {
                 io.act(Action::Order(id, thread, Order::Reclaim { squeeze }));
@@ -362,7 +373,7 @@ impl Worker {
             self.stop(io, run);
         }
         let upload_of =
-            |(run, purpose): &(RunId, Purpose)| matches!(purpose, Purpose::Upload(_)).then_some(*run);
+            |(run, purpose): &(Tenure, Purpose)| matches!(purpose, Purpose::Upload(_)).then_some(*run);
         let mut next = self.requests.retry_in_order(io, upload_of);
         let mut is_short = false;
         // Until such a run starts, some worker may be fetching floors. They yield only to what asks for their memory.
@@ -451,13 +462,13 @@ impl Run {
             complained_at: None,
             report,
             started: None,
-            outbox: Outbox::default(),
+            outbox: Outbox::new(plan.tenure()),
             surveys: BTreeMap::new(),
             phase: Phase::Reserving { since: now, reclaim_at: now, plan },
         }
     }
 
-    fn direct(&mut self, io: &mut Io, id: RunId, directive: Directive, keeper: &Keeper) {
+    fn direct(&mut self, io: &mut Io, id: Tenure, directive: Directive, keeper: &Keeper) {
         if !self.report.assignment.apply(&directive) {
             return;
         }
@@ -468,6 +479,7 @@ impl Run {
                     self.add_output(io.now, keeper, output);
                 }
             }
+            Directive::Lives(ref lives) => self.uploads.pacing.take_lives(lives),
             Directive::KeepNothing => self.floors = Raising::default(),
             Directive::Keeper(keeper) => return self.floors.set_keeper(keeper),
             Directive::RaiseFloors => return self.floors.urge(io),
@@ -494,7 +506,7 @@ impl Run {
     }
 
     /// Returns whether it has given its shards any piece of a floor.
-    fn restore_floors(&mut self, io: &mut Io, id: RunId, keeper: &mut Keeper) -> bool {
+    fn restore_floors(&mut self, io: &mut Io, id: Tenure, keeper: &mut Keeper) -> bool {
         let Phase::RestoringFloors(restoring) = &mut self.phase else { return false };
         match restoring.advance(io, id, keeper) {
             Ok(has_given) => {
@@ -512,17 +524,17 @@ impl Run {
         }
     }
 
-    fn arm(&mut self, io: &mut Io, id: RunId) {
+    fn arm(&mut self, io: &mut Io, id: Tenure) {
         self.phase = Phase::Armed(self.usage.len());
         self.order(io, id, || Order::Arm);
     }
 
-    fn order(&self, io: &mut Io, id: RunId, order: impl Fn() -> Order) {
+    fn order(&self, io: &mut Io, id: Tenure, order: impl Fn() -> Order) {
         self.usage.keys().for_each(|&thread| io.act(Action::Order(id, thread, order())));
     }
 
     /// Starts the shards, if the memory is there: the last run's shards may not have been dropped yet.
-    fn try_to_start(&mut self, io: &mut Io, id: RunId, budget: &Arc<Budget>) {
+    fn try_to_start(&mut self, io: &mut Io, id: Tenure, budget: &Arc<Budget>) {
         let Phase::Reserving { plan, .. } = &mut self.phase else { return };
         let mut account = Account::new(budget);
         if !account.try_reserve(to_reserve(plan)) {
@@ -547,7 +559,7 @@ impl Run {
     fn read_journal(
         &self,
         io: &mut Io,
-        id: RunId,
+        id: Tenure,
         thread: u32,
         read: JournalRead,
         requests: &mut RunRequests,
@@ -558,7 +570,7 @@ impl Run {
         requests.ask(io, request, (id, Purpose::Journal(thread, read)));
     }
 
-    fn complaint(&mut self, io: &Io, id: RunId, requests: &RunRequests, access: &Access) -> Option<News> {
+    fn complaint(&mut self, io: &Io, id: Tenure, requests: &RunRequests, access: &Access) -> Option<News> {
         let overdue = || requests.overdue(io.now, STORE_OVERDUE).filter(|((run, _), ..)| *run == id);
         let Some((_, request, error)) = overdue().next() else {
             return self.complained_at.take().map(|_| News::StoreWait(None));

@@ -8,6 +8,7 @@ use kahn_protocol::directive::{Notice, Permit};
 use kahn_protocol::finding::{Chain, Finding};
 use kahn_protocol::ledger::Segment;
 use kahn_protocol::limits::HUNG;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::time::Time;
 
 /// A finding goes into one record of the log, so it has at most this many growths. It ends sooner once their cycles have
@@ -78,6 +79,10 @@ struct Stall {
 }
 
 impl Outbox {
+    pub fn new(tenure: Tenure) -> Self {
+        Self { last_number: tenure.first_news(), ..Self::default() }
+    }
+
     pub fn push(&mut self, news: News) {
         match news {
             // Endings reach the log later than the output before them.

@@ -1,6 +1,7 @@
 //! When a worker sends output that doesn't fill an object, and who gathers its small objects with others'.
 
 use kahn_protocol::limits::SHORTEST_OUTPUT_GAP;
+use kahn_protocol::lives::{Lives, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -12,7 +13,8 @@ const WORKERS_PER_GATHERER: usize = 50;
 pub(super) struct Pacing {
     /// As the leader last said.
     pub gap: Time,
-    gatherer: Option<Contact>,
+    /// A seat, and the worker that has it.
+    gatherer: Option<(Seat, Contact)>,
     next: Time,
 }
 
@@ -20,11 +22,18 @@ impl Pacing {
     pub fn new(workers: &[Contact], index: u32) -> Self {
         // Neighbours tend to have like sinks, so they are dealt to different gatherers.
         let gatherers = workers.len().div_ceil(WORKERS_PER_GATHERER);
+        let seat = workers.len() - 1 - index as usize % gatherers;
         Self {
             gap: SHORTEST_OUTPUT_GAP,
-            gatherer: (workers.len() > 1).then(|| workers[workers.len() - 1 - index as usize % gatherers]),
+            gatherer: (workers.len() > 1).then(|| (seat as Seat, workers[seat])),
             next: 0,
         }
+    }
+
+    pub fn take_lives(&mut self, lives: &Lives) {
+        let is_gatherer = |&(seat, _): &(Seat, _)| self.gatherer.is_some_and(|(own, _)| own == seat);
+        self.gatherer =
+            lives.iter().map(|(seat, life)| (seat, life.worker)).find(is_gatherer).or(self.gatherer);
     }
 
     /// Each put under way after the first adds a gap, so a slow store gets fewer and not more.
@@ -50,6 +59,6 @@ impl Pacing {
     }
 
     fn gather(&self, group: String, bytes: u64, window: Time) -> Option<Gathering> {
-        self.gatherer.filter(|_| bytes <= LARGEST_GATHERED).map(|by| Gathering { by, group, window })
+        self.gatherer.filter(|_| bytes <= LARGEST_GATHERED).map(|(_, by)| Gathering { by, group, window })
     }
 }

@@ -10,6 +10,7 @@ use kahn_process::Buffer;
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_protocol::checkpoint::{Piece, PieceEntry, twin_of, writer_of};
 use kahn_protocol::ledger::{Extent, RunId};
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::WorkerPlan;
 use kahn_shard::Order;
 
@@ -103,7 +104,7 @@ impl Restore {
     pub fn fetch(
         &mut self,
         io: &mut Io,
-        run: RunId,
+        run: Tenure,
         budget: &Arc<Budget>,
         requests: &mut RunRequests,
     ) -> bool {
@@ -144,7 +145,7 @@ impl Restore {
     pub fn deliver(
         &mut self,
         io: &mut Io,
-        run: RunId,
+        run: Tenure,
         budget: &Arc<Budget>,
         fetch: Fetch,
         reply: Reply,

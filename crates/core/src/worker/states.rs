@@ -12,7 +12,8 @@ use bytes::Bytes;
 use fastcdc::v2020::{AVERAGE_MAX, FastCDC};
 use kahn_network::ProcessId;
 use kahn_protocol::budget::Staged;
-use kahn_protocol::ledger::{Extent, RunId};
+use kahn_protocol::ledger::Extent;
+use kahn_protocol::lives::Tenure;
 
 use super::{Purpose, RunRequests};
 use crate::io::{Action, Io, Request};
@@ -112,7 +113,7 @@ impl LargeStates {
         self.open = Open::default();
     }
 
-    pub fn add(&mut self, io: &mut Io, run: RunId, process: ProcessId, state: Bytes, charge: Staged) {
+    pub fn add(&mut self, io: &mut Io, run: Tenure, process: ProcessId, state: Bytes, charge: Staged) {
         self.open.splitting += 1;
         let split = Split { checkpoint: self.open.checkpoint, process, state, chunks: vec![], charge };
         io.act(Action::Split(run, split.into()));
@@ -148,7 +149,7 @@ impl LargeStates {
         Some((split.process, extents, written.max(split.state.len() as u64 / UNCHANGED_COST_PARTS)))
     }
 
-    pub fn send(&mut self, io: &mut Io, run: RunId, requests: &mut RunRequests) {
+    pub fn send(&mut self, io: &mut Io, run: Tenure, requests: &mut RunRequests) {
         let open = &mut self.open;
         while let Some(Object { name, chunks, charge }) =
             open.unsent.pop_front_if(|_| open.in_flight < MOST_IN_FLIGHT)

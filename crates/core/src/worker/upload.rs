@@ -14,8 +14,9 @@ use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, TokenSpan};
 use kahn_protocol::control::{News, Part};
 use kahn_protocol::ledger::{
-    Copies, Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
+    Copies, Extent, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
@@ -84,7 +85,7 @@ struct OpenPart {
 pub(super) struct Uploads {
     folder: String,
     output_folder: String,
-    run: RunId,
+    run: Tenure,
     worker: u32,
     shards: usize,
     /// An object is sent once it is this large, and output also when it is due.
@@ -118,7 +119,7 @@ impl Uploads {
         Self {
             folder: plan.folder.clone(),
             output_folder: output_folder(&plan.folder, plan.run, 0),
-            run: plan.run,
+            run: plan.tenure(),
             // Each life numbers its own objects.
             worker: plan.index + plan.life * plan.workers.len() as u32,
             shards: plan.shards.len(),
@@ -163,7 +164,7 @@ impl Uploads {
     }
 
     pub fn begin_part(&mut self, number: u64, committed: u64) {
-        self.output_folder = output_folder(&self.folder, self.run, committed);
+        self.output_folder = output_folder(&self.folder, self.run.run, committed);
         self.states.begin(number, committed, format!("{}-{}", self.group(number), self.worker));
         self.open = Some(OpenPart { number, unfinished_shards: self.shards, ..OpenPart::default() });
     }
@@ -176,7 +177,7 @@ impl Uploads {
 
     /// How the names of a checkpoint's objects start.
     fn group(&self, number: u64) -> String {
-        format!("{}/checkpoints/{}-{number}", self.folder, self.run)
+        format!("{}/checkpoints/{}-{number}", self.folder, self.run.run)
     }
 
     fn open_part(&mut self, number: u64) -> Option<&mut OpenPart> {
@@ -292,8 +293,8 @@ impl Uploads {
 
     /// Sends the objects that are due, and returns when the next is. With `is_pressed`, shards wait for
     /// staging room, so nothing may be held back to fill an object.
-    pub fn send(&mut self, io: &mut Io, run: RunId, is_pressed: bool, requests: &mut RunRequests) -> Time {
-        let is_own = |(of, purpose): &(RunId, Purpose)| *of == run && matches!(purpose, Purpose::Upload(_));
+    pub fn send(&mut self, io: &mut Io, run: Tenure, is_pressed: bool, requests: &mut RunRequests) -> Time {
+        let is_own = |(of, purpose): &(Tenure, Purpose)| *of == run && matches!(purpose, Purpose::Upload(_));
         if requests.pending().any(|(purpose, _, error)| error.is_some() && is_own(purpose)) {
             return NEVER;
         }
@@ -336,7 +337,7 @@ impl Uploads {
         }
     }
 
-    fn send_output(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {
+    fn send_output(&mut self, io: &mut Io, run: Tenure, limit: Size, requests: &mut RunRequests) {
         let bundles = self.output.take(limit);
         if let Some(follows) = self.open.as_mut().and_then(|open| open.follows.as_mut()) {
             *follows = follows.saturating_sub(bundles.len());
@@ -381,7 +382,7 @@ impl Uploads {
     }
 
     /// Pieces that go before the manifest keep the name that they are given, so that it need not wait for them.
-    fn send_checkpoint(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {
+    fn send_checkpoint(&mut self, io: &mut Io, run: Tenure, limit: Size, requests: &mut RunRequests) {
         let Some(open) = &mut self.open else { return };
         let (mut entries, mut pack) = (vec![], Pack::default());
         for pieces in open.pieces.take(limit) {
@@ -398,7 +399,7 @@ impl Uploads {
         }
         let name = format!(
             "{}/checkpoints/{}-{}-{}-{}",
-            self.folder, self.run, open.number, self.worker, open.objects
+            self.folder, self.run.run, open.number, self.worker, open.objects
         );
         for entry in entries {
             open.entries[entry].extent.object = name.clone();
@@ -409,7 +410,7 @@ impl Uploads {
     }
 
     /// Sends the manifest, followed by the pieces that have not gone yet.
-    fn send_part(&mut self, io: &mut Io, run: RunId, pieces: Pack, requests: &mut RunRequests) {
+    fn send_part(&mut self, io: &mut Io, run: Tenure, pieces: Pack, requests: &mut RunRequests) {
         let Some(open) = self.open.take() else { return };
         let (list, mut pack) = (checkpoint::encode(&open.entries), Pack::default());
         let part = Part {
@@ -432,7 +433,7 @@ impl Uploads {
     fn put(
         &mut self,
         io: &mut Io,
-        run: RunId,
+        run: Tenure,
         requests: &mut RunRequests,
         pack: Pack,
         request: impl FnOnce(Vec<Bytes>) -> Request,

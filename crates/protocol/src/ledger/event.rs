@@ -66,12 +66,18 @@ pub enum EventKind {
     /// The job carried on after a failure.
     Recovery {
         lost: Vec<String>,
+        /// By worker: the spare that took its place while the others ran on. It is empty if the whole job restarted.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        replaced: BTreeMap<String, String>,
         paused_ms: f64,
         #[serde(flatten)]
         cause: Cause,
     },
     /// The job's processes were moved on purpose.
     Move {
+        /// As in a recovery.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        replaced: BTreeMap<String, String>,
         paused_ms: f64,
         #[serde(flatten)]
         cause: Cause,
@@ -216,13 +222,21 @@ impl fmt::Display for EventKind {
                     "lost: the journal no longer has {bytes}{from}, so later output may have zeros there: {cause}"
                 )
             }
-            Self::Move { paused_ms, cause } => write!(f, "moved processes in {paused_ms:.0} ms: {cause}"),
+            Self::Move { paused_ms, cause, replaced } => {
+                write!(f, "moved processes in {paused_ms:.0} ms: {cause}{}", replacements(replaced))
+            }
             Self::Failure { cause, fatal: true } => write!(f, "failed: {cause}"),
             Self::Failure { cause, fatal: false } => write!(f, "interrupted: {cause}"),
             Self::Resume { paused_ms, cause } => write!(f, "resumed after {paused_ms:.0} ms: {cause}"),
-            Self::Recovery { paused_ms, cause, .. } => {
-                write!(f, "recovered after {paused_ms:.0} ms: {cause}")
+            Self::Recovery { paused_ms, cause, replaced, .. } => {
+                write!(f, "recovered after {paused_ms:.0} ms: {cause}{}", replacements(replaced))
             }
         }
     }
+}
+
+/// The end of a sentence about a recovery or a move.
+pub fn replacements(replaced: &BTreeMap<String, String>) -> String {
+    let pairs = Vec::from_iter(replaced.iter().map(|(last, next)| format!("{next} took over from {last}")));
+    if pairs.is_empty() { String::new() } else { format!("; {} while the others ran on", pairs.join(", ")) }
 }

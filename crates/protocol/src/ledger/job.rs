@@ -53,9 +53,6 @@ pub struct Job {
     /// The seats that have changed hands in its latest run.
     #[serde(default, skip_serializing_if = "Lives::is_empty")]
     pub lives: Lives,
-    /// The workers that had them before.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub unseated: Vec<super::WorkerId>,
     /// The most workers that it has had since it was last submitted.
     pub most_workers: u32,
     /// The most budget that they have had together.
@@ -283,7 +280,6 @@ impl Job {
             archive: None,
             workers: vec![],
             lives: Lives::default(),
-            unseated: vec![],
             most_workers: 0,
             most_memory: 0,
             origin: None,
@@ -427,7 +423,7 @@ impl Job {
                 self.has_missed_checkpoint =
                     self.started_run > self.checkpoint.as_ref().map_or(0, |it| it.run);
                 (self.run, self.begun_run, self.stall) = (*run, *run, None);
-                (self.lives, self.unseated) = Default::default();
+                self.lives = Lives::default();
                 self.heard.clear();
                 self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);
@@ -487,7 +483,7 @@ impl Job {
                 }
             }
             &RunChange::Life(seat, worker) => {
-                self.unseated.push(std::mem::replace(&mut self.workers[seat as usize], worker).id);
+                self.heard.remove(&std::mem::replace(&mut self.workers[seat as usize], worker).id);
                 self.lives.begin(seat, worker);
                 self.taken_in_run.clear();
                 self.strays.entry(self.run).or_default().note_life();

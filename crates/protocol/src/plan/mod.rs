@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::PieceEntry;
 use crate::floors::FloorSource;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
-use crate::lives::Epoch;
+use crate::lives::{Epoch, Tenure};
 use crate::usage::StageId;
 
 /// An end or a process of some shard, by its index there.
@@ -61,6 +61,13 @@ pub struct WorkerPlan {
     pub is_of_mend: bool,
     /// What to read instead, if it starts from floors.
     pub floors: Vec<FloorSource>,
+}
+
+impl WorkerPlan {
+    /// What its worker knows it by.
+    pub fn tenure(&self) -> Tenure {
+        Tenure { run: self.run, life: self.life }
+    }
 }
 
 /// One thread's part of a run.

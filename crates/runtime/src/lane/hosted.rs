@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kahn_core::io::Input;
 use kahn_process::engine::Scope;
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::{Lives, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, NEVER, Time};
 use kahn_shard::{Firing, Letter, Order, Shard, ShardSeed, Turn};
@@ -17,16 +17,16 @@ use crate::spilling::Spilled;
 
 pub(crate) enum Mail {
     /// With the run's workers, and what the store is known by.
-    Start(RunId, Box<ShardSeed>, Arc<[Contact]>, kahn_store::Store),
-    Order(RunId, Order),
-    Message(RunId, Letter),
+    Start(Tenure, Box<ShardSeed>, Arc<[Contact]>, kahn_store::Store),
+    Order(Tenure, Order),
+    Message(Tenure, Letter),
     /// A long firing has returned, after this long.
-    Fired(RunId, Box<Firing>, Time),
-    Stop(RunId),
+    Fired(Tenure, Box<Firing>, Time),
+    Stop(Tenure),
 }
 
 pub(super) struct Hosted {
-    run: RunId,
+    run: Tenure,
     folder: String,
     /// As in [`Input::Starting`].
     starting: Option<Arc<String>>,
@@ -36,7 +36,8 @@ pub(super) struct Hosted {
     scope: Scope,
     /// One of its long firings has yet to return.
     pub is_firing: bool,
-    /// By seat: the worker of the life that the shard knows.
+    /// Those that the shard knows, and by seat their workers.
+    lives: Lives,
     workers: Arc<[Contact]>,
     /// By index in `workers`.
     connections: BTreeMap<u32, Arc<Connection>>,
@@ -50,7 +51,7 @@ fn pack_for_other_machines(shard: &mut Shard, workers: &[Contact]) {
 }
 
 impl Hosted {
-    pub fn new(run: RunId, seed: Box<ShardSeed>, workers: Arc<[Contact]>, scope: Scope) -> Self {
+    pub fn new(run: Tenure, seed: Box<ShardSeed>, workers: Arc<[Contact]>, scope: Scope) -> Self {
         Self {
             run,
             folder: seed.plan.folder.clone(),
@@ -59,6 +60,7 @@ impl Hosted {
             shard: None,
             scope,
             is_firing: false,
+            lives: Lives::default(),
             workers,
             connections: BTreeMap::new(),
             spilled: None,
@@ -117,10 +119,9 @@ impl Hosted {
         }
         for mail in mail {
             if let Mail::Order(_, Order::Directive(Directive::Lives(lives))) = &mail {
-                lives
-                    .seat_in(Arc::make_mut(&mut self.workers))
-                    .iter()
-                    .for_each(|seat| _ = self.connections.remove(seat));
+                for seat in self.lives.follow(lives, Arc::make_mut(&mut self.workers)) {
+                    self.connections.remove(&seat);
+                }
                 pack_for_other_machines(shard, &self.workers);
             }
             match mail {
@@ -137,7 +138,9 @@ impl Hosted {
 
     /// Empties the outbox, with one write for each worker. Returns the shard's next alarm.
     fn deliver(&mut self, lanes: &Lanes) -> Time {
-        let Self { run, shard: Some(shard), workers, connections, spilled, .. } = self else { return NEVER };
+        let Self { run, shard: Some(shard), lives, workers, connections, spilled, .. } = self else {
+            return NEVER;
+        };
         let (run, own, outbox) = (*run, shard.slot(), shard.outbox());
         let mut messages = outbox.messages.drain(..).peekable();
         while let Some(&(to, _)) = messages.peek() {
@@ -148,7 +151,12 @@ impl Hosted {
                 let messages = std::iter::from_fn(|| messages.next_if(|(slot, _)| slot.worker == to.worker));
                 let connect = || lanes.peers.connection(run, workers, to.worker);
                 let connection = connections.entry(to.worker).or_insert_with(connect);
-                lanes.peers.send(connection, run, messages.map(|(slot, message)| (slot.thread, message)));
+                let receiver = lives.tenure(run.run, to.worker);
+                lanes.peers.send(
+                    connection,
+                    receiver,
+                    messages.map(|(slot, message)| (slot.thread, message)),
+                );
             }
         }
         drop(messages);

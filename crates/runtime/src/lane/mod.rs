@@ -17,7 +17,7 @@ use std::thread::Thread;
 
 use kahn_process::Registry;
 use kahn_process::engine::guarded;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::time::{Clock, MICROSECOND, NEVER, SECOND, Time};
 use kahn_shard::Firing;
 
@@ -257,7 +257,7 @@ impl Lanes {
     }
 
     /// Returns how long it took.
-    fn fire(&self, index: usize, run: RunId, mut firing: Box<Firing>) -> Time {
+    fn fire(&self, index: usize, run: Tenure, mut firing: Box<Firing>) -> Time {
         let began = self.clock.now();
         crash::enter(Some((run, firing.process_id())));
         firing.fire();

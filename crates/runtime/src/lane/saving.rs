@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use kahn_core::io::{Input, Split};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_shard::{Order, Saving};
 
 use super::{Lanes, Mail, lower_priority};
 use crate::{crash, memory};
 
 impl Lanes {
-    pub fn save(self: &Arc<Self>, run: RunId, thread: u32, mut saving: Box<Saving>) {
+    pub fn save(self: &Arc<Self>, run: Tenure, thread: u32, mut saving: Box<Saving>) {
         self.beside(move |lanes| {
             crash::enter(Some((run, saving.process_id())));
             saving.save();
@@ -19,7 +19,7 @@ impl Lanes {
         });
     }
 
-    pub fn split(self: &Arc<Self>, run: RunId, mut split: Box<Split>) {
+    pub fn split(self: &Arc<Self>, run: Tenure, mut split: Box<Split>) {
         self.beside(move |lanes| {
             split.split();
             lanes.inputs.give(Input::Split(run, split));

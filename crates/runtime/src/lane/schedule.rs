@@ -9,8 +9,8 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use kahn_process::engine::{JobRun, ScopeOwner};
-use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::time::{MILLISECOND, NEVER, Time};
 
 use super::hosted::{Hosted, Mail};
@@ -44,7 +44,7 @@ pub(super) struct Entry {
 
 /// A shard that a thread has taken, and must put back.
 pub(super) struct Taken {
-    pub run: RunId,
+    pub run: Tenure,
     pub hosted: Box<Hosted>,
     pub mail: Vec<Mail>,
     pub process: Arc<Entered>,
@@ -52,7 +52,7 @@ pub(super) struct Taken {
 
 #[derive(Default)]
 pub(super) struct Schedule {
-    entries: BTreeMap<RunId, Entry>,
+    entries: BTreeMap<Tenure, Entry>,
     /// Dropping a shard runs its kinds' code, so that too waits for the lane's own thread.
     pub stopped: Vec<Entry>,
     /// What the last shard to be chosen had used. One that has slept is credited with no less.
@@ -83,7 +83,7 @@ impl Entry {
         Self { hosted, inbox: vec![], due: 0, used: 0, process, suspect: None, named: None, _scope }
     }
 
-    fn take(&mut self, run: RunId) -> Option<Taken> {
+    fn take(&mut self, run: Tenure) -> Option<Taken> {
         let hosted = self.hosted.take()?;
         self.process.0.store(NO_PROCESS, Relaxed);
         Some(Taken { run, hosted, mail: std::mem::take(&mut self.inbox), process: self.process.clone() })
@@ -103,7 +103,7 @@ impl Schedule {
         self.entries.len()
     }
 
-    pub fn has(&self, run: RunId) -> bool {
+    pub fn has(&self, run: Tenure) -> bool {
         self.entries.contains_key(&run)
     }
 
@@ -120,7 +120,7 @@ impl Schedule {
                 let (job, is_inherited) = (seed.plan.folder.clone(), store.has_inherited(&seed.plan.folder));
                 let owner = ScopeOwner::new(JobRun {
                     job,
-                    number: run,
+                    number: run.run,
                     store: store.names(),
                     is_inherited,
                     is_restored: store.is_restored(),
@@ -168,7 +168,7 @@ impl Schedule {
     }
 
     /// Returns the shard if its run has stopped meanwhile.
-    pub fn put_back(&mut self, run: RunId, hosted: Box<Hosted>, due: Time) -> Option<Box<Hosted>> {
+    pub fn put_back(&mut self, run: Tenure, hosted: Box<Hosted>, due: Time) -> Option<Box<Hosted>> {
         let Some(entry) = self.entries.get_mut(&run) else { return Some(hosted) };
         (entry.hosted, entry.due, entry.suspect) = (Some(hosted), due, None);
         None
@@ -180,7 +180,7 @@ impl Schedule {
         self.stopped.extend(stopped.map(|hosted| Entry::new(hosted, ScopeOwner::default())));
     }
 
-    pub fn charge(&mut self, run: RunId, time: Time) {
+    pub fn charge(&mut self, run: Tenure, time: Time) {
         self.breaks.worked += time;
         if let Some(entry) = self.entries.get_mut(&run) {
             entry.used += time;
@@ -188,7 +188,7 @@ impl Schedule {
     }
 
     /// Each process whose code has newly kept its shard too long (`true`), or has returned after that (`false`).
-    pub fn take_hung(&mut self, now: Time) -> Vec<(RunId, u32, bool)> {
+    pub fn take_hung(&mut self, now: Time) -> Vec<(Tenure, u32, bool)> {
         let mut hung = vec![];
         for (&run, entry) in &mut self.entries {
             let process = if entry.hosted.is_some() { NO_PROCESS } else { entry.process.0.load(Relaxed) };

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::time::{Clock, MILLISECOND, Time};
 use kahn_shard::Firing;
 
@@ -22,7 +22,7 @@ const LINGER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Side {
     pub duty: Duty,
-    pub waiting: VecDeque<(RunId, Box<Firing>)>,
+    pub waiting: VecDeque<(Tenure, Box<Firing>)>,
 }
 
 impl Lanes {
@@ -31,7 +31,7 @@ impl Lanes {
         self: &Arc<Self>,
         index: usize,
         state: &mut State,
-        run: RunId,
+        run: Tenure,
         firing: Box<Firing>,
     ) -> Option<Box<Firing>> {
         if state.schedule.len() < 2

@@ -10,7 +10,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker, ready};
 
-use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::lives::Tenure;
 use kahn_shard::Letter;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -47,7 +48,7 @@ pub(crate) struct Connection {
 #[derive(Default)]
 struct Outgoing {
     /// The runs to tell if it breaks. `None` once it has.
-    users: Option<BTreeSet<RunId>>,
+    users: Option<BTreeSet<Tenure>>,
     backlog: Backlog,
     /// `None` until the connection is open.
     socket: Option<Pin<Box<dyn AsyncWrite + Send>>>,
@@ -62,7 +63,7 @@ impl Connection {
     }
 
     /// Returns false if the connection has broken.
-    pub(super) fn enrol(&self, run: RunId) -> bool {
+    pub(super) fn enrol(&self, run: Tenure) -> bool {
         lock(&self.outgoing).users.as_mut().map(|users| users.insert(run)).is_some()
     }
 
@@ -81,7 +82,7 @@ impl Connection {
     }
 
     /// Closes the socket. Returns the runs that used it.
-    pub(super) fn close(&self) -> BTreeSet<RunId> {
+    pub(super) fn close(&self) -> BTreeSet<Tenure> {
         let users = std::mem::take(&mut *lock(&self.outgoing)).users;
         *lock(&self.receiving) = None;
         users.unwrap_or_default()
@@ -90,7 +91,7 @@ impl Connection {
     /// Sends messages, each to a thread. What the socket doesn't take now waits for [`Connection::serve`].
     pub(super) fn send(
         &self,
-        run: RunId,
+        run: Tenure,
         messages: impl Iterator<Item = (u32, Letter)>,
     ) -> io::Result<Progress> {
         let turns = frames::encode(run, messages);

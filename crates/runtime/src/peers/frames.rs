@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use bytes::BufMut;
 use kahn_process::{Buffer, Filling};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_shard::Letter;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -22,9 +22,9 @@ pub(super) const SLICE_BYTES: usize = 512 << 10;
 #[derive(Serialize, Deserialize)]
 enum Frame<M> {
     /// For a run's shard on a thread.
-    Message(RunId, u32, M),
+    Message(Tenure, u32, M),
     /// The next slice of the run's last message.
-    More(RunId),
+    More(Tenure),
 }
 
 /// Bytes that must be written without another run's between them.
@@ -55,7 +55,7 @@ impl Turn {
     }
 }
 
-pub(super) fn encode(run: RunId, messages: impl Iterator<Item = (u32, Letter)>) -> Vec<Turn> {
+pub(super) fn encode(run: Tenure, messages: impl Iterator<Item = (u32, Letter)>) -> Vec<Turn> {
     let (mut turns, mut turn) =
         (vec![], Turn { frames: Vec::with_capacity(512), slices: Vec::with_capacity(16), slice_bytes: 0 });
     for (thread, mut letter) in messages {
@@ -87,11 +87,11 @@ pub(super) struct Backlog {
     round: VecDeque<Turn>,
     /// How much of the first has been written.
     written: usize,
-    later: BTreeMap<RunId, VecDeque<Turn>>,
+    later: BTreeMap<Tenure, VecDeque<Turn>>,
 }
 
 impl Backlog {
-    pub fn add(&mut self, run: RunId, turns: Vec<Turn>) {
+    pub fn add(&mut self, run: Tenure, turns: Vec<Turn>) {
         let mut turns = VecDeque::from(turns);
         turns.retain(|turn| turn.len() > 0);
         if self.round.is_empty() && self.later.is_empty() {
@@ -163,14 +163,14 @@ impl Partial {
 }
 
 #[derive(Default)]
-pub(super) struct Decoder(HashMap<RunId, Partial>);
+pub(super) struct Decoder(HashMap<Tenure, Partial>);
 
 impl Decoder {
     /// Reads one frame and its slice. If that completes a message, returns it with its run and thread.
     pub async fn read(
         &mut self,
         socket: &mut (impl AsyncRead + Unpin),
-    ) -> io::Result<Option<(RunId, u32, Letter)>> {
+    ) -> io::Result<Option<(Tenure, u32, Letter)>> {
         let malformed = || io::Error::other("a batch of tokens is malformed");
         let (run, mut partial) = match wire::read::<Frame<Letter>>(socket).await? {
             Frame::Message(run, thread, letter) => (run, Partial { thread, letter, filling: None }),
@@ -205,12 +205,19 @@ mod tests {
         (3, Letter { seat: 0, life: 0, message: Message::Channel(0, ChannelMessage::Tokens(batch)) })
     }
 
+    fn run(run: u64) -> Tenure {
+        Tenure { run, life: 0 }
+    }
+
     #[tokio::test]
     async fn a_small_message_overtakes_a_huge_token_of_another_run_and_all_arrive_whole() {
         let huge = [8, 3 * SLICE_BYTES + 5, 2000, SLICE_BYTES - 2005];
         let mut backlog = Backlog::default();
-        backlog.add(1, encode(1, [message(&huge), message(&[SLICE_BYTES]), message(&[9])].into_iter()));
-        backlog.add(2, encode(2, [message(&[4096, 0])].into_iter()));
+        backlog.add(
+            run(1),
+            encode(run(1), [message(&huge), message(&[SLICE_BYTES]), message(&[9])].into_iter()),
+        );
+        backlog.add(run(2), encode(run(2), [message(&[4096, 0])].into_iter()));
         let mut bytes = vec![];
         while backlog.refill() {
             let some: Vec<u8> = backlog.chunks().flatten().copied().take(100_003).collect();
@@ -218,14 +225,14 @@ mod tests {
             bytes.extend(some);
         }
         let (mut decoder, mut rest) = (Decoder::default(), &bytes[..]);
-        for (run, lengths) in [(2, &[4096, 0][..]), (1, &huge), (1, &[SLICE_BYTES]), (1, &[9])] {
+        for (number, lengths) in [(2, &[4096, 0][..]), (1, &huge), (1, &[SLICE_BYTES]), (1, &[9])] {
             let (read_run, thread, mut letter) = loop {
                 if let Some(whole) = decoder.read(&mut rest).await.unwrap() {
                     break whole;
                 }
             };
             let read: Vec<_> = letter.message.batch_mut().unwrap().tokens().collect();
-            assert!((read_run, thread) == (run, 3) && read == tokens(lengths));
+            assert!((read_run, thread) == (run(number), 3) && read == tokens(lengths));
         }
         assert!(rest.is_empty());
     }

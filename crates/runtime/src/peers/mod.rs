@@ -17,8 +17,9 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
 
 use kahn_core::io::Input;
-use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::limits;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_retry::Backoff;
 use kahn_shard::Letter;
@@ -84,7 +85,7 @@ impl Peers {
 
     /// The way to the worker with this index in a run. A run keeps the one that it first got: after a break
     /// it must not carry on over a new connection, since messages may have been lost in between.
-    pub fn connection(self: &Arc<Self>, run: RunId, workers: &[Contact], index: u32) -> Arc<Connection> {
+    pub fn connection(self: &Arc<Self>, run: Tenure, workers: &[Contact], index: u32) -> Arc<Connection> {
         let (mut connections, to) = (lock(&self.connections), workers[index as usize]);
         if let Some(open) = connections.by_peer.get(&to.id).filter(|open| open.enrol(run)) {
             return open.clone();
@@ -145,7 +146,7 @@ impl Peers {
         self.check(connection, opened);
     }
 
-    pub fn send(&self, connection: &Connection, run: RunId, messages: impl Iterator<Item = (u32, Letter)>) {
+    pub fn send(&self, connection: &Connection, run: Tenure, messages: impl Iterator<Item = (u32, Letter)>) {
         self.check(connection, connection.send(run, messages));
     }
 

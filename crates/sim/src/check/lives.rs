@@ -14,6 +14,8 @@ pub(super) struct Seats {
     built: BTreeMap<Seat, Epoch>,
     /// The latest life of each that has been told to go, and its worker.
     going: BTreeMap<Seat, (Epoch, WorkerId)>,
+    /// The first life of each worker.
+    firsts: BTreeMap<WorkerId, Epoch>,
     /// Those that have a later life in the log.
     awaited: BTreeMap<Seat, Epoch>,
     /// Workers that have stopped, and pairs that have lost messages.
@@ -36,7 +38,14 @@ impl Seats {
         *self.built.entry(seat).and_modify(|built| *built = life.max(*built)).or_insert(life) == life
     }
 
+    /// Whether that worker has had an earlier life in the run.
+    pub fn is_return(&mut self, id: FloorId, worker: WorkerId) -> bool {
+        *self.firsts.entry(worker).or_insert(id.life) < id.life
+    }
+
     pub fn go(&mut self, id: FloorId, worker: WorkerId) {
+        // What broke in an earlier life of its worker is no loss to this one.
+        self.broken.retain(|workers| id.life == 0 || !workers.contains(&worker));
         self.going.insert(id.slot.worker, (id.life, worker));
         self.awaited.retain(|&seat, &mut life| seat != id.slot.worker || life > id.life);
     }

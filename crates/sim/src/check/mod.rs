@@ -160,6 +160,8 @@ impl<'a> Checker<'a> {
             if id.life > 0 {
                 self.check_life(id);
             }
+            let is_return = self.picture(id.run).seats.is_return(id, worker);
+            self.tally.add("shards on a worker that had an earlier life", is_return.into());
             self.picture(id.run).go(now, id, worker, shard);
         }
     }

@@ -18,14 +18,14 @@ use crate::{Tally, pick, spread};
 pub(super) type Drill = fn(&mut Rng) -> Scenario;
 
 /// Its processes are on the three workers in turn.
-fn draft(capacity: Option<u64>) -> Draft {
+pub(super) fn draft(capacity: Option<u64>) -> Draft {
     let mut draft = Draft::new((0..30).rev().map(|id| Some((id % 3).to_string())).collect());
     draft.network.capacity = capacity.map(ByteSize);
     draft
 }
 
 /// Twenty tokens a second, paced or live.
-fn source(draft: &mut Draft, random: &mut Rng, seconds: u64) -> String {
+pub(super) fn source(draft: &mut Draft, random: &mut Rng, seconds: u64) -> String {
     let tokens = 20 * seconds;
     if random.bool() {
         return draft.add("count", json!({ "tokens": tokens, "rate": 20 }), &[]);
@@ -156,7 +156,7 @@ pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow
 }
 
 /// Runs 24 seeds, and returns their number too. With `TRACE`, only that seed runs.
-fn repeat(drill: impl Fn(&mut Rng) -> Scenario + Sync) -> (u64, Tally) {
+pub(super) fn repeat(drill: impl Fn(&mut Rng) -> Scenario + Sync) -> (u64, Tally) {
     let seeds = super::seeds(24);
     let passed = |seed| attempt(&drill, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
     (seeds.end - seeds.start, seeds.into_par_iter().map(passed).reduce(Tally::default, Tally::merge))

@@ -7,6 +7,7 @@ mod input;
 mod lives;
 mod mends;
 mod misjudged;
+mod nights;
 mod own_sinks;
 #[cfg(debug_assertions)]
 mod planted;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::placement::Slot;
 use kahn_process::engine::Batch;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, Time};
 use kahn_shard::{ChunkId, DiskReply, DiskRequest, Order};
 
@@ -16,7 +16,7 @@ use crate::spread;
 
 #[derive(Default)]
 pub(super) struct Disk {
-    chunks: BTreeMap<(RunId, u32, ChunkId), Batch>,
+    chunks: BTreeMap<(Tenure, u32, ChunkId), Batch>,
     /// It refuses writes until then.
     failing_until: Time,
 }
@@ -31,7 +31,7 @@ impl Disk {
 
 impl World<'_> {
     /// Answers overtake each other.
-    pub(super) fn ask_disk(&mut self, index: usize, run: RunId, slot: Slot, request: DiskRequest) {
+    pub(super) fn ask_disk(&mut self, index: usize, run: Tenure, slot: Slot, request: DiskRequest) {
         let (now, worker) = (self.now, self.worker(index));
         let (disk, key) = (&mut worker.disk, |id| (run, slot.thread, id));
         let reply = match request {
@@ -55,8 +55,8 @@ impl World<'_> {
                     assert!(disk.failing_until > 0, "a chunk is read that was not written");
                     // The loss may be found long after the fault.
                     self.mishaps.calm.disturb(Reach::Queues, now + 100 * MILLISECOND);
-                    self.availability.excuse([self.job_of(run)], now);
-                    self.halt(run, index);
+                    self.availability.excuse([self.job_of(run.run)], now);
+                    self.halt(run.run, index);
                     self.tally.add("spilled chunks lost", 1);
                     DiskReply::Lost("it is gone".into())
                 }

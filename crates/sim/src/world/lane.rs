@@ -10,6 +10,7 @@ use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::finding::Finding;
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::{Lives, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 use kahn_shard::{ChannelMessage, Firing, Letter, Message, Order, Report, Shard, ShardSeed, Turn};
@@ -25,10 +26,10 @@ const WATCH_PERIOD: Time = 20 * MILLISECOND;
 const TAKE_OVER_AFTER: Time = 2 * SECOND;
 
 pub(super) enum Mail {
-    Start(RunId, Box<ShardSeed>, Arc<[Contact]>),
-    Order(RunId, Order),
-    Message(RunId, Letter),
-    Stop(RunId),
+    Start(Tenure, Box<ShardSeed>, Arc<[Contact]>),
+    Order(Tenure, Order),
+    Message(Tenure, Letter),
+    Stop(Tenure),
 }
 
 struct Hosted {
@@ -36,6 +37,7 @@ struct Hosted {
     shard: Box<Shard>,
     /// A long firing, and its span.
     firing: Option<(Box<Firing>, Range<Time>)>,
+    lives: Lives,
     workers: Arc<[Contact]>,
     /// By the peer's index in the run. A run never takes a second connection to a peer.
     connections: BTreeMap<u32, usize>,
@@ -43,7 +45,7 @@ struct Hosted {
 
 pub(super) struct Lane {
     inbox: Vec<Mail>,
-    shards: BTreeMap<RunId, Hosted>,
+    shards: BTreeMap<Tenure, Hosted>,
     /// Its thread is in a long firing until then, of this run.
     free_at: Time,
     last_firing: RunId,
@@ -64,7 +66,7 @@ impl Lane {
         }
     }
 
-    pub fn shard_of(&self, run: RunId) -> Option<FloorId> {
+    pub fn shard_of(&self, run: Tenure) -> Option<FloorId> {
         self.shards.get(&run).map(|hosted| hosted.id)
     }
 
@@ -73,7 +75,7 @@ impl Lane {
     }
 
     pub fn runs(&self) -> impl Iterator<Item = RunId> {
-        self.shards.keys().copied()
+        self.shards.keys().map(|tenure| tenure.run)
     }
 }
 
@@ -140,9 +142,9 @@ impl World<'_> {
 
         // Runs take turns to go first.
         let mut turns: Vec<_> = shards.iter_mut().collect();
-        turns.sort_by_key(|(run, _)| **run <= last_firing);
+        turns.sort_by_key(|(tenure, _)| tenure.run <= last_firing);
         let mut next = NEVER;
-        for (&run, hosted) in turns {
+        for (&Tenure { run, .. }, hosted) in turns {
             if has_changed {
                 self.checker(run).observe(now, hosted.id, &hosted.shard);
             }
@@ -202,27 +204,30 @@ impl World<'_> {
     fn open_mail(
         &mut self,
         index: usize,
-        shards: &mut BTreeMap<RunId, Hosted>,
+        shards: &mut BTreeMap<Tenure, Hosted>,
         clock: &LaneClock,
         mail: Mail,
     ) {
         match mail {
-            Mail::Start(run, seed, workers) => {
+            Mail::Start(tenure @ Tenure { run, .. }, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
                 let id = self.checker(run).start(run, &seed.plan, budget);
                 let shard = Box::new(on_own_thread(|| Shard::new(*seed, &REGISTRY, |_| {})));
-                shards.insert(run, Hosted { id, shard, firing: None, workers, connections: BTreeMap::new() });
+                let (lives, connections) = Default::default();
+                shards.insert(tenure, Hosted { id, shard, firing: None, lives, workers, connections });
             }
-            Mail::Stop(run) => shards.remove(&run).into_iter().for_each(|_| self.halt(run, index)),
-            Mail::Order(run, order) => {
-                let Some(&mut Hosted { id, ref mut shard, ref mut workers, ref mut connections, .. }) =
-                    shards.get_mut(&run)
+            Mail::Stop(tenure) => {
+                shards.remove(&tenure).into_iter().for_each(|_| self.halt(tenure.run, index))
+            }
+            Mail::Order(tenure @ Tenure { run, .. }, order) => {
+                let Some(Hosted { id, shard, lives, workers, connections, .. }) = shards.get_mut(&tenure)
                 else {
                     return;
                 };
-                if let Order::Directive(Directive::Lives(lives)) = &order {
+                let id = *id;
+                if let Order::Directive(Directive::Lives(later)) = &order {
                     lives
-                        .seat_in(Arc::make_mut(workers))
+                        .follow(later, Arc::make_mut(workers))
                         .iter()
                         .for_each(|seat| _ = connections.remove(seat));
                 }
@@ -239,8 +244,8 @@ impl World<'_> {
                 self.note_order(id, shard, &order);
                 shard.obey(clock.now(), order);
             }
-            Mail::Message(run, message) => {
-                let Some(Hosted { shard, .. }) = shards.get_mut(&run) else { return };
+            Mail::Message(tenure @ Tenure { run, .. }, message) => {
+                let Some(Hosted { shard, .. }) = shards.get_mut(&tenure) else { return };
                 trace!(
                     self.trace,
                     self.now,
@@ -272,7 +277,7 @@ impl World<'_> {
         &mut self,
         index: usize,
         run: RunId,
-        Hosted { id, shard, workers, connections, .. }: &mut Hosted,
+        Hosted { id, shard, lives, workers, connections, .. }: &mut Hosted,
     ) {
         let own = shard.slot();
         // A shard that has no floor releases its input at once, and may be saying so only now.
@@ -290,15 +295,15 @@ impl World<'_> {
             let now = self.now;
             self.checker(run).note_message(now, *id, slot, &message.message);
             if slot.worker == own.worker {
-                self.post(index, slot.thread, Mail::Message(run, message));
+                self.post(index, slot.thread, Mail::Message(id.tenure(), message));
             } else {
                 let connect = || self.connection_to(index, workers[slot.worker as usize]);
                 let connection = *connections.entry(slot.worker).or_insert_with(connect);
-                self.send_message(connection, run, slot, message);
+                self.send_message(connection, [id.tenure(), lives.tenure(run, slot.worker)], slot, message);
             }
         }
         for request in shard.outbox().disk.drain(..) {
-            self.ask_disk(index, run, own, request);
+            self.ask_disk(index, id.tenure(), own, request);
         }
         for report in shard.outbox().reports.drain(..) {
             match &report {
@@ -332,7 +337,7 @@ impl World<'_> {
                 }
                 _ => {}
             }
-            self.give(index, Input::Report(run, own.thread, report));
+            self.give(index, Input::Report(id.tenure(), own.thread, report));
         }
     }
 }

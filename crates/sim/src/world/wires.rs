@@ -7,8 +7,8 @@ use std::net::{IpAddr, SocketAddr};
 use kahn_core::io::{Closing, Input, Link};
 use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
-use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits::LONGEST_SILENCE;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use kahn_shard::Letter;
@@ -24,7 +24,7 @@ const DEAD_PATH_TIMEOUT: Time = 5 * SECOND;
 enum Packet {
     Open,
     Control(Control),
-    Message(RunId, u32, Letter),
+    Message(Tenure, u32, Letter),
     Close,
 }
 
@@ -38,7 +38,7 @@ pub(super) struct Connection {
     /// What each side has sent, and when each packet is due.
     packets: [VecDeque<(Time, Packet)>; 2],
     /// The runs that have sent on it.
-    users: BTreeSet<RunId>,
+    users: BTreeSet<Tenure>,
     is_broken: bool,
     is_known_broken: bool,
 }
@@ -99,14 +99,20 @@ impl World<'_> {
         connection
     }
 
-    pub(super) fn send_message(&mut self, index: usize, run: RunId, slot: Slot, message: Letter) {
+    pub(super) fn send_message(
+        &mut self,
+        index: usize,
+        [run, receiver]: [Tenure; 2],
+        slot: Slot,
+        message: Letter,
+    ) {
         let connection = &mut self.connections[index];
         if let (true, Some(sender)) = (connection.is_known_broken, connection.workers[0]) {
             let peer = connection.to.id;
             return self.give(sender, Input::PeerLost(run, peer));
         }
         connection.users.insert(run);
-        self.transmit(index, 0, Packet::Message(run, slot.thread, message));
+        self.transmit(index, 0, Packet::Message(receiver, slot.thread, message));
     }
 
     fn message_delay(&mut self) -> Time {
@@ -215,7 +221,7 @@ impl World<'_> {
                 let peer = connection.to.id;
                 for run in std::mem::take(&mut connection.users) {
                     let own = self.worker_ids[worker];
-                    self.checker(run).halt(run, [own, peer]);
+                    self.checker(run.run).halt(run.run, [own, peer]);
                     self.give(worker, Input::PeerLost(run, peer));
                 }
             }

@@ -11,6 +11,7 @@ use kahn_protocol::control::{Control, Timings};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, Moment, NEVER, SECOND, Time};
 use kahn_shard::{Order, Report};
@@ -226,12 +227,14 @@ impl World<'_> {
             Action::Dial(link, to) => self.dial(index, link, to),
             Action::Send(link, message) => self.send_control(index, link, message),
             Action::HangUp(link) => self.hang_up(index, link),
-            Action::StartRun(run, workers) => drop(self.worker(index).runs.insert(run, workers.into())),
+            Action::StartRun(Tenure { run, .. }, workers) => {
+                drop(self.worker(index).runs.insert(run, workers.into()))
+            }
             Action::Warm(workers) => {
                 let own = self.worker(index).contact;
                 workers.into_iter().filter(|&to| to != own).for_each(|to| _ = self.connection_to(index, to));
             }
-            Action::StartShard(run, seed) => {
+            Action::StartShard(tenure @ Tenure { run, .. }, seed) => {
                 self.occasion(Occasion::Start, Some(index));
                 self.worker(index).own_floors.insert(FloorId {
                     run,
@@ -241,23 +244,23 @@ impl World<'_> {
                 let onto_disk = seed.plan.ends.iter().filter(|end| end.restored_chunk > 0).count();
                 self.tally.add("backlogs restored onto a disk", onto_disk as u64);
                 let (thread, workers) = (seed.plan.slot.thread, self.worker(index).runs[&run].clone());
-                self.post(index, thread, Mail::Start(run, Box::new(seed), workers));
+                self.post(index, thread, Mail::Start(tenure, Box::new(seed), workers));
             }
-            Action::Order(run, thread, order) => {
+            Action::Order(tenure @ Tenure { run, .. }, thread, order) => {
                 if let Order::Restore(_, piece, _) = &order {
                     let now = self.now;
                     self.checker(run).note_restoring(now);
                     self.checker(run).note_restored(run, piece);
                     self.occasion(Occasion::Restore, Some(index));
                 } else if let Order::FloorKept(number) = order
-                    && let Some(id) = self.worker(index).lanes[thread as usize].shard_of(run)
+                    && let Some(id) = self.worker(index).lanes[thread as usize].shard_of(tenure)
                 {
                     let has_keeper = self.worker(index).keepers.get(&run) != Some(&None);
                     self.checker(run).allow_release(id, number, has_keeper);
                 } else if let Order::SaveAgain { from, .. } = &order {
                     self.tally.add("queues told to save tokens again", from.len() as u64);
                 }
-                self.post(index, thread, Mail::Order(run, order));
+                self.post(index, thread, Mail::Order(tenure, order));
             }
             Action::Save(run, thread, mut saving) => {
                 saving.save();
@@ -281,7 +284,7 @@ impl World<'_> {
                 self.restart(machine, until);
             }
             Action::StopRun(run) => {
-                self.worker(index).runs.remove(&run);
+                self.worker(index).runs.remove(&run.run);
                 for thread in 0..self.worker(index).lanes.len() as u32 {
                     self.post(index, thread, Mail::Stop(run));
                 }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::{News, RunReport};
@@ -71,21 +72,21 @@ impl Adoption {
         Err(if lost.is_empty() { Interruption::NewLeader } else { Interruption::Lost(lost) })
     }
 
-    /// The seat to give a new life, if floors show just one that has not reported.
-    pub fn lone_absentee(&self, scope: &Scope) -> Option<Seat> {
-        let floors = scope.members.iter().flat_map(|(_, member)| member.floors.keys());
-        let mut absent =
-            BTreeSet::from_iter(floors.filter(|id| id.run == scope.run).map(|id| id.slot.worker));
-        self.reports.values().for_each(|report| _ = absent.remove(&report.index));
+    /// The slot of each process that nobody has reported, if the run could go on with new lives in their seats.
+    pub fn absent_slots(&self, scope: &Scope, processes: usize) -> Option<BTreeMap<ProcessId, Slot>> {
+        let present = BTreeSet::from_iter(self.reports.values().map(|report| report.index));
+        let floors = scope.members.iter().flat_map(|(_, member)| &member.floors);
+        let floors = floors.filter(|(id, _)| id.run == scope.run && !present.contains(&id.slot.worker));
+        let slots = floors.flat_map(|(id, held)| held.processes.iter().map(|&process| (process, id.slot)));
         let has_gone = self.reports.values().any(|report| report.age.is_some());
-        absent.pop_first().filter(|_| absent.is_empty() && has_gone && !self.is_broken)
+        Some(BTreeMap::from_iter(slots))
+            .filter(|slots| has_gone && !self.is_broken && self.processes + slots.len() == processes)
     }
 
-    /// The processes that nobody has reported are taken to be the absentee's, until its floors show that.
-    pub fn finish(self, scope: &Scope, processes: usize, absentee: Option<Seat>) -> Adopted {
-        assert_eq!(self.processes < processes, absentee.is_some(), "each process has a seat");
-        let unreported = Slot { worker: absentee.unwrap_or(0), thread: 0 };
-        let (mut slots, mut assignment) = (vec![unreported; processes], Assignment::default());
+    pub fn finish(self, scope: &Scope, absent: &BTreeMap<ProcessId, Slot>) -> Adopted {
+        let mut slots = vec![Slot { worker: 0, thread: 0 }; self.processes + absent.len()];
+        absent.iter().for_each(|(&process, &slot)| slots[process as usize] = slot);
+        let mut assignment = Assignment::default();
         for report in self.reports.values() {
             assignment.merge(&report.assignment);
             for (&thread, processes) in &report.processes {

@@ -51,7 +51,11 @@ pub(super) fn launch(
     for (index, (link, reserved, mut plan)) in parts.into_iter().enumerate() {
         if !plan.shards.is_empty() {
             floors.inspect(|floors| floors.restore_in(&mut plan));
-            scope.members.add_run(link, scope.run, Share { reserved, queued: 0, has_turn });
+            scope.members.add_run(
+                link,
+                scope.run,
+                Share { life: (plan.index, 0), reserved, queued: 0, has_turn },
+            );
             scope.io.send(link, Control::Prepare(Box::new(plan)));
             links.insert(link, index);
         }

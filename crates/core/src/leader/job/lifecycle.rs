@@ -2,10 +2,11 @@
 //!
 //! The design is explained in `journal/decisions/recovery.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::ledger::{Cause, EventKind, JobState, Reason, RunChange};
 use kahn_protocol::limits::{LEADER_ABSENCE, ORPHAN_TIMEOUT, STALL, START_OVERDUE};
+use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Time, milliseconds};
 
@@ -67,6 +68,8 @@ pub(super) struct Lifecycle {
     /// What the log says, and since when it has had some wait.
     wait: Option<(Wait, Time)>,
     outage: Option<Outage>,
+    /// The seats that have changed hands in that time, with no restart: the worker that each had, and the one that it has.
+    replaced: BTreeMap<Seat, [Contact; 2]>,
     /// The job has been submitted again while it ran, and its workers are on their way into the log once more.
     is_recounting: bool,
     /// When it last logged a new wait.
@@ -139,6 +142,14 @@ impl Lifecycle {
         self.wait = None;
     }
 
+    pub fn note_life(&mut self, seat: Seat, last: Contact, next: Contact) {
+        self.replaced.entry(seat).or_insert([last, next])[1] = next;
+    }
+
+    pub fn note_new_run(&mut self) {
+        self.replaced.clear();
+    }
+
     /// The next run or life has been begun.
     pub fn interrupt(&mut self, scope: &mut Scope, interruption: Interruption) {
         self.has_inherited_store_wait &= !matches!(interruption, Interruption::Failure(_));
@@ -155,13 +166,20 @@ impl Lifecycle {
             Interruption::Failure(cause) => (Sort::Failure, cause, vec![]),
             Interruption::Move(cause) => (Sort::Move, cause, vec![]),
         };
-        tracing::info!("restarting {}: {cause}", scope.name);
+        if self.replaced.is_empty() {
+            tracing::info!("restarting {}: {cause}", scope.name);
+        }
         // What held the job up may be why the lead has passed on, and is likely to last.
         if cause.reason != Reason::NewLeader
             || scope.job.cause.is_none()
             || self.waits_for() == Some(&Wait::OwnWorkers)
         {
-            scope.commit(RunChange::Hold(cause.clone()));
+            let hint = if self.replaced.is_empty() {
+                ""
+            } else {
+                "; a spare is taking over while the others run on"
+            };
+            scope.commit(RunChange::Hold(cause.reason.clone().saying(format!("{cause}{hint}"))));
             if sort == Sort::Failure {
                 scope.record(EventKind::Failure { cause: cause.clone(), fatal: false });
             }
@@ -199,6 +217,8 @@ impl Lifecycle {
             return;
         };
         let (length, paused_ms) = (before + (now - since), milliseconds(before + (now - since)));
+        let addresses = |[last, next]: [Contact; 2]| (last.address.to_string(), next.address.to_string());
+        let replaced = std::mem::take(&mut self.replaced).into_values().map(addresses).collect();
         match sort {
             Sort::Takeover if let Some((leader, loss)) = scope.members.lost_leader => {
                 let cause = format!("the leader {} {loss}, and {cause}", leader.address);
@@ -208,12 +228,17 @@ impl Lifecycle {
             Sort::Takeover | Sort::Resubmission => {
                 scope.record(EventKind::Resume { paused_ms, cause: cause.words })
             }
-            Sort::Move => scope.record(EventKind::Move { paused_ms, cause }),
+            Sort::Move => scope.record(EventKind::Move { replaced, paused_ms, cause }),
             Sort::Failure => {
                 let gone =
                     scope.job.workers.iter().filter(|worker| scope.members.link_of(worker.id).is_none());
                 lost.extend(gone.map(|worker| worker.address.to_string()));
-                scope.record(EventKind::Recovery { lost: lost.into_iter().collect(), paused_ms, cause });
+                scope.record(EventKind::Recovery {
+                    lost: lost.into_iter().collect(),
+                    replaced,
+                    paused_ms,
+                    cause,
+                });
             }
         }
     }

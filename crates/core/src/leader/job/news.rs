@@ -8,6 +8,7 @@ use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice, SettingAnswer};
 use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::{Cause, Event, EventKind, JobChange, RunChange, SavedObject, Segment};
+use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -58,9 +59,13 @@ impl Run {
             News::FloorsLost(why) if !self.seats.are_full() => return Some(Outcome::for_lack_of_life(&why)),
             News::FloorsLost(why) => return Some(Outcome::FloorsLost(why)),
             News::Notice(notice) => return self.take_notice(scope, placement, link, notice),
-            News::PeerLost(peer) => {
-                let peer = *self.roster.layout.workers.iter().find(|worker| worker.id == peer)?;
-                self.broken_paths.note(now, worker, peer);
+            News::PeerLost(peer, epoch) => {
+                let seat = self.roster.layout.workers.iter().position(|worker| worker.id == peer)?;
+                if self.roster.links.values().any(|&index| index == seat)
+                    && scope.job.lives.of(seat as Seat) <= epoch
+                {
+                    self.broken_paths.note(now, worker, self.roster.layout.workers[seat]);
+                }
             }
             News::Hung(process) => {
                 self.hangs.insert(process, None);

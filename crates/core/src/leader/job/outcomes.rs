@@ -32,8 +32,8 @@ impl Job {
                 }
             }
             (State::Placed(_), _) if self.purpose.is_audit() && matches!(news, News::Output(..)) => {}
-            // A life that has been replaced has no link, so nothing of it is committed or acknowledged.
-            (State::Placed(run), Some(placement)) if run.roster.links.contains_key(&link) => {
+            // Nothing of a life that has been replaced is committed or acknowledged.
+            (State::Placed(run), Some(placement)) if run.roster.is_seated(scope, link, number) => {
                 // Output is known by its offsets, but nothing tells a finding from its repeat.
                 let finder =
                     run.roster.worker(link).filter(|_| is_awaited && !matches!(news, News::Output(..)));

@@ -24,8 +24,8 @@ pub(super) enum Terms<'a> {
     Anywhere,
     /// They have just these slots.
     Exactly(&'a [Slot]),
-    /// A run has this layout, and only this seat's new life must fit.
-    Life(&'a Layout, Seat),
+    /// A run has this layout, and only these seats' new lives must fit.
+    Lives(&'a Layout, &'a [Seat]),
     /// The workers are taken to have no other job. These slots are tried first.
     Alone(Option<&'a [Slot]>),
 }
@@ -72,9 +72,9 @@ pub(super) fn plan(
     let (layout, plans) = match terms {
         Terms::Anywhere => anywhere(scope, placement, chosen, planner)?,
         Terms::Exactly(slots) => planner.plan(Some(slots))?,
-        Terms::Life(Layout { workers, slots }, seat) => {
-            let may_overdraw = chosen[seat as usize].1.runs.is_empty();
-            Planner { workers, may_overdraw, ..planner }.plan_seat(slots, seat)?
+        Terms::Lives(Layout { workers, slots }, seats) => {
+            let may_overdraw = seats.iter().all(|&seat| chosen[seat as usize].1.runs.is_empty());
+            Planner { workers, may_overdraw, ..planner }.plan_seats(slots, seats)?
         }
         Terms::Alone(wish) => alone(scope, chosen, &planner, wish)?,
     };

@@ -1,8 +1,11 @@
 //! Getting a job on to workers: adopting the run that an earlier leader started, or placing a new one.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use kahn_network::ProcessId;
+use kahn_network::placement::Slot;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::JobState;
-use kahn_protocol::lives::Seat;
 use kahn_protocol::time::Time;
 
 use super::adoption::Adopted;
@@ -25,14 +28,14 @@ impl Job {
         let stored = scope.job.submission.graph.as_ref().map(|graph| graph.processes as usize);
         let processes = self.placement.as_ref().map(|placement| placement.graph().processes.len()).or(stored);
         let is_whole = adoption.is_whole(scope, processes);
-        let absentee = is_whole.is_err().then(|| adoption.lone_absentee(scope)).flatten();
+        let absent =
+            processes.filter(|_| is_whole.is_err()).and_then(|all| adoption.absent_slots(scope, all));
         match (is_whole, wait, &self.placement) {
-            (Err(interruption), ..) if absentee.is_none() => self.restart(scope, interruption),
+            (Err(interruption), ..) if absent.is_none() => self.restart(scope, interruption),
             // Ending the run may be what frees the leader's memory.
             (_, Some(Wait::LeaderFull), _) => self.restart(scope, Interruption::NewLeader),
             (_, Some(wait), _) => self.wait(scope, wait, 0),
-            (Ok(true), None, Some(_)) => self.carry_on(scope, None),
-            (Err(interruption), None, Some(_)) => self.carry_on(scope, absentee.zip(Some(interruption))),
+            (Ok(true) | Err(_), None, Some(_)) => self.carry_on(scope, &absent.unwrap_or_default()),
             (Ok(false), None, Some(_)) => {
                 self.lifecycle.wait_for_workers(scope, Wait::OwnWorkers, scope.members.arrivals.took_over_at)
             }
@@ -40,29 +43,31 @@ impl Job {
         }
     }
 
-    /// Takes the run over from its reports. One seat may have none, for this reason.
-    fn carry_on(&mut self, scope: &mut Scope, absent: Option<(Seat, Interruption)>) {
+    /// Takes the run over from its reports. The seats of the `absent` processes have none, and get new lives.
+    fn carry_on(&mut self, scope: &mut Scope, absent: &BTreeMap<ProcessId, Slot>) {
         let (State::Adopting(adoption), Some(placement)) = (&mut self.state, &mut self.placement) else {
             return;
         };
-        let (processes, absentee) =
-            (placement.graph().processes.len(), absent.as_ref().map(|(seat, _)| *seat));
         let Adopted { roster, assignment, age, restoring, news } =
-            std::mem::take(adoption).finish(scope, processes, absentee);
+            std::mem::take(adoption).finish(scope, absent);
         tracing::info!("the run of {} is adopted", scope.name);
-        placement.last = absentee.is_none().then(|| roster.layout.clone());
+        placement.last = Some(roster.layout.clone());
         let mut run = Run::new(scope, roster);
-        run.seats = Seats::adopted(scope, &restoring);
+        run.seats = Seats::adopted(&restoring);
         run.adopt(scope, placement, &assignment, age);
-        if absentee.is_none() {
+        if absent.is_empty() {
             run.catch_up(scope, placement, &assignment);
         }
         self.cleanup.has_deadlock =
             assignment.directives().iter().any(|directive| matches!(directive, Directive::Stick(_)));
         self.enter(State::Placed(run.into()));
         self.lifecycle.note_placed();
-        if let Some((seat, interruption)) = absent {
-            self.replace(scope, scope.job.workers[seat as usize], interruption);
+        for seat in BTreeSet::from_iter(absent.values().map(|slot| slot.worker)) {
+            let worker = scope.job.workers[seat as usize];
+            let lost = scope.members.loss(worker.id).map(|loss| Interruption::Lost(vec![(worker, loss)]));
+            if self.placed().is_some() {
+                self.replace(scope, worker, lost.unwrap_or(Interruption::NewLeader));
+            }
         }
         news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));
     }

@@ -31,6 +31,7 @@ impl Job {
         let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
         tracing::info!("worker {} takes the seat of {} in {}", spare.address, worker.address, scope.name);
         run.unseat(scope, seat, spare);
+        self.lifecycle.note_life(seat, worker, spare);
         placement.queued.note_restart();
         self.deaths.tried_at = scope.io.now;
         self.retries.note_end(scope.io.now);

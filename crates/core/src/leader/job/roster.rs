@@ -10,6 +10,7 @@ use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
+use kahn_protocol::planted::Planted;
 use serde::{Deserialize, Serialize};
 
 use super::candidates::candidates;
@@ -81,6 +82,12 @@ impl Roster {
         self.links.get(&link).map(|&index| self.layout.workers[index])
     }
 
+    /// Whether the news with this number is of a life that has a seat. Its worker may have had another before.
+    pub fn is_seated(&self, scope: &Scope, link: Link, number: u64) -> bool {
+        let first_news = |&index: &usize| scope.job.lives.tenure(self.run, index as Seat).first_news();
+        self.links.get(&link).is_some_and(|index| number > first_news(index) || Planted::AnySaves.is_on())
+    }
+
     /// A worker that waits for this run to let it go.
     pub fn leaver(&self, scope: &Scope) -> Option<Contact> {
         let members = self.links.keys().filter_map(|&link| scope.members.get(link));
@@ -99,15 +106,6 @@ impl Roster {
 
     pub fn processes_of(&self, seat: Seat) -> Vec<ProcessId> {
         (0..).zip(&self.layout.slots).filter(|(_, slot)| slot.worker == seat).map(|(id, _)| id).collect()
-    }
-
-    /// A new leader learns only from their floors which threads a lost worker's processes had.
-    pub fn set_slots(&mut self, slots: impl Iterator<Item = (ProcessId, Slot)>) {
-        for (process, slot) in slots {
-            let before = std::mem::replace(&mut self.layout.slots[process as usize], slot);
-            assert_eq!(before.worker, slot.worker, "a process keeps its seat");
-        }
-        self.shards = self.layout.slots.iter().copied().collect();
     }
 
     /// How many shards each worker has.

@@ -77,6 +77,7 @@ impl Job {
                 self.manifests.gather(scope);
                 self.enter(State::Preparing(scope.io.now));
             }
+            (OnCommit::Seat, State::Placed(run), _) => run.seats.note_logged(),
             (OnCommit::Acknowledge(link, number), ..) => {
                 scope.io.send(link, Control::Committed(self.run, number))
             }

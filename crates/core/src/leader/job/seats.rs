@@ -10,8 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::{RunChange, WorkerId};
 use kahn_protocol::lives::Seat;
-use kahn_protocol::plan::Contact;
+use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::planted::Planted;
+use kahn_protocol::time::Time;
 
 use super::candidates::{Chosen, candidates};
 use super::floors::{Search, Whole};
@@ -20,6 +21,7 @@ use super::planning::{Shortage, Terms, plan};
 use super::room;
 use super::roster::Roster;
 use crate::io::Link;
+use crate::leader::log::OnCommit;
 use crate::leader::members::{Member, Share};
 use crate::leader::scope::Scope;
 
@@ -37,19 +39,21 @@ enum Vacancy {
 #[derive(Default)]
 pub(super) struct Seats {
     vacant: BTreeMap<Seat, Vacancy>,
-    /// How many new lives each has had since the last checkpoint.
+    /// How many lives are on their way into the log.
+    unlogged: usize,
+    /// How many new lives each has been sent since the last checkpoint.
     recent_lives: BTreeMap<Seat, u32>,
-    /// As [`Job::unseated`](kahn_protocol::ledger::Job::unseated), with those that the log doesn't have yet.
-    unseated: BTreeSet<WorkerId>,
+    /// When workers lost their seats. What was wrong with one may not be over.
+    unseated_at: BTreeMap<WorkerId, Time>,
     /// The spares that are connected to the present lives, and the members' count of changes when it last looked.
     warm: (BTreeSet<Link>, u64),
 }
 
 impl Seats {
     /// For an adopted run, whose lives in these seats have their plans and have not started.
-    pub fn adopted(scope: &Scope, restoring: &[Seat]) -> Self {
+    pub fn adopted(restoring: &[Seat]) -> Self {
         let vacant = restoring.iter().map(|&seat| (seat, Vacancy::Restoring)).collect();
-        Self { vacant, unseated: scope.job.unseated.iter().copied().collect(), ..Self::default() }
+        Self { vacant, ..Self::default() }
     }
 
     pub fn are_full(&self) -> bool {
@@ -60,11 +64,9 @@ impl Seats {
         self.recent_lives.clear();
     }
 
-    /// Workers know a run by its number alone, so none has two lives in one.
-    fn spares<'a>(&self, scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
-        let (mut spares, own) = (candidates(scope, false), BTreeSet::from_iter(&roster.layout.workers));
-        spares.retain(|(_, it)| !own.contains(&it.contact()) && !self.unseated.contains(&it.contact().id));
-        spares
+    /// Whether a seat's worker has had its plan, so that its death may be the doing of a process.
+    pub fn is_planned(&self, seat: Seat) -> bool {
+        self.vacant.get(&seat) != Some(&Vacancy::Unplanned)
     }
 
     /// The best worker for a seat's next life, unless that could not start or would not help.
@@ -88,50 +90,67 @@ impl Seats {
             held.iter().all(|slot| slot.worker != seat || slot.thread < member.profile.threads)
                 && room::has_room(scope, placement, &roster.layout, &next)
         };
-        let mut spares = self.spares(scope, roster);
+        let mut spares = spares(scope, roster);
         placement.rank(scope, &mut spares);
+        spares.sort_by_key(|(_, it)| (it.is_quiet(scope.io.now), self.unseated_at.get(&it.contact().id)));
         spares.into_iter().map(|(_, member)| member).find(would_do).map(Member::contact)
     }
 
     /// Logs a seat's next life. From now on the last one has no link, so its news is not taken.
     pub fn vacate(&mut self, scope: &mut Scope, roster: &mut Roster, seat: Seat, next: Contact) {
-        assert!(!self.unseated.contains(&next.id), "a worker has one life in a run");
-        self.unseated.insert(std::mem::replace(&mut roster.layout.workers[seat as usize], next).id);
+        let last = std::mem::replace(&mut roster.layout.workers[seat as usize], next);
+        self.unseated_at.insert(last.id, scope.io.now);
         roster.links.retain(|_, index| *index != seat as usize || Planted::AnySaves.is_on());
         self.vacant.insert(seat, Vacancy::Unplanned);
-        *self.recent_lives.entry(seat).or_default() += 1;
         scope.commit(RunChange::Life(seat, next));
-        scope.commits.is_urgent = true;
+        scope.then(OnCommit::Seat);
+        self.unlogged += 1;
     }
 
-    /// Sends each new life its plan, once it can. An error says why one can have none.
+    /// Sends the new lives their plans, once all can have them. An error says why one can have none.
     pub fn fill(
         &mut self,
         scope: &mut Scope,
         placement: &Placement,
         roster: &mut Roster,
     ) -> Result<(), String> {
-        for (&seat, vacancy) in self.vacant.iter_mut().filter(|(_, it)| **it == Vacancy::Unplanned) {
-            let (index, graph) = (seat as usize, placement.graph());
-            if scope.job.started_run != scope.run || scope.job.workers[index] != roster.layout.workers[index]
-            {
-                continue;
-            }
-            let floors = match Whole::of_seat(scope, graph, seat, roster.processes_of(seat).len()) {
-                Search::Pending => continue,
+        let (graph, seats) = (placement.graph(), self.vacant.keys().copied());
+        let seats = Vec::from_iter(seats.filter(|&seat| !self.is_planned(seat)));
+        if self.unlogged > 0 || seats.is_empty() {
+            return Ok(());
+        }
+        let mut found = vec![];
+        for &seat in &seats {
+            match Whole::of_seat(scope, graph, seat, roster.processes_of(seat).len()) {
+                Search::Pending => {}
                 Search::Missing(flaw) => return Err(flaw.describe(graph)),
-                Search::Found(floors) => floors,
-            };
-            roster.set_slots(floors.slots());
-            let (link, reserved, mut plan) = plan_life(scope, placement, roster, seat, &floors)?;
+                Search::Found(floors) => found.push(floors),
+            }
+        }
+        if found.len() < seats.len() {
+            return Ok(());
+        }
+        let mut parts = plan_lives(scope, placement, roster, &seats, &found)?;
+        // Each removal leaves the lower seats' plans in their places.
+        for (&seat, floors) in seats.iter().zip(found).rev() {
+            let (link, reserved, mut plan) = parts.swap_remove(seat as usize);
             assert!(plan.life > 0 && !plan.shards.is_empty(), "a life is planned after it is logged");
             floors.restore_in(&mut plan);
-            scope.members.add_run(link, scope.run, Share { reserved, ..Share::default() });
+            scope.members.add_run(
+                link,
+                scope.run,
+                Share { life: (seat, plan.life), reserved, ..Share::default() },
+            );
             scope.io.send(link, Control::Prepare(Box::new(plan)));
-            roster.links.insert(link, index);
-            *vacancy = Vacancy::Restoring;
+            roster.links.insert(link, seat as usize);
+            self.vacant.insert(seat, Vacancy::Restoring);
+            *self.recent_lives.entry(seat).or_default() += 1;
         }
         Ok(())
+    }
+
+    pub fn note_logged(&mut self) {
+        self.unlogged -= 1;
     }
 
     /// Returns whether that fills the last of them.
@@ -149,27 +168,35 @@ impl Seats {
         if std::mem::replace(&mut self.warm.1, scope.members.changes) == scope.members.changes {
             return;
         }
-        let spares =
-            Vec::from_iter(self.spares(scope, roster).iter().map(|&(link, it)| (link, it.contact())));
+        let spares = Vec::from_iter(spares(scope, roster).iter().map(|&(link, it)| (link, it.contact())));
         for (link, spare) in spares.into_iter().filter(|&(link, _)| self.warm.0.insert(link)) {
             scope.io.send(link, Control::Warm([&roster.layout.workers[..], &[spare]].concat()));
         }
     }
 }
 
-fn plan_life(
+/// A worker that has lost its seat is one again as soon as it has been told to end that life.
+fn spares<'a>(scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
+    let (mut spares, own) = (candidates(scope, false), BTreeSet::from_iter(&roster.layout.workers));
+    spares.retain(|(_, it)| !own.contains(&it.contact()) && !it.runs.contains_key(&scope.run));
+    spares
+}
+
+/// Returns the parts of all the run's workers, of which only those of these seats must fit.
+fn plan_lives(
     scope: &Scope,
     placement: &Placement,
     roster: &Roster,
-    seat: Seat,
-    floors: &Whole,
-) -> Result<(Link, u64, kahn_protocol::plan::WorkerPlan), String> {
+    seats: &[Seat],
+    floors: &[Whole],
+) -> Result<Vec<(Link, u64, WorkerPlan)>, String> {
     let (layout, find) = (&roster.layout, |worker: &Contact| scope.members.find(worker.id));
-    let own = find(&layout.workers[seat as usize]).expect("a life ends with its worker");
+    let any = find(&layout.workers[seats[0] as usize]).expect("a life ends with its worker");
     // A worker that has gone had no processes, so any other may stand for it.
-    let chosen = layout.workers.iter().map(|worker| find(worker).unwrap_or(own)).collect();
-    match plan(scope, placement, &floors.pieces, &chosen, Terms::Life(layout, seat)) {
-        Ok(mut plans) => Ok(plans.parts.swap_remove(seat as usize)),
+    let chosen = layout.workers.iter().map(|worker| find(worker).unwrap_or(any)).collect();
+    let pieces = Vec::from_iter(floors.iter().flat_map(|floors| floors.pieces.iter().cloned()));
+    match plan(scope, placement, &pieces, &chosen, Terms::Lives(layout, seats)) {
+        Ok(plans) => Ok(plans.parts),
         Err(Shortage::Lasting(why)) => Err(why),
         Err(_) => unreachable!("only a run that may go anywhere waits"),
     }

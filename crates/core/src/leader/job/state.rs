@@ -152,6 +152,7 @@ impl Job {
                 .into_history(self.placement.as_ref().is_some_and(|placement| placement.wish.is_some()));
         }
         self.placement.iter_mut().for_each(|placement| placement.queued.note_restart());
+        self.lifecycle.note_new_run();
         self.run = scope.commits.new_run();
         scope.run = self.run;
         scope.commits.push(scope.name, JobChange::Begin(self.run));
@@ -170,8 +171,12 @@ impl Job {
 
     /// By process: whether its worker has died. It is empty if none has, or while a run is being adopted.
     pub(super) fn hit_by(&self, interruption: &Interruption) -> Vec<bool> {
-        let dead = interruption.dead();
-        self.placed().filter(|_| !dead.is_empty()).map_or(vec![], |run| run.roster.layout.is_on(&dead))
+        let (Some(run), mut dead) = (self.placed(), interruption.dead()) else { return vec![] };
+        if dead.is_empty() {
+            return vec![];
+        }
+        dead.retain(|&worker| run.roster.seat_of(worker).is_none_or(|seat| run.seats.is_planned(seat)));
+        run.roster.layout.is_on(&dead)
     }
 
     /// A run or a life has ended, and the next has been begun.

@@ -34,6 +34,10 @@ impl Floor {
         self.entries.iter().map(|entry| &entry.label)
     }
 
+    pub fn processes(&self) -> Vec<ProcessId> {
+        self.labels().filter(|it| matches!(it.item, Item::Snapshot(_))).map(|it| it.process).collect()
+    }
+
     pub fn outline(&self) -> Outline {
         let items = self.labels().map(|label| (label.process, label.item.clone()));
         Outline { height: self.height, items: items.collect() }

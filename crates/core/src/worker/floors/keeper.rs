@@ -123,7 +123,9 @@ impl Keeper {
 
     fn take_untold(&mut self) -> Vec<Holding> {
         let untold = self.held.iter().filter(|&(&id, _)| self.told.insert(id));
-        untold.map(|(&id, held)| Holding { id, is_copy: held.is_copy }).collect()
+        untold
+            .map(|(&id, held)| Holding { id, is_copy: held.is_copy, processes: held.floor.processes() })
+            .collect()
     }
 
     /// All the floors, for a new leader.

@@ -191,7 +191,7 @@ impl Shard {
     }
 
     fn order(&self, io: &mut Io, order: Order) {
-        io.act(Action::Order(self.id.run, self.id.slot.thread, order));
+        io.act(Action::Order(self.id.tenure(), self.id.slot.thread, order));
     }
 
     fn release(&mut self, io: &mut Io, number: u64) {

@@ -9,7 +9,8 @@ use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::floors::{FloorSource, Item, Refusal, Transfer};
-use kahn_protocol::ledger::{RunId, SinkPosition};
+use kahn_protocol::ledger::SinkPosition;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::WorkerPlan;
 use kahn_shard::{Order, Output};
 
@@ -49,7 +50,7 @@ impl Restoring {
     }
 
     /// Gives the shards as many pieces as there is room for. Returns whether it has given any.
-    pub fn advance(&mut self, io: &mut Io, run: RunId, keeper: &mut Keeper) -> Result<bool> {
+    pub fn advance(&mut self, io: &mut Io, run: Tenure, keeper: &mut Keeper) -> Result<bool> {
         for (mut source, call, refusal) in std::mem::take(&mut self.awaited) {
             let (id, height) = (source.id, source.height);
             let outcome = match call {
@@ -65,7 +66,7 @@ impl Restoring {
                         _ => "no worker delivers one of them",
                     })?;
                     let want = |call| Transfer::Want(call, id, height, source.processes.clone());
-                    let call = keeper.calls.call(io, (run, holder), vec![], want);
+                    let call = keeper.calls.call(io, (run.run, holder), vec![], want);
                     self.awaited.push((source, Some(call), refusal.max(why)));
                 }
             }
@@ -82,7 +83,7 @@ impl Restoring {
         self.awaited.is_empty() && self.arrived.is_empty()
     }
 
-    fn deliver(&mut self, io: &mut Io, run: RunId, budget: &Arc<Budget>, entry: &Entry) -> Result<()> {
+    fn deliver(&mut self, io: &mut Io, run: Tenure, budget: &Arc<Budget>, entry: &Entry) -> Result<()> {
         let process = entry.label.process;
         let Some(&(thread, index)) = self.places.get(&process) else { return Ok(()) };
         let chunks: Vec<&[u8]> = entry.chunks.iter().map(|chunk| &chunk[..]).collect();

@@ -104,7 +104,7 @@ impl Whole {
         Search::Found(Self { run, pieces, floors, places })
     }
 
-    pub fn slots(&self) -> impl Iterator<Item = (ProcessId, Slot)> {
+    fn slots(&self) -> impl Iterator<Item = (ProcessId, Slot)> {
         self.places.iter().map(|(&process, &at)| (process, self.floors[at].id.slot))
     }
 

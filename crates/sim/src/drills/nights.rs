@@ -1,0 +1,40 @@
+//! Long jobs that lose worker after worker, and never restart.
+
+use fastrand::Rng;
+use kahn_protocol::time::{MICROSECOND, SECOND};
+use serde_json::json;
+
+use super::lives::{draft, repeat, source};
+use super::{after, scenario};
+use crate::faults::{Fault, Trap};
+use crate::pick;
+use crate::scenario::{AMPLE_MEMORY, Scenario};
+
+const FAULTS: u64 = 8;
+const SECONDS_APART: u64 = 15;
+
+/// Three workers and one spare. Each fault is one of these, and lasts 6 s.
+fn night(random: &mut Rng, faults: &[Fault]) -> Scenario {
+    let mut draft = draft(None);
+    let source = source(&mut draft, random, (FAULTS + 1) * SECONDS_APART);
+    let added = (0..4).fold(source, |stream, _| draft.add("add", json!({}), &[stream]));
+    let workload = draft.finish(&[added], 1, 20 * MICROSECOND, 3);
+    let trap = |_| Trap { delay: random.u64(..SECOND), ..after(SECONDS_APART, pick(random, faults), 6) };
+    scenario(4, (AMPLE_MEMORY, 0), vec![workload], &Vec::from_iter((0..FAULTS).map(trap)))
+}
+
+#[test]
+fn a_worker_that_was_given_up_is_the_spare_for_the_next() {
+    let (seeds, tally) = repeat(|random| night(random, &[Fault::Unheard]));
+    let counts = ["restarts", "lives"].map(|count| tally.count(count));
+    assert_eq!(counts, [0, seeds * FAULTS], "{tally}");
+    assert!(tally.count("shards on a worker that had an earlier life") >= seeds * (FAULTS - 1), "{tally}");
+}
+
+#[test]
+fn one_spare_lasts_through_faults_of_every_sort() {
+    use Fault::*;
+    let faults = [SeatCrash, LeaderCrash, KeeperCrash, PowerCut, Pause, Unheard, Drain];
+    let (seeds, tally) = repeat(|random| night(random, &faults));
+    assert!(tally.count("restarts") == 0 && tally.count("lives") >= seeds * FAULTS / 2, "{tally}");
+}
