@@ -20,13 +20,13 @@ fn lose_a_domain(seed: u64, size: u32, fault: Fault) -> Tally {
 }
 
 #[test]
-fn no_floor_is_lost_with_a_domain_of_twenty() {
+fn a_domain_of_twenty_is_replaced_and_nothing_else_restarts() {
     for fault in [Fault::DomainCrash, Fault::DomainPowerCut] {
-        let tally = seeds(4)
+        let tally = seeds(8)
             .into_par_iter()
             .map(|seed| lose_a_domain(seed, 20, fault))
             .reduce(Tally::default, Tally::merge);
-        assert!(tally.count("restores of floors") > 0, "{tally}");
-        assert_eq!(tally.count("restores that had lost a floor"), 0, "{tally}");
+        assert!(tally.count("lives while another was starting") > 0, "{tally}");
+        assert_eq!(tally.count("restarts"), 0, "{tally}");
     }
 }

@@ -1,6 +1,6 @@
 //! What the rest of the leader, and its clients, ask about a job.
 
-use kahn_protocol::ledger::{self, JobState};
+use kahn_protocol::ledger::{self, JobState, Reason};
 use kahn_protocol::usage::Usage;
 
 use super::candidates::{Promised, candidates};
@@ -40,8 +40,9 @@ impl Job {
 
     /// Whether another leader would carry on with it just as well.
     pub fn is_at_rest(&self, job: &ledger::Job) -> bool {
-        match self.state {
-            State::Placed(_) => job.started_run == self.run,
+        let is_moving = job.cause.as_ref().is_some_and(|cause| cause.reason == Reason::WorkersChanged);
+        match &self.state {
+            State::Placed(run) => job.started_run == self.run && run.seats.are_full() && !is_moving,
             State::Preparing(_) => job.state == JobState::Waiting || self.is_held(),
             State::Adopting(_) => true,
             State::Beginning | State::Tidying(_) | State::Stopping => false,

@@ -91,6 +91,11 @@ impl Seats {
                 && room::has_room(scope, placement, &roster.layout, &next)
         };
         let mut spares = spares(scope, roster);
+        // The last leader logged a life for this worker, and never sent it a plan.
+        let is_unused = |(_, it): &(Link, &Member)| {
+            it.contact() == roster.layout.workers[seat as usize] && !it.runs.contains_key(&scope.run)
+        };
+        spares.extend(candidates(scope, false).into_iter().find(is_unused).filter(|_| self.is_planned(seat)));
         placement.rank(scope, &mut spares);
         spares.sort_by_key(|(_, it)| (it.is_quiet(scope.io.now), self.unseated_at.get(&it.contact().id)));
         spares.into_iter().map(|(_, member)| member).find(would_do).map(Member::contact)
