@@ -11,8 +11,8 @@ import time
 
 from cluster import KAHN
 
-# A job has caught up once its lag is within this many seconds of the usual.
-CAUGHT_UP = 1.5
+# A job has caught up once its lag is within this many seconds of the usual: roughly, and fully.
+CAUGHT_UP = (1.5, 0.5)
 
 
 class Arrivals:
@@ -54,17 +54,21 @@ def fault_costs(
     costs = []
     for fault, following in itertools.pairwise([*faults, math.inf]):
         since = [(at - fault, lag - usual) for at, lag in lags if fault <= at < following]
-        late = [index for index, (_, lag) in enumerate(since) if lag >= CAUGHT_UP]
         if not since:
             costs.append("nothing was saved after it")
             continue
-        if not late:
-            ending = f"never {CAUGHT_UP} s"
-        elif late[-1] + 1 < len(since):
-            ending = f"under {CAUGHT_UP} s again after {since[late[-1] + 1][0]:.1f} s"
-        else:
-            ending = f"still {since[-1][1]:.1f} s after {since[-1][0]:.1f} s"
+        endings = ", ".join(lateness(since, limit) for limit in CAUGHT_UP)
         costs.append(
-            f"furthest behind {max(lag for _, lag in since):.2f} s above the usual {usual:.2f}; {ending}"
+            f"furthest behind {max(lag for _, lag in since):.2f} s above the usual {usual:.2f}; {endings}"
         )
     return costs
+
+
+def lateness(lags: list[tuple[float, float]], limit: float) -> str:
+    """Says until when the lag was over a limit."""
+    late = [index for index, (_, lag) in enumerate(lags) if lag >= limit]
+    if not late:
+        return f"never {limit} s"
+    if late[-1] + 1 < len(lags):
+        return f"under {limit} s again after {lags[late[-1] + 1][0]:.1f} s"
+    return f"still over {limit} s after {lags[-1][0]:.1f} s"

@@ -64,6 +64,19 @@ def beam_lags(run: Json) -> list[tuple[float, float]]:
     return [(at, at - (block + 1) * BLOCK_SECONDS / run["pace"]) for block, at in enumerate(saved)]
 
 
+def lag_figures(lags: list[float]) -> str:
+    return f"median {percentile(lags, 50):.2f} s, p99 {percentile(lags, 99):.2f}, max {max(lags):.2f}"
+
+
+def restarts(events: list[Json]) -> str:
+    counts = Counter(is_life(event) for event in events if event["event"] in ("recovery", "move"))
+    return f"lives {counts[True]}, whole restarts {counts[False]}"
+
+
+def is_life(event: Json) -> bool:
+    return bool(event.get("replaced"))
+
+
 def sample(job: str) -> tuple[Json, Json]:
     """Returns the job's status, and what is worth keeping of it."""
     status, listing = json.loads(kahn("status", job, "--json")), json.loads(kahn("workers", "--json"))
@@ -116,7 +129,7 @@ def summarize(run: Json) -> None:
     if status["origin"] is None:
         return
     seconds = status["stopped_at"] - first_sample(status)
-    speed = run["antennas"] * samples[-1]["judged"] / BLOCK_SECONDS * BLOCK_BYTES / 1e6 / seconds
+    speed = run["inputs"] * samples[-1]["judged"] / BLOCK_SECONDS * BLOCK_BYTES / 1e6 / seconds
     print(
         f"started {status['origin'] - run['submitted']:.1f} s after submission; {samples[-1]['judged']} s of sky in "
         f"{seconds:.1f} s: {speed:.0f} MB/s, {speed / samples[-1]['used']:.1f} a worker"
@@ -128,19 +141,15 @@ def summarize(run: Json) -> None:
     if run["pace"] and len(run["arrivals"]) >= 10:
         lags = [lag for _, lag in beam_lags(run)]
         medians = (f"{statistics.median(lags[a:b]):.2f}" for a, b in itertools.pairwise(tenths))
-        print(
-            f"sample to saved beam: median {percentile(lags, 50):.2f} s, p99 {percentile(lags, 99):.2f}, "
-            f"max {max(lags):.2f}; by tenths:",
-            *medians,
-        )
+        print(f"sample to saved beam: {lag_figures(lags)}; by tenths:", *medians)
     report_growths([event for event in events if event["event"] == "grow"])
-    print(f"events: {dict(Counter(event['event'] for event in events))}")
+    print(f"events: {dict(Counter(event['event'] for event in events))}; {restarts(events)}")
     if status.get("live_sources"):
         report_gaps(status, events)
     for event in [event for event in events if event["event"] in ("recovery", "move")][:30]:
         print(
             f"{event['event']} at {event['time']:.2f}, {event['time'] - first_sample(status):.0f} s in: "
-            f"paused {event['paused_ms']:.0f} ms, lost {len(event.get('lost', []))}; {event['cause'][:120]}"
+            f"{'a life' if is_life(event) else 'a whole restart'}, paused {event['paused_ms']:.0f} ms, lost {len(event.get('lost', []))}; {event['cause'][:120]}"
         )
 
 
@@ -160,7 +169,12 @@ def main() -> None:
         make_generous(described)
     network.write_text(json.dumps(described))
     pace = 1 if options.live else options.pace
-    run: Json = {"antennas": options.antennas, "flags": flags, "pace": pace, "submitted": time.time()}
+    run: Json = {
+        "inputs": sum(name.startswith("antenna_") for name in described["processes"]),
+        "flags": flags,
+        "pace": pace,
+        "submitted": time.time(),
+    }
     workers = ["--workers", options.workers] if options.workers else []
     switches = ["--no-balancing"] * options.no_balancing + ["--no-detection"] * options.generous
     kahn("submit", network, *workers, *switches)

@@ -3,10 +3,10 @@
 #
 #   rehearse.sh REPORT WORKERS FAULTS [flags of fleet.measure]
 #
-# FAULTS is `none`, or some of kill,destroy,two,pause,leader,ten,partition,starve, which come GAP seconds apart (default 25).
-# There are two spare workers. With SENDERS=N the run is live: N more machines play the antennas, each worker has a
-# disk of DISK_SIZE (default 3GB), and the generators' bytes are compared at the end. Give --antennas, and only such
-# flags as `kahn observe` takes too.
+# FAULTS is `none`, or some of kill,destroy,two,freeze,leader,drain,slow,store,ten,partition,starve, which come GAP seconds
+# apart (default 25). There are SPARES more workers (default 2). With SENDERS=N the run is live: N more machines play the
+# antennas, each worker has a disk of DISK_SIZE (default 3GB), and the generators' bytes are compared at the end. Give
+# --antennas, and only such flags as `kahn observe` takes too.
 set -euo pipefail
 if [[ -z ${IS_UNSHARED:-} ]]; then
     # The servers end with the namespace, and only then can their data go.
@@ -26,13 +26,23 @@ addresses() { for machine in "$@"; do address "$machine"; done | paste -sd,; }
 on() { nsenter --net="/run/netns/m$1" "${@:2}"; }
 keep() { on "$1" python3 -m fleet.keep "$report/m$1" "$2" --period 2 -- "${@:3}" & }
 signal() { for machine in "${@:2}"; do kill "-$1" "$(<"$report/m$machine/worker.pid")"; done; }
+strike() { on "$1" python3 -m fleet.fault "$report/m$1" "${@:2}"; }
 leader() (cd "$report" && grep -H 'worker leads' m*/worker.log | sort -t: -k2 | sed -En '$s|^m([0-9]+).*|\1|p')
-busy() { [[ $(leader) == 8 ]] && echo 9 || echo 8; }
+# Prints so many machines, of those that don't lead. They have sent the most, so they are the dearest to lose.
+busy() {
+    on 0 "$KAHN" workers --json | python3 -c '
+import json, sys
+busy = [(it["sent_bytes"], it["address"]) for it in json.load(sys.stdin)["workers"] if not it["is_leader"]]
+for _, address in sorted(busy)[-int(sys.argv[1]) :]:
+    high, low = map(int, address.partition(":")[0].split(".")[2:])
+    print(250 * high + low - 1)' "$1"
+}
 links() { for machine in "${@:2}"; do ip route "$1" blackhole "$(address "$machine")" metric 1; done; }
 
 # Machine 0 is the client, 1 to 3 run etcd, 4 to 7 MinIO, and then come workers and senders.
 # All are routed through here, with fixed neighbours, since the kernel's table of learned ones is shared and small.
-senders=${SENDERS:-0} last=$((9 + workers)) middle=$((8 + workers / 2)) hardware=02:00:00:00:00:01
+senders=${SENDERS:-0} spares=${SPARES:-2} hardware=02:00:00:00:00:01
+last=$((7 + workers + spares))
 mount -t tmpfs run /run
 sysctl -qw net.ipv4.ip_forward=1
 for machine in $(seq 0 $((last + senders))); do
@@ -67,15 +77,16 @@ on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     disk=()
     ((senders == 0)) || disk=(--disk "$data/$machine" --disk-size "${DISK_SIZE:-3GB}")
-    KAHN_LOG=${KAHN_LOG:-info} keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" --threads 1 "${disk[@]}"
+    KAHN_LOG=${KAHN_LOG:-info} keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" \
+        --threads "${THREADS:-1}" --memory "${MEMORY:-2GiB}" "${disk[@]}"
 done
-until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + 2)); do sleep 1; done
+until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + spares)); do sleep 1; done
 
 live=()
 if ((senders)); then
     live=(--live) sending=$(seq $((last + 1)) $((last + senders)))
-    on 0 "$KAHN" map $(grep -oP -- '--(antennas|sample-rate)[ =]\S+' <<<"$*") --senders "$(addresses $sending)" \
-        --listeners "${LISTENERS:-3}" --spares 2 --lateness 2 >"$report/m0/map"
+    on 0 "$KAHN" map $(grep -oP -- '--(antennas|polarisations)[ =]\S+' <<<"$*") --senders "$(addresses $sending)" \
+        --listeners "${LISTENERS:-3}" --spares "$spares" --lateness 2 >"$report/m0/map"
     for machine in $sending; do
         keep "$machine" sender "$KAHN" observe --live --name run --send "$(address "$machine")" "$@"
     done
@@ -86,16 +97,20 @@ until grep -qsv waiting "$report/m0/run.progress"; do kill -0 $measuring; sleep 
 [[ $faults != none ]] || faults=
 for fault in ${faults//,/ }; do
     sleep "${GAP:-25}"
-    echo "$(date +%s.%2N) $fault"
+    case $fault in two) victims=$(busy 2) ;; ten) victims=$(busy 10) ;; leader) victims=$(leader) ;; *) victims=$(busy 1) ;; esac
+    echo "$(date +%s.%2N) $fault:" $victims
     case $fault in
-    kill) signal KILL $middle ;;
-    destroy) links add $((middle + 1)) && signal KILL $((middle + 1)) ;;
-    two) links add $((middle - 2)) $((middle - 1)) && signal KILL $((middle - 2)) $((middle - 1)) ;;
-    pause) signal STOP $((middle + 2)) && (sleep 10 && signal CONT $((middle + 2))) & ;;
-    starve) victim=$(busy) && { while signal STOP $victim && sleep 1.2 && signal CONT $victim; do sleep 0.3; done & } ;;
-    leader) signal KILL "$(leader)" ;;
-    ten) signal KILL $(seq $((middle + 3)) $((middle + 12))) ;;
+    kill | leader | ten) for victim in $victims; do strike "$victim" kill & done ;;
+    destroy | two) strike 0 other --role "$fault" && links add $victims && signal KILL $victims ;;
+    freeze | drain) strike "$victims" "$fault" & ;;
+    slow)
+        taskset --all-tasks --cpu-list --pid "$(taskset --cpu-list --pid $$ | grep -oP '\d+$')" "$(<"$report/m$victims/worker.pid")" >/dev/null
+        strike "$victims" slow &
+        ;;
+    store) strike 5 freeze --role s3 & ;;
+    starve) while signal STOP $victims && sleep 1.2 && signal CONT $victims; do sleep 0.3; done & ;;
     partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;
+    *) echo "there is no fault \`$fault\`" >&2 && exit 2 ;;
     esac
 done
 wait $measuring

@@ -6,16 +6,20 @@ import argparse
 import csv
 import itertools
 import json
+import math
 import statistics
 from collections import Counter, defaultdict
 from pathlib import Path
 
 from arrivals import fault_costs
 from cluster import Json
-from fleet.measure import beam_lags, first_sample, summarize
+from fleet.measure import beam_lags, first_sample, lag_figures, restarts, summarize
 
 # A worker is lost once it has been silent for this many seconds.
 SILENCE = 3
+# Faults this many seconds apart count as one, which also explains what the log shows for so long after it.
+TOGETHER, EXPLAINS = 2, 10
+SPAN = 5
 LOADS = ("cpu", "machine_cpu", "stolen_cpu", "segments", "resent", "bytes_in", "bytes_out")
 
 
@@ -72,13 +76,39 @@ def noticed_faults(run: Json) -> list[tuple[float, str]]:
     return sorted(faults)
 
 
+def all_faults(run: Json, files: list[Path]) -> list[tuple[float, str]]:
+    """The faults that these files list, and those of the log that none of them explains."""
+    lines = [line.split(maxsplit=1) for file in files for line in file.read_text().splitlines()]
+    faults: list[tuple[float, str]] = []
+    for at, what in sorted((float(at), what) for at, what in lines):
+        if faults and at < faults[-1][0] + TOGETHER:
+            faults[-1] = (faults[-1][0], f"{faults[-1][1]} and {what}")
+        elif first_sample(run["status"]) <= at <= run["status"]["stopped_at"]:
+            faults.append((at, what))
+    for at, cause in noticed_faults(run):
+        if not any(-SILENCE <= at - known <= EXPLAINS for known, _ in faults):
+            faults.append((at, f"by the log, {cause}"))
+    return sorted(faults)
+
+
 def report_faults(run: Json, faults: list[tuple[float, str]], usual: float | None) -> None:
     if not run["pace"] or not run["arrivals"]:
         return
-    start = first_sample(run["status"])
-    costs = fault_costs(beam_lags(run), [at - start for at, _ in faults], usual)
-    for (at, what), cost in zip(faults, costs, strict=True):
-        print(f"{at - start:.0f} s in, {what[:80]}: {cost}")
+    start, lags = first_sample(run["status"]), beam_lags(run)
+    dates = [at - start for at, _ in faults]
+    if calm := [lag for at, lag in lags if at < min(dates, default=0)]:
+        print(f"before the first fault: {lag_figures(calm)}")
+    ends = [at for at, _ in faults[1:]] + [math.inf] * bool(faults)
+    for (at, what), end, cost in zip(faults, ends, fault_costs(lags, dates, usual), strict=True):
+        events = [event for event in run["events"] if at <= event["time"] < end]
+        print(f"{at - start:.1f} s in, {what[:100]}: {cost}; {restarts(events)}")
+        for stall in [event for event in events if event["event"] == "stall"][:2]:
+            print(f"  a stall after {stall['time'] - at:.1f} s: {stall['cause'][:200]}")
+    spans = itertools.groupby(lags, key=lambda saved: int(saved[0] // SPAN))
+    print(
+        f"the worst lag in each {SPAN} s:",
+        *(f"{SPAN * span}:{max(lag for _, lag in saved):.1f}" for span, saved in spans),
+    )
 
 
 def main() -> None:
@@ -89,7 +119,7 @@ def main() -> None:
         "--since", type=float, default=0, help="leave this many first seconds out of the loads"
     )
     parser.add_argument(
-        "--faults", type=Path, help="a line `UNIX_TIME NAME` for each; by default, as the log has them"
+        "--faults", type=Path, help="a line `UNIX_TIME NAME` for each that `fleet.fault` has not dated"
     )
     parser.add_argument(
         "--usual", type=float, help="the beams' lag with no fault; by default, that before the first"
@@ -97,10 +127,8 @@ def main() -> None:
     options = parser.parse_args()
     run = json.loads(options.run.read_text())
     summarize(run)
-    listed = (
-        [line.split(maxsplit=1) for line in options.faults.read_text().splitlines()] if options.faults else []
-    )
-    report_faults(run, sorted((float(at), name) for at, name in listed) or noticed_faults(run), options.usual)
+    listings = [*options.machines.glob("*/faults"), *filter(None, [options.faults])]
+    report_faults(run, all_faults(run, listings), options.usual)
     roles = defaultdict(list)
     for file in sorted(options.machines.glob("*/*.csv")):
         if program := usage(file, run["status"]["origin"] + options.since, run["status"]["stopped_at"]):
