@@ -63,7 +63,7 @@ BATCH
 done
 
 export AWS_ENDPOINT_URL=$(addresses 4 5 6 7 | sed -E 's|[^,]+|http://&:9000|g')
-# In sessions of their own, the scheduler doesn't let hundreds of workers crowd the servers out.
+# In sessions of their own, programs share the cores evenly with each other and with whatever else runs here.
 for machine in 1 2 3; do
     keep $machine etcd setsid fleet/store.sh etcd "$data/$machine" "$(address $machine)" "$(addresses 1 2 3)"
 done
@@ -77,7 +77,7 @@ on 0 fleet/store.sh init "$(addresses 1 2 3)"
 for machine in $(seq 8 $last); do
     disk=()
     ((senders == 0)) || disk=(--disk "$data/$machine" --disk-size "${DISK_SIZE:-3GB}")
-    KAHN_LOG=${KAHN_LOG:-info} keep "$machine" worker "$KAHN" worker --listen "$(address "$machine"):7400" \
+    KAHN_LOG=${KAHN_LOG:-info} keep "$machine" worker setsid "$KAHN" worker --listen "$(address "$machine"):7400" \
         --threads "${THREADS:-1}" --memory "${MEMORY:-2GiB}" "${disk[@]}"
 done
 until (($(on 0 "$KAHN" workers 2>/dev/null | wc -l) > workers + spares)); do sleep 1; done
@@ -88,7 +88,7 @@ if ((senders)); then
     on 0 "$KAHN" map $(grep -oP -- '--(antennas|polarisations)[ =]\S+' <<<"$*") --senders "$(addresses $sending)" \
         --listeners "${LISTENERS:-3}" --spares "$spares" --lateness 2 >"$report/m0/map"
     for machine in $sending; do
-        keep "$machine" sender "$KAHN" observe --live --name run --send "$(address "$machine")" "$@"
+        keep "$machine" sender setsid "$KAHN" observe --live --name run --send "$(address "$machine")" "$@"
     done
 fi
 on 0 python3 -m fleet.measure "$report/m0" run --workers "$workers" "${live[@]}" "$@" >/dev/null &
