@@ -101,7 +101,7 @@ for fault in ${faults//,/ }; do
     echo "$(date +%s.%2N) $fault:" $victims
     case $fault in
     kill | leader | ten) for victim in $victims; do strike "$victim" kill & done ;;
-    destroy | two) strike 0 other --role "$fault" && links add $victims && signal KILL $victims ;;
+    destroy | two) strike 0 other --role "$fault" && links add $victims && signal STOP $victims ;;
     freeze | drain) strike "$victims" "$fault" & ;;
     slow)
         taskset --all-tasks --cpu-list --pid "$(taskset --cpu-list --pid $$ | grep -oP '\d+$')" "$(<"$report/m$victims/worker.pid")" >/dev/null

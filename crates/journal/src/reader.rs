@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use kahn_retry::Backoff;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::epoch::{epoch_of, keepers, named, next_doubt};
-use crate::world::ask;
-use crate::{Block, Cluster, Doubt, Epoch, Reply, Request, Station};
+use crate::world::{PATIENCE, ask};
+use crate::{BLOCK_TIME, Block, Cluster, Doubt, Epoch, Reply, Request, Station};
 
 /// While a station is quiet, the log is read this often.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
@@ -84,42 +84,54 @@ impl Reader {
         if let Some((_, samples)) = self.known().kept.clone().filter(|(kept, _)| *kept == block) {
             return Ok(Some(samples));
         }
-        let outcome = self.read_by_known_epochs(cluster, block).await;
-        let is_due = Instant::now() >= self.known().refresh_at;
-        if matches!(outcome, Ok(Some(_))) || outcome.is_ok() && !is_due {
-            self.known().backoff.reset();
-            return outcome;
-        }
-        let history: Arc<[Epoch]> = cluster.history(self.station).await?.into();
-        let is_news = {
-            let mut known = self.known();
-            known.refresh_at = Instant::now() + REFRESH_EVERY;
-            // What a wrong clock began may have been taken back.
-            if history.last().map(|it| it.first_sealed) < known.history.last().map(|it| it.first_sealed) {
-                known.released = 0;
+        loop {
+            let history = self.known().history.clone();
+            let outcome = self.read_by(cluster, &history, block).await;
+            let is_due = outcome.is_err() || Instant::now() >= self.known().refresh_at;
+            if matches!(outcome, Ok(Some(_))) || !is_due && self.known().history == history {
+                self.known().backoff.reset();
+                return outcome;
             }
-            std::mem::replace(&mut known.history, history.clone()) != history
-        };
-        if is_news {
-            return self.read_by_known_epochs(cluster, block).await;
+            self.refresh(cluster).await?;
+            if self.known().history == history {
+                let pause = self.known().backoff.pause();
+                sleep(pause).await;
+                return outcome;
+            }
         }
-        let pause = self.known().backoff.pause();
-        tokio::time::sleep(pause).await;
-        outcome
     }
 
-    async fn read_by_known_epochs(&self, cluster: &impl Cluster, block: Block) -> Result<Option<Bytes>> {
-        let (station, history) = (self.station, self.known().history.clone());
+    async fn refresh(&self, cluster: &impl Cluster) -> Result<()> {
+        let history: Arc<[Epoch]> = cluster.history(self.station).await?.into();
+        let mut known = self.known();
+        // What a wrong clock began may have been taken back.
+        if history.last().map(|it| it.first_sealed) < known.history.last().map(|it| it.first_sealed) {
+            known.released = 0;
+        }
+        (known.history, known.refresh_at) = (history, Instant::now() + REFRESH_EVERY);
+        Ok(())
+    }
+
+    async fn read_by(
+        &self,
+        cluster: &impl Cluster,
+        history: &[Epoch],
+        block: Block,
+    ) -> Result<Option<Bytes>> {
+        let station = self.station;
         let Some(last) = history.last() else {
             self.known().refresh_at = Instant::now();
             return Ok(None);
         };
-        let Some(index) = epoch_of(&history, block) else {
+        let Some(index) = epoch_of(history, block) else {
             bail!("the journal no longer reaches back that far")
         };
         self.learn(last.first_sealed);
         let second = block as f64 / 10.0;
-        let ask_why = || ask(cluster, last.holders[0].address, Request::Why { station, block });
+        let ask_why = || {
+            let (owner, request) = (last.holders[0].address, Request::Why { station, block });
+            self.ask_during(cluster, last.id, Duration::ZERO, owner, request)
+        };
         if block < history[index].first_sealed {
             let Some(doubt) = history[index].doubt_at(cluster.date()) else { return Ok(Some(Bytes::new())) };
             let why = match doubt {
@@ -138,7 +150,7 @@ impl Reader {
             };
             bail!("station {station} at Unix second {second} waits for {why}");
         }
-        let (mut keepers, helper) = (keepers(&history, index), self.known().helper);
+        let (mut keepers, helper) = (keepers(history, index), self.known().helper);
         // A source is away from its owner mostly because that machine is slow.
         let holders = keepers.len().min(3);
         keepers[..holders].rotate_left(1);
@@ -146,11 +158,12 @@ impl Reader {
         let (epoch, is_final, mut failure) = (history[index].id, index + 1 < history.len(), None);
         let mut fenced = 0;
         for keeper in keepers {
-            let reply = tokio::select! {
-                biased;
-                reply = ask(cluster, keeper, Request::Read { station, epoch, block, is_final }) => reply,
-                // This may be the silent one that the others are replacing.
-                () = self.await_end(cluster, epoch), if fenced > 0 => return Ok(None),
+            let (held_for, request) = (
+                if fenced > 0 { Duration::ZERO } else { PATIENCE },
+                Request::Read { station, epoch, block, is_final },
+            );
+            let Some(reply) = self.ask_during(cluster, last.id, held_for, keeper, request).await else {
+                return Ok(None);
             };
             match reply {
                 Ok(Reply::Block { content, released }) => {
@@ -162,7 +175,7 @@ impl Reader {
                 }
                 Ok(Reply::NotYet) => {
                     return match ask_why().await {
-                        Ok(Reply::Why(Some(why))) => {
+                        Some(Ok(Reply::Why(Some(why)))) => {
                             bail!("station {station} at Unix second {second} waits: {why}")
                         }
                         _ => Ok(None),
@@ -192,23 +205,33 @@ impl Reader {
         }
     }
 
-    /// Whether the log has an epoch after this one, which the next read will then learn.
+    /// Whether the log has an epoch after this one.
     async fn ends(&self, cluster: &impl Cluster, epoch: u64) -> bool {
-        let history = cluster.history(self.station).await;
-        let has_ended = history.is_ok_and(|history| history.last().is_some_and(|last| last.id != epoch));
-        if has_ended {
-            self.known().refresh_at = Instant::now();
-        }
-        has_ended
+        self.refresh(cluster).await.is_ok()
+            && self.known().history.last().is_some_and(|last| last.id != epoch)
     }
 
-    async fn await_end(&self, cluster: &impl Cluster, epoch: u64) {
-        let mut backoff = Backoff::default();
-        loop {
-            tokio::time::sleep(backoff.pause()).await;
-            if self.ends(cluster, epoch).await {
-                return;
+    /// Asks a machine that may be the silent one which the others are replacing. So once its answer is overdue, the end of
+    /// the epoch ends the wait too.
+    async fn ask_during(
+        &self,
+        cluster: &impl Cluster,
+        epoch: u64,
+        due_in: Duration,
+        to: SocketAddr,
+        request: Request,
+    ) -> Option<Result<Reply>> {
+        let end = async {
+            sleep(due_in + BLOCK_TIME).await;
+            while !self.ends(cluster, epoch).await {
+                sleep(BLOCK_TIME).await;
             }
+            self.known().helper.take_if(|helper| *helper == to);
+        };
+        tokio::select! {
+            biased;
+            reply = ask(cluster, to, request) => Some(reply),
+            () = end => None,
         }
     }
 

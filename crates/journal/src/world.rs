@@ -11,7 +11,9 @@ use futures_util::future::join_all;
 
 use crate::{Block, Drops, Epoch, Label, Reply, Request, Station};
 
-/// A holder that takes this long to answer is taken for dead. No request asks it to wait for over a second.
+/// No request asks a holder to wait for longer.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(1);
+/// A holder that takes this long to answer is taken for dead.
 pub(crate) const SILENCE: Duration = Duration::from_secs(3);
 
 /// The network and the log, which are all that a reader needs.

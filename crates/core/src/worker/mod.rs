@@ -468,6 +468,7 @@ impl Run {
                     self.add_output(io.now, keeper, output);
                 }
             }
+            Directive::Lives(ref lives) => self.uploads.pacing.follow(lives),
             Directive::KeepNothing => self.floors = Raising::default(),
             Directive::Keeper(keeper) => return self.floors.set_keeper(keeper),
             Directive::RaiseFloors => return self.floors.urge(io),

@@ -1,6 +1,7 @@
 //! When a worker sends output that doesn't fill an object, and who gathers its small objects with others'.
 
 use kahn_protocol::limits::SHORTEST_OUTPUT_GAP;
+use kahn_protocol::lives::{Lives, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -12,7 +13,7 @@ const WORKERS_PER_GATHERER: usize = 50;
 pub(super) struct Pacing {
     /// As the leader last said.
     pub gap: Time,
-    gatherer: Option<Contact>,
+    gatherer: Option<(Seat, Contact)>,
     next: Time,
 }
 
@@ -20,10 +21,14 @@ impl Pacing {
     pub fn new(workers: &[Contact], index: u32) -> Self {
         // Neighbours tend to have like sinks, so they are dealt to different gatherers.
         let gatherers = workers.len().div_ceil(WORKERS_PER_GATHERER);
-        Self {
-            gap: SHORTEST_OUTPUT_GAP,
-            gatherer: (workers.len() > 1).then(|| workers[workers.len() - 1 - index as usize % gatherers]),
-            next: 0,
+        let seat = (workers.len() > 1).then(|| workers.len() - 1 - index as usize % gatherers);
+        Self { gap: SHORTEST_OUTPUT_GAP, gatherer: seat.map(|seat| (seat as Seat, workers[seat])), next: 0 }
+    }
+
+    /// Gathering goes with the seat.
+    pub fn follow(&mut self, lives: &Lives) {
+        for (seat, life) in lives.iter() {
+            self.gatherer.iter_mut().filter(|(own, _)| *own == seat).for_each(|it| it.1 = life.worker);
         }
     }
 
@@ -50,6 +55,6 @@ impl Pacing {
     }
 
     fn gather(&self, group: String, bytes: u64, window: Time) -> Option<Gathering> {
-        self.gatherer.filter(|_| bytes <= LARGEST_GATHERED).map(|by| Gathering { by, group, window })
+        self.gatherer.filter(|_| bytes <= LARGEST_GATHERED).map(|(_, by)| Gathering { by, group, window })
     }
 }

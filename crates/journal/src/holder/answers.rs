@@ -12,9 +12,9 @@ use super::{Holder, Label, State, space};
 use crate::block::{FAR, blocks};
 use crate::message::{Drafts, Hello, Listing, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
+use crate::world::PATIENCE;
 use crate::{Block, Content, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, World};
 
-const PATIENCE: Duration = Duration::from_secs(1);
 /// An owner that gets no news sooner goes on with the blocks that others have whole.
 const DRAFT_PATIENCE: Duration = Duration::from_millis(900);
 /// No gap waits for a listener that knows no time, and has heard nothing for this long.

@@ -64,6 +64,23 @@ async fn a_paused_holder_costs_one_silence_whichever_it_is() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reader_that_starts_after_a_holder_is_destroyed_waits_only_for_its_replacement() {
+    for (holder, delay) in (0..3).flat_map(|holder| [100, 1000, 2000].map(|delay| (holder, delay))) {
+        let drill = Drill::new(1, 6, &[0, 1, 2]);
+        drill.at(7).await;
+        drill.kill(&[holder], true);
+        let destroyed_at = Instant::now();
+        tokio::time::sleep(milliseconds(delay)).await;
+        let (reader, node) = (Reader::new(0, None), Node::apart(&drill.sim));
+        for block in FIRST_BLOCK + 65..FIRST_BLOCK + 75 {
+            while !matches!(reader.read(&node, block).await, Ok(Some(_))) {}
+        }
+        let waited = destroyed_at.elapsed();
+        assert!(waited < milliseconds(3700), "holder {holder}, after {delay} ms: {waited:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_antenna_that_returns_to_a_cut_off_listener_alone_loses_nothing() {
     for (listener, back_at) in [(0, 8), (0, 20), (2, 8), (2, 20)] {
         let drill = Drill::with_a_dead_antenna(1).await;
