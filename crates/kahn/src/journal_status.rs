@@ -66,21 +66,19 @@ impl JournalStatus {
     }
 
     /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.
-    pub async fn of(client: &Client, job: &Job) -> Self {
-        let (journal, sources) = (Journal::new(client.store().clone()), &job.submission.live_sources);
+    pub async fn of(client: &Client, journal: &Journal, job: &Job) -> Self {
+        let sources = &job.submission.live_sources;
         if sources.is_empty() {
             return Self::default();
         }
         let (folder, array) = (&job.submission.folder, journal.array());
-        let progress = kahn_watch::input_progress(client, &journal, job);
+        let progress = kahn_watch::input_progress(client, journal, job);
         match tokio::try_join!(progress, array.disk_status(), array.binding(folder)) {
             Ok((mut live_sources, disks, binding)) => {
                 sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
                 Self {
                     live_sources,
-                    disk_trouble: kahn_watch::disk_trouble(&journal, disks.as_ref())
-                        .await
-                        .unwrap_or_default(),
+                    disk_trouble: disks.as_ref().and_then(kahn_watch::disk_trouble),
                     antennas_start: binding.map(|binding| binding.start),
                     expendable: array.is_expendable(folder),
                     disks: disks.map(|disks| disks.naming_job(client.ledger())),

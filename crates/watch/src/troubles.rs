@@ -1,28 +1,23 @@
 //! Machines and inputs that are of no use to a job, in the words that the page and `kahn status` share.
 
-use anyhow::{Context, Result};
-use kahn_ingest::{DiskStatus, Journal};
+use kahn_ingest::DiskStatus;
 use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
 
 const MOST_NAMED: usize = 10;
 
 /// Names the holders of the journal that don't answer, and says whether input is still taken.
-pub async fn disk_trouble(journal: &Journal, disks: Option<&DiskStatus>) -> Result<Option<String>> {
-    let Some(disks) = disks.filter(|disks| disks.down > 0) else { return Ok(None) };
-    let array = journal.array();
-    let map = array.map().await?.context("there is no map")?;
-    let machines = map.machines();
-    let up = array.ask_holders(machines.iter().copied(), 0..0).await;
-    let down = machines.iter().filter(|machine| !up.contains_key(machine)).map(ToString::to_string);
-    let unheard =
-        map.routes.iter().filter(|(_, route)| !route.listeners.iter().any(|it| up.contains_key(it)));
-    let input = match (disks.seconds_left, listed(unheard.map(|(station, _)| format!("station {station}")))) {
+pub fn disk_trouble(disks: &DiskStatus) -> Option<String> {
+    let down = listed(disks.silent.iter().map(ToString::to_string))?;
+    let input = match (
+        disks.seconds_left,
+        listed(disks.unheard.iter().map(|station| format!("station {station}"))),
+    ) {
         (None, _) => "no input is taken".into(),
         (Some(_), Some(unheard)) => format!("no listener is left for {unheard}, whose input is being lost"),
         (Some(_), None) => "the others still take input".into(),
     };
-    Ok(listed(down).map(|down| format!("these holders of the journal don't answer: {down}; {input}")))
+    Some(format!("these holders of the journal don't answer: {down}; {input}"))
 }
 
 /// Names the workers that cannot run a job, and gives the first one's reason.

@@ -17,7 +17,8 @@ mod reading;
 mod service;
 mod survey;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
@@ -25,7 +26,7 @@ use futures_util::{StreamExt, stream};
 use kahn_journal::{Cluster, Reader, Station, find_lost};
 use kahn_retry::Domains;
 use kahn_store::Store;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 pub use self::links::HOLDER_GREETING;
@@ -51,6 +52,8 @@ struct Parts {
     readers: Mutex<HashMap<Station, Arc<Reader>>>,
     /// Until when the view of the log is fresh enough to read samples by.
     lease: tokio::sync::Mutex<Instant>,
+    /// The workers that the leader hears, if it has said.
+    members: watch::Sender<Option<BTreeSet<SocketAddr>>>,
 }
 
 impl Array {
@@ -60,6 +63,7 @@ impl Array {
             log: OnceCell::new(),
             readers: Mutex::default(),
             lease: Instant::now().into(),
+            members: watch::Sender::new(None),
         }))
     }
 

@@ -1,6 +1,6 @@
 //! Asking every holder how it is doing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -10,12 +10,14 @@ use futures_util::{StreamExt, stream};
 use kahn_journal::{Cluster, HolderStatus, Reply, Request, Station, StationStatus};
 use kahn_protocol::ledger::Ledger;
 use serde::Serialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Array;
 
 pub(super) const CALLS_AT_ONCE: usize = 128;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
+/// A worker that the leader has given up gets only this long.
+const ABSENTEE_WITHIN: Duration = Duration::from_millis(250);
 
 /// The disks of the workers in the map. Bytes count every copy.
 #[derive(Clone, Debug, Serialize)]
@@ -34,6 +36,12 @@ pub struct DiskStatus {
     pub kept_for: Option<String>,
     /// The Unix second from which every antenna is still held.
     pub held_from: Option<u64>,
+    /// Those that did not answer.
+    #[serde(skip)]
+    pub silent: Vec<SocketAddr>,
+    /// The stations of which those are all the listeners.
+    #[serde(skip)]
+    pub unheard: Vec<Station>,
 }
 
 impl DiskStatus {
@@ -63,8 +71,22 @@ impl Array {
         answers.collect::<Vec<_>>().await.into_iter().flatten().collect()
     }
 
+    /// Says which workers the leader hears, so that surveys, even those under way, hardly wait for any other.
+    pub fn expect_only(&self, workers: BTreeSet<SocketAddr>) {
+        self.0.members.send_replace(Some(workers));
+    }
+
     pub(super) async fn ask_holder(&self, worker: SocketAddr, request: Request) -> Option<Reply> {
-        timeout(ANSWER_WITHIN, self.0.links.call(worker, request)).await.ok()?.ok()
+        let absence = async {
+            sleep(ABSENTEE_WITHIN).await;
+            let mut members = self.0.members.subscribe();
+            _ = members.wait_for(|members| members.as_ref().is_some_and(|all| !all.contains(&worker))).await;
+        };
+        tokio::select! {
+            biased;
+            reply = timeout(ANSWER_WITHIN, self.0.links.call(worker, request)) => reply.ok()?.ok(),
+            () = absence => None,
+        }
     }
 
     /// How the disks are doing, if the cluster has a map.
@@ -79,7 +101,11 @@ impl Array {
         let array = &log.view().state;
         let jobs = array.jobs.iter().filter(|(folder, _)| !array.expendable.contains(*folder));
         let keepers = jobs.filter_map(|(folder, job)| Some((job.kept()?.start, folder)));
+        let is_silent = |worker: &SocketAddr| !holders.contains_key(worker);
+        let unheard = map.routes.iter().filter(|(_, route)| route.listeners.iter().all(is_silent));
         Ok(Some(DiskStatus {
+            silent: machines.iter().copied().filter(is_silent).collect(),
+            unheard: unheard.map(|(&station, _)| station).collect(),
             up: holders.len(),
             down: machines.len() - holders.len(),
             kept_bytes: holders.values().map(|holder| holder.kept_bytes).sum(),

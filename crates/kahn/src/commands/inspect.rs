@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::Args;
 use kahn_client::ledger::{Event, JobState};
 use kahn_client::{Client, Cursor};
+use kahn_ingest::Journal;
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_process::view::Weight;
@@ -178,7 +179,15 @@ impl Status {
 async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, Option<String>)> {
     let (job, status) = (client.job(name)?, client.status(name)?);
     let log_time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-    let (journal, overview) = tokio::join!(JournalStatus::of(client, job), overview_now(client, &status));
+    let journal = Journal::new(client.store().clone());
+    let overview = async {
+        let overview = overview_now(client, &status).await?;
+        journal
+            .array()
+            .expect_only(overview.workers.iter().filter_map(|it| it.address.parse().ok()).collect());
+        Some(overview)
+    };
+    let (journal, overview) = tokio::join!(JournalStatus::of(client, &journal, job), overview);
     let Overview { workers, mut jobs } = overview.unwrap_or(Overview { workers: vec![], jobs: [].into() });
     let usage = jobs.remove(name).filter(|_| status.state == JobState::Running);
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
