@@ -51,6 +51,8 @@ impl fmt::Display for Damage {
 #[derive(Default)]
 pub(crate) struct Progress {
     next: BTreeMap<ProcessId, u64>,
+    /// The end of each one's last segment.
+    ends: BTreeMap<ProcessId, SinkPosition>,
     /// Why some of the index of output cannot be read.
     pub lost_chapter: Option<String>,
     pub damage: Damage,
@@ -94,6 +96,7 @@ impl Progress {
             self.lose(job, segment.sink, start..segment.to.bytes, before, cause);
         }
         self.next.insert(segment.sink, segment.to.bytes.min(selection.bytes.end));
+        self.ends.insert(segment.sink, segment.to);
         !self.is_damaged(segment.sink)
     }
 
@@ -124,7 +127,8 @@ impl Progress {
         let next = *self.next.entry(sink).or_insert(offset);
         if next != offset {
             let cause = self.lost_chapter.clone().unwrap_or("the log has changed since it was read".into());
-            self.lose(job, sink, next.min(offset)..next.max(offset), None, &cause);
+            let before = self.ends.get(&sink).copied().filter(|end| end.bytes == next.min(offset));
+            self.lose(job, sink, next.min(offset)..next.max(offset), before, &cause);
         }
     }
 

@@ -152,3 +152,27 @@ async fn freeing_stops_at_damage_and_skips_nothing_else() -> Result<()> {
     assert_eq!([held(&archive), held(&fresh)], ["one ", "four"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_later_export_frees_up_to_a_lost_chapter_so_that_it_can_be_skipped() -> Result<()> {
+    let ((directory, mut client), archive) = (with_job(1).await?, TempDir::new()?);
+    let mut chapters = vec![];
+    for part in ["a", "b", "c", "d"] {
+        save(&mut client, &[part]).await?;
+        close_chapter(&mut client).await?;
+        chapters.extend(client.job(JOB)?.recent.previous.clone());
+        if part == "a" {
+            let all = Selection::all(client.job(JOB)?);
+            client.export_and_free(JOB, all, archive.path(), &[].into()).await?;
+        }
+    }
+    fs::write(directory.path().join("objects").join(&chapters[2].object), "damaged")?;
+    let all = Selection::all(client.job(JOB)?);
+    let error = client.export_and_free(JOB, all.clone(), archive.path(), &[].into()).await.err();
+    assert!(error.is_some_and(|it| format!("{it:#}").contains("from byte 2; try `--offset 3`")));
+    let (rest, fresh) = (Selection { bytes: 3..u64::MAX, ..all }, TempDir::new()?);
+    client.export_and_free(JOB, rest, fresh.path(), &[].into()).await?;
+    assert_eq!(fs::read_to_string(archive.path().join("out_0.bin"))?, "ab");
+    assert_eq!(fs::read_to_string(fresh.path().join("out_0.bin"))?, "d");
+    Ok(())
+}
