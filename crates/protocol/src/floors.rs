@@ -109,8 +109,9 @@ pub enum Transfer {
     /// The next bytes for [`Transfer::Keep`], or of the answer to [`Transfer::Want`].
     Fragments(u64, Vec<Fragment>),
     /// The floor has risen. It has the items with these serials, of which the keeper had all but those just sent.
+    /// With none, it is given up.
     Keep(u64, FloorId, Height, Vec<u64>),
-    /// The floor is given up, or has another keeper. This has no answer.
+    /// The floor has another keeper. This has no answer.
     Forget(FloorId),
     /// Send the items of these processes, if the floor has this height.
     Want(u64, FloorId, Height, Vec<ProcessId>),

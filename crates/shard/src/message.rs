@@ -157,7 +157,7 @@ pub enum Order {
         /// By the process that saved them and their channel: the start of the first piece that is not kept.
         from: Arc<BTreeMap<(ProcessId, ChannelId), u64>>,
     },
-    /// The keeper has the floor with this number, so the input before it can be released.
+    /// The keeper has no floor from before the report with this number, so the input before that can be released.
     FloorKept(u64),
     /// Take fresh snapshots, and report a floor even if it has not risen, or that there is none.
     RaiseFloor,
@@ -222,8 +222,8 @@ pub enum Report {
     },
     /// Its floor has risen.
     Floor(Rise),
-    /// It has given its floor up, and releases input that the floor would need.
-    NoFloor,
+    /// It has no floor. This is numbered and answered as a [`Rise`] is.
+    NoFloor(u64),
     /// A live source has room for more of its journal.
     ReadJournal(JournalRead),
     /// The other shards should give memory back.

@@ -248,7 +248,7 @@ impl Worker {
                 self.reclaim(io, squeeze, Some((id, thread)));
             }
             Report::Floor(rise) => run.floors.take_rise(io, &mut self.keeper, thread, rise),
-            Report::NoFloor => run.floors.give_up(io, &mut self.keeper, thread),
+            Report::NoFloor(number) => run.floors.take_none(&mut self.keeper, thread, number),
             Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
             Report::Notice(notice) => {
                 // A checkpoint frees the journal of a source that is over, so its last read may fail for ever.

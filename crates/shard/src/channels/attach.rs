@@ -80,7 +80,7 @@ impl Channels {
 
     pub fn take_attach(&mut self, index: QueueIndex, attach: Attach, credit: Credit) -> Result<(), Gone> {
         let outbound = self.outbound(index);
-        if attach.received < outbound.kept.tokens().start {
+        if attach.received < outbound.kept.first_promised() {
             return Err(Gone);
         }
         if outbound.attach(attach, credit) > credit.window {

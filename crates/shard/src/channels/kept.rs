@@ -84,6 +84,11 @@ impl Kept {
         self.entries.front().map_or(self.end, |entry| entry.tokens.start)..self.end
     }
 
+    /// No reader may start before this. Released tokens may still be here, but no floor of the writer need owe them.
+    pub fn first_promised(&self) -> u64 {
+        self.tokens().start.max(self.released)
+    }
+
     /// The entries that have any of these tokens.
     fn having(&self, tokens: Range<u64>) -> impl Iterator<Item = &Entry> {
         let first = self.entries.partition_point(|entry| entry.tokens.end <= tokens.start);

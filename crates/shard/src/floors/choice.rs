@@ -88,7 +88,7 @@ impl Floors {
             let is_overdue = history.left_behind_for() >= OLDEST_FLOOR / 2;
             let least = if is_overdue { history.level_with_durable() } else { 0 };
             let weigh = |place: usize| match place {
-                0 if self.has_floor() => Some(0),
+                0 if self.has_floor => Some(0),
                 _ => history.candidates.get(place)?.weigh(
                     &processes[index],
                     channels,

@@ -48,8 +48,8 @@ pub(crate) struct Context<'a> {
 pub(crate) struct Floors {
     /// Empty until the first round.
     histories: IndexVec<ProcessIndex, History>,
-    /// What the worker last heard: whether there is a floor.
-    told: Option<bool>,
+    has_floor: bool,
+    /// That of the last report.
     number: u64,
     /// By floor: how far it releases inputs once it is kept.
     unanswered: VecDeque<(u64, BTreeMap<QueueIndex, u64>)>,
@@ -66,10 +66,6 @@ pub(crate) struct Floors {
 }
 
 impl Floors {
-    fn has_floor(&self) -> bool {
-        self.told == Some(true)
-    }
-
     fn is_dear(&self, index: ProcessIndex, process: &Process) -> bool {
         process.is_open()
             && (process.runs_users_code || self.histories[index].state_bytes > LARGEST_OLDER_STATE)
@@ -97,7 +93,7 @@ impl Floors {
         self.owes_answer |= std::mem::take(&mut self.is_urged);
         self.histories.raw.resize_with(cx.processes.len(), History::default);
         self.paces[..=usize::from(takes_all)].fill(Pace::starting(cx.now));
-        let (is_resting, has_floor) = (cx.now < self.rests_until, self.has_floor());
+        let (is_resting, has_floor) = (cx.now < self.rests_until, self.has_floor);
         let is_wanted = |&index: &ProcessIndex| {
             let process = &cx.processes[index];
             if is_resting || !takes_all && self.is_dear(index, process) {
@@ -176,23 +172,38 @@ impl Floors {
         let charge = choice.is_floor.then(|| cx.capacity.budget().stage_floor(choice.owed * 3 / 2)).flatten();
         if let Some(charge) = charge {
             self.report(cx, &choice, charge)?;
-        } else if !self.has_floor() {
+        } else if !self.has_floor {
             // Its writers' floors need these releases, and its own may need theirs.
             self.rise(&choice);
-            for (queue, &position) in choice.read.iter_enumerated() {
-                cx.channels.release(cx.now, queue, position, cx.outbox);
-            }
+            let inputs = cx.channels.indexes().filter(|&queue| matches!(cx.channels[queue].far, Far::Writer(_)));
+            let releases = inputs.map(|queue| (queue, choice.read[queue])).collect();
+            self.report_none(cx, releases);
         }
         let mut is_stale = false;
         for history in self.histories.iter_mut().filter(|history| history.left_behind_for() >= OLDEST_FLOOR) {
             history.rise_to(history.level_with_durable());
             is_stale = true;
         }
-        if is_stale && self.has_floor() || self.told.is_none() || self.owes_answer {
-            (self.told, self.owes_answer) = (Some(false), false);
-            cx.outbox.reports.push(Report::NoFloor);
+        if is_stale && self.has_floor || self.owes_answer {
+            self.report_none(cx, vec![]);
         }
         Ok(())
+    }
+
+    /// Having no floor is reported as a floor is, since the keeper must have let the last one go before its input is released.
+    fn report_none(&mut self, cx: &mut Context, releases: Vec<(QueueIndex, u64)>) {
+        (self.has_floor, self.owes_answer) = (false, false);
+        cx.outbox.reports.push(Report::NoFloor(self.await_keeper(releases)));
+    }
+
+    /// Returns the next report's number. These releases are made once the keeper has answered for that.
+    fn await_keeper(&mut self, more: impl IntoIterator<Item = (QueueIndex, u64)>) -> u64 {
+        let is_full = self.unanswered.len() == MOST_UNANSWERED;
+        let (_, mut releases) = self.unanswered.pop_back_if(|_| is_full).unwrap_or_default();
+        releases.extend(more);
+        self.number += 1;
+        self.unanswered.push_back((self.number, releases));
+        self.number
     }
 
     fn rise(&mut self, choice: &Choice) {
@@ -208,7 +219,7 @@ impl Floors {
         charge: Staged,
     ) -> Result<(), (ProcessIndex, anyhow::Error)> {
         self.rise(choice);
-        let (number, is_whole) = (self.number + 1, !self.has_floor());
+        let (number, is_whole) = (self.number + 1, !self.has_floor);
         let mut rise = Rise { number, is_whole, processes: vec![], charges: vec![charge] };
         let mut inputs = vec![];
         for index in cx.processes.indexes().filter(|&index| is_whole || choice.places[index] > 0) {
@@ -221,12 +232,9 @@ impl Floors {
             inputs.extend(process.inputs().filter(|&queue| matches!(cx.channels[queue].far, Far::Writer(_))));
         }
         if std::mem::take(&mut self.owes_answer) || is_whole || !rise.processes.is_empty() {
-            let is_full = self.unanswered.len() == MOST_UNANSWERED;
-            let (_, mut releases) = self.unanswered.pop_back_if(|_| is_full).unwrap_or_default();
-            releases.extend(inputs.into_iter().map(|queue| (queue, choice.read[queue])));
-            self.unanswered.push_back((number, releases));
+            self.await_keeper(inputs.into_iter().map(|queue| (queue, choice.read[queue])));
             self.paces[0].spend(0, choice.owed);
-            (self.number, self.told) = (number, Some(true));
+            self.has_floor = true;
             cx.outbox.reports.push(Report::Floor(rise));
         }
         Ok(())
@@ -245,7 +253,7 @@ impl Floors {
     pub fn drop_all(&mut self, cx: &mut Context) {
         self.histories.iter_mut().for_each(|history| history.rise_to(history.candidates.len()));
         self.awaited.clear();
-        (self.told, self.rests_until) = (Some(false), cx.now + OLDEST_FLOOR);
+        (self.has_floor, self.rests_until) = (false, cx.now + OLDEST_FLOOR);
         cx.channels.drop_kept();
     }
 }

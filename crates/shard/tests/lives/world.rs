@@ -24,8 +24,8 @@ type Name = (Seat, Epoch);
 enum Event {
     Letter(Name, Letter),
     Order(Name, Order),
-    /// A floor reaches its keeper.
-    Floor(Name, Option<Rise>),
+    /// A floor reaches its keeper, or the number of a report that there is none.
+    Floor(Name, Result<Rise, u64>),
     Replace(Seat),
     Start(Name),
     Checkpoint,
@@ -190,8 +190,6 @@ impl World {
             Event::Order(name, order) => {
                 if let Order::Directive(Directive::Lives(lives)) = &order {
                     self.known.insert(name, lives.clone());
-                } else if matches!(order, Order::DropFloor) {
-                    self.send([Some(name), None], Event::Floor(name, None));
                 }
                 self.serve(name, |shard, now| shard.obey(now, order))?
             }
@@ -262,8 +260,10 @@ impl World {
         Ok(())
     }
 
-    fn keep(&mut self, name @ (seat, _): Name, rise: Option<Rise>) {
-        let Some(rise) = rise else { return drop(self.floors.remove(&seat)) };
+    fn keep(&mut self, name @ (seat, _): Name, rise: Result<Rise, u64>) {
+        let number = rise.as_ref().map_or_else(|&number| number, |rise| rise.number);
+        self.send([None, Some(name)], Event::Order(name, Order::FloorKept(number)));
+        let Ok(rise) = rise else { return drop(self.floors.remove(&seat)) };
         if rise.is_whole {
             self.floors.insert(seat, BTreeMap::new());
         }
@@ -278,7 +278,6 @@ impl World {
             let pieces = tokens.chain([Piece::Snapshot(process.snapshot)]);
             floor.insert(process.process, pieces.map(|piece| piece.encode().concat().into()).collect());
         }
-        self.send([None, Some(name)], Event::Order(name, Order::FloorKept(rise.number)));
     }
 
     /// Tells a shard something, lets it run, and delivers what it says.
@@ -308,8 +307,8 @@ impl World {
 
     fn take_report(&mut self, name: Name, report: Report) -> Result<(), Outcome> {
         match report {
-            Report::Floor(rise) => self.send([Some(name), None], Event::Floor(name, Some(rise))),
-            Report::NoFloor => self.send([Some(name), None], Event::Floor(name, None)),
+            Report::Floor(rise) => self.send([Some(name), None], Event::Floor(name, Ok(rise))),
+            Report::NoFloor(number) => self.send([Some(name), None], Event::Floor(name, Err(number))),
             Report::Output(output) => {
                 let (saved, bytes) = (
                     self.saved.entry(output.sink).or_default(),

@@ -55,16 +55,12 @@ struct Tenancy {
     /// By end.
     channels: Vec<ChannelId>,
     restored: Floor,
-    /// All that it has reported, by number.
+    /// All that it has reported, by number. An empty one stands for none.
     floors: BTreeMap<u64, Floor>,
     /// The least number from which it may still start again.
     lowest: u64,
     /// The highest number that another worker has held.
     copied: u64,
-    /// It has given up the floors below this number.
-    given_up: u64,
-    /// It began from such a floor, of which its keeper still had a copy. Attaching shows whether that will do.
-    is_stale: bool,
 }
 
 impl Tenancy {
@@ -83,12 +79,12 @@ impl Floors {
         assert!(earlier.is_none(), "{id:?} is started twice");
     }
 
-    fn of(&mut self, id: FloorId) -> &mut Tenancy {
-        self.0.get_mut(&id).expect("its shard has started")
+    pub fn has_successor(&self, id: FloorId) -> bool {
+        self.of_run(id.run).any(|(other, _)| other.slot == id.slot && other.life > id.life)
     }
 
-    fn is_stale(&self, run: RunId) -> bool {
-        self.of_run(run).any(|(_, tenancy)| tenancy.is_stale)
+    fn of(&mut self, id: FloorId) -> &mut Tenancy {
+        self.0.get_mut(&id).expect("its shard has started")
     }
 
     fn of_run(&self, run: RunId) -> impl Iterator<Item = (&FloorId, &Tenancy)> {
@@ -102,7 +98,7 @@ impl Checker<'_> {
         self.shortages.note_rise(now, rise);
         let tenancy = self.floors.of(id);
         assert!(tenancy.floors.range(rise.number..).next().is_none(), "a floor's number goes back");
-        let last = tenancy.floors.values().next_back().unwrap_or(&tenancy.restored).clone();
+        let last = tenancy.floors.values().rfind(|it| !it.is_empty()).unwrap_or(&tenancy.restored).clone();
         let mut floor = if rise.is_whole { Floor::new() } else { last.clone() };
         for risen in &rise.processes {
             let stand = Stand::new(
@@ -126,9 +122,7 @@ impl Checker<'_> {
             let others =
                 self.floors.of_run(id.run).filter(|&(&other, _)| other != id && self.is_current(other));
             let others = Vec::from_iter(others.flat_map(|(_, tenancy)| tenancy.usable()).chain([&floor]));
-            if !self.floors.is_stale(id.run) {
-                assert_fits(self.graphs[&id.run], &floor, &others);
-            }
+            assert_fits(self.graphs[&id.run], &floor, &others);
             let mut sinks = rise.processes.iter().filter(|risen| risen.snapshot.written.bytes > 0);
             let is_ahead =
                 sinks.any(|it| it.snapshot.written.bytes > self.job().sink(it.process).position.bytes);
@@ -139,16 +133,16 @@ impl Checker<'_> {
         self.floors.of(id).floors.insert(rise.number, floor);
     }
 
-    pub fn note_no_floor(&mut self, id: FloorId) {
-        let tenancy = self.floors.of(id);
-        tenancy.lowest = tenancy.floors.keys().next_back().map_or(1, |last| last + 1);
-        tenancy.given_up = tenancy.lowest;
-        self.tally.add("floors given up", 1);
+    pub fn note_no_floor(&mut self, id: FloorId, number: u64) {
+        let floors = &mut self.floors.of(id).floors;
+        let had_one = floors.values().next_back().is_some_and(|last| !last.is_empty());
+        floors.insert(number, Floor::new());
+        self.tally.add("floors given up", had_one.into());
     }
 
     /// A reader has asked this shard for tokens that it no longer keeps.
     pub fn note_tokens_gone(&mut self, id: FloorId, channel: ChannelId) {
-        let is_excused = self.floors.is_stale(id.run) || self.least_memory < crate::scenario::AMPLE_MEMORY;
+        let is_excused = self.least_memory < crate::scenario::AMPLE_MEMORY;
         assert!(is_excused || !self.is_current(id), "kept tokens of channel {channel} are gone for nothing");
         self.tally.add("lives that found kept tokens gone", 1);
     }
@@ -167,7 +161,8 @@ impl Checker<'_> {
 
     /// Its worker decides to tell it so.
     pub fn allow_release(&mut self, id: FloorId, number: u64, has_keeper: bool) {
-        let needs_copy = has_keeper && self.least_memory == crate::scenario::AMPLE_MEMORY;
+        let is_floor = !self.floors.of(id).floors[&number].is_empty();
+        let needs_copy = is_floor && has_keeper && self.least_memory == crate::scenario::AMPLE_MEMORY;
         let is_copied = number <= self.floors.of(id).copied;
         assert!(is_copied || !needs_copy, "{id:?} may release up to a floor that no keeper has");
         self.tally.add(if is_copied { "floors kept" } else { "floors with no keeper" }, 1);
@@ -179,7 +174,10 @@ impl Checker<'_> {
         let spec = self.graphs[&id.run].channel(channel);
         let tenancy = &self.floors.0[&id];
         // Until a keeper has answered, it would start as it did this time.
-        let lowest = if tenancy.lowest == 0 { Some(&tenancy.restored) } else { tenancy.usable().next() };
+        let lowest = match tenancy.lowest {
+            0 => Some(&tenancy.restored),
+            _ => tenancy.usable().find(|floor| !floor.is_empty()),
+        };
         let needed = |floor: &Floor| match floor.get(&spec.reader) {
             Some(reader) => reader.inputs[spec.reader_port as usize],
             None => 0,
@@ -221,17 +219,13 @@ impl Checker<'_> {
     /// A later life of a shard is about to go.
     pub(super) fn check_life(&mut self, id: FloorId) {
         let restored = self.floors.0[&id].restored.clone();
-        let earlier =
+        let mut earlier =
             self.floors.of_run(id.run).filter(|(other, _)| other.slot == id.slot && other.life < id.life);
-        let is_given_up = |(_, tenancy): (_, &Tenancy)| {
-            let (&number, _) = tenancy.floors.iter().rfind(|(_, floor)| **floor == restored)?;
-            Some(number < tenancy.given_up)
-        };
-        let is_stale = earlier.filter_map(is_given_up).last();
-        let is_stale =
-            is_stale.unwrap_or_else(|| panic!("{id:?} has restored other bytes than a floor of its seat"));
-        self.floors.of(id).is_stale = is_stale;
-        self.tally.add("lives from a floor that was given up", is_stale.into());
+        assert!(
+            earlier.any(|(_, tenancy)| tenancy.floors.values().any(|floor| *floor == restored)),
+            "{id:?} has restored other bytes than a floor of its seat"
+        );
+        drop(earlier);
         if self.is_current(id) {
             self.note_use(id.run, &restored);
         }

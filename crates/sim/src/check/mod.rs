@@ -148,8 +148,12 @@ impl<'a> Checker<'a> {
     }
 
     pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) -> FloorId {
-        self.runs.entry(run).or_insert_with(|| Picture::new(self.graphs[&run])).place(plan, budget);
         let id = FloorId { run, slot: plan.slot, life: plan.life };
+        let picture = self.runs.entry(run).or_insert_with(|| Picture::new(self.graphs[&run]));
+        // A worker that was paused may start a life that is long over.
+        if !self.floors.has_successor(id) {
+            picture.place(plan, budget);
+        }
         self.floors.start(id, plan);
         id
     }

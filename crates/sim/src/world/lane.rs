@@ -261,7 +261,6 @@ impl World<'_> {
                 self.checker(id.run).note_given(id, process, piece);
             }
             Order::FloorKept(number) => self.checker(id.run).note_kept(id, *number),
-            Order::DropFloor => self.checker(id.run).note_no_floor(id),
             // Until now, its probes could not reach the new life.
             Order::Directive(Directive::Lives(_)) => self.mishaps.calm.disturb(Reach::Queues, self.now),
             _ => {}
@@ -275,10 +274,6 @@ impl World<'_> {
         Hosted { id, shard, workers, connections, .. }: &mut Hosted,
     ) {
         let own = shard.slot();
-        // A shard that has no floor releases its input at once, and may be saying so only now.
-        if shard.outbox().reports.iter().any(|report| matches!(report, Report::NoFloor)) {
-            self.checker(run).note_no_floor(*id);
-        }
         for (slot, message) in shard.outbox().messages.drain(..) {
             match message.message {
                 Message::Detector(_) => self.occasion(Occasion::Probe, Some(index)),
@@ -314,7 +309,7 @@ impl World<'_> {
                     self.checker(run).note_rise(now, *id, rise);
                     self.occasion(Occasion::Floor, Some(index));
                 }
-                Report::NoFloor => self.checker(run).note_no_floor(*id),
+                Report::NoFloor(number) => self.checker(run).note_no_floor(*id, *number),
                 Report::Notice(Notice::TokensGone(channel)) => {
                     self.checker(run).note_tokens_gone(*id, *channel)
                 }

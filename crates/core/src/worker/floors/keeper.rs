@@ -16,6 +16,9 @@ use crate::io::{Io, Link};
 
 /// Memory that was given up is not taken again for this long, so that the queue that wanted it gets it.
 const ABSTENTION: Time = 10 * SECOND;
+/// Beyond so many copies, it forgets what it knew of the oldest runs'.
+const MOST_REMEMBERED: usize = 4096;
+const SEALED: Height = Height::MAX;
 
 struct Held {
     floor: Arc<Floor>,
@@ -27,8 +30,9 @@ struct Held {
 pub(crate) struct Keeper {
     budget: Arc<Budget>,
     held: BTreeMap<FloorId, Held>,
-    /// The copies that it has sealed. Their lives may run on after those are dropped, and must still release nothing.
-    fenced: BTreeSet<FloorId>,
+    /// The least height that it still takes for each copy, whether or not it has one. A call on a link that was given up
+    /// may come after a later one. And a life may run on after its floor is sealed and dropped, and must still release nothing.
+    least: BTreeMap<FloorId, Height>,
     pub(super) calls: Calls,
     /// The floors that the leader takes to be here, and whether that may be out of date.
     told: BTreeSet<FloorId>,
@@ -43,7 +47,7 @@ impl Keeper {
         Self {
             budget,
             held,
-            fenced: BTreeSet::new(),
+            least: BTreeMap::new(),
             calls,
             told,
             must_tell: false,
@@ -74,16 +78,18 @@ impl Keeper {
         floor.ok_or(if self.is_abstaining(now) { Refusal::NoMemory } else { Refusal::Missing })
     }
 
-    /// Puts a floor in the place of the one before.
+    /// Puts a floor in the place of the one before. An empty one stands for none.
     pub(super) fn hold(&mut self, id: FloorId, floor: Arc<Floor>, is_copy: bool) -> Result<(), Refusal> {
         self.forget(id)?;
-        self.held.insert(id, Held { floor, is_copy, is_sealed: false });
+        if !floor.entries.is_empty() {
+            self.held.insert(id, Held { floor, is_copy, is_sealed: false });
+        }
         Ok(())
     }
 
     /// Lets a floor go at its shard's word, and returns it.
     pub(super) fn forget(&mut self, id: FloorId) -> Result<Option<Arc<Floor>>, Refusal> {
-        let is_sealed = self.fenced.contains(&id) || self.held.get(&id).is_some_and(|held| held.is_sealed);
+        let is_sealed = self.least.get(&id) == Some(&SEALED) || self.held.get(&id).is_some_and(|held| held.is_sealed);
         if is_sealed && !Planted::OpenKeeper.is_on() {
             return Err(Refusal::Sealed);
         }
@@ -95,7 +101,7 @@ impl Keeper {
         for id in ids {
             let outline = self.held.get_mut(&id).map(|held| {
                 held.is_sealed = true;
-                self.fenced.extend(held.is_copy.then_some(id));
+                self.least.extend(held.is_copy.then_some((id, SEALED)));
                 held.floor.outline()
             });
             if outline.is_none() {
@@ -191,11 +197,15 @@ impl Keeper {
         serials: &[u64],
         arrived: Result<Entries, Refusal>,
     ) -> Result<(), Refusal> {
-        // A call on a link that was given up may come after a later one.
-        if self.held.get(&id).is_some_and(|held| held.floor.height > height) {
+        if self.least.get(&id).is_some_and(|&least| height < least && least != SEALED) {
             return Err(Refusal::Missing);
         }
-        let (before, arrived) = (self.forget(id)?, arrived?);
+        let before = self.forget(id)?;
+        self.least.insert(id, height);
+        if self.least.len() > MOST_REMEMBERED {
+            self.least.pop_first();
+        }
+        let arrived = arrived?;
         let known = before.iter().flat_map(|floor| &floor.entries).chain(&arrived);
         let known = BTreeMap::from_iter(known.map(|entry| (entry.label.serial, entry)));
         let entries: Option<_> = serials.iter().map(|serial| known.get(serial).copied().cloned()).collect();

@@ -1,7 +1,8 @@
 //! One run's floors, from its shards' reports to its keeper's answers.
 //!
 //! A floor passes three steps, and a later one may overtake it at any. It is reported; it is whole, once its sinks' output
-//! is saved or at hand; and it is kept. Only then is its shard told, which releases the tokens before it.
+//! is saved or at hand; and it is kept. Only then is its shard told, which releases the tokens before it. Having no floor passes
+//! the same steps, as an empty one.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -90,7 +91,7 @@ impl Raising {
             shard
                 .kept
                 .as_ref()
-                .is_some_and(|kept| kept.number >= shard.urged && self.keeper == Some(Some(kept.keeper)))
+                .is_some_and(|kept| kept.number >= shard.urged && !kept.serials.is_empty() && self.keeper == Some(Some(kept.keeper)))
         };
         self.shards.values().all(is_raised) && std::mem::take(&mut self.is_urged)
     }
@@ -124,8 +125,7 @@ impl Raising {
         for floor in rise.processes {
             let (process, written) = (floor.process, floor.snapshot.written.bytes);
             let Some(entries) = entries_of(io, own, floor) else {
-                shard.give_up(io, own);
-                return shard.order(io, Order::DropFloor);
+                return shard.drop_floor(io, own);
             };
             shard.reported.insert(process, (entries, written));
         }
@@ -134,20 +134,18 @@ impl Raising {
         }
     }
 
-    /// A shard has given its floor up.
-    pub fn give_up(&mut self, io: &mut Io, own: &mut Keeper, thread: u32) {
+    /// A shard has no floor.
+    pub fn take_none(&mut self, own: &mut Keeper, thread: u32, number: u64) {
         if let Some(shard) = self.shards.get_mut(&thread) {
-            shard.give_up(io, own);
+            (shard.reported, shard.height) = (BTreeMap::new(), number);
+            shard.hold(own, vec![]);
         }
     }
 
     /// Gives back the memory of its floors, and has its shards do so.
     pub fn drop_all(&mut self, io: &mut Io, own: &mut Keeper) {
         self.unsaved.drop_all();
-        for shard in self.shards.values_mut() {
-            shard.give_up(io, own);
-            shard.order(io, Order::DropFloor);
-        }
+        self.shards.values_mut().for_each(|shard| shard.drop_floor(io, own));
     }
 
     /// Returns when it next has something to do.
@@ -201,11 +199,12 @@ impl Shard {
         }
     }
 
-    fn give_up(&mut self, io: &mut Io, own: &mut Keeper) {
-        self.stop_sending(io, own);
-        self.forget_copy(io, own, None);
+    /// The keeper's copy stays good, since nothing more is released until that has heard.
+    fn drop_floor(&mut self, io: &mut Io, own: &mut Keeper) {
+        self.sending.take().into_iter().for_each(|(call, _)| own.calls.forget(call));
         (self.reported, self.whole) = Default::default();
         _ = own.forget(self.id);
+        self.order(io, Order::DropFloor);
     }
 
     fn stop_sending(&mut self, io: &mut Io, own: &mut Keeper) {
@@ -235,6 +234,10 @@ impl Shard {
         for (&process, (pieces, written)) in &self.reported {
             entries.extend(pieces.iter().cloned().chain(unsaved.entries(io, process, *written)));
         }
+        self.hold(own, entries);
+    }
+
+    fn hold(&mut self, own: &mut Keeper, entries: Vec<Arc<Entry>>) {
         let floor = self.whole.insert(Floor { height: self.height, entries }.into());
         self.send_at = if own.hold(self.id, floor.clone(), false).is_ok() { 0 } else { NEVER };
     }
