@@ -27,8 +27,28 @@ impl<'a> Checker<'a> {
         checkpoint.into_iter().for_each(|checkpoint| self.check_checkpoint(checkpoint, objects, true));
     }
 
+    /// The present lives' floors outlast it, so none may have read a token that it alters.
+    pub(super) fn change_course_in_run(
+        &mut self,
+        stops: Option<BTreeMap<String, StopPosition>>,
+        settings: Vec<SettingChange>,
+        name: &'static str,
+    ) {
+        let read = self.read_by_floors();
+        let tokens = |checker: &mut Self| {
+            let first = |&(channel, tokens)| checker.right_tokens.first(channel, tokens).to_vec();
+            Vec::from_iter(read.iter().map(first))
+        };
+        let before = tokens(self);
+        self.change_course(stops, settings, name);
+        for ((before, after), (channel, _)) in before.iter().zip(tokens(self)).zip(&read) {
+            assert!(*before == after, "a floor has read what comes after a stop or a change, on channel {channel}");
+        }
+        self.tally.add("stops and changes beside floors", (!read.is_empty()).into());
+    }
+
     /// Counts it as `name` if it alters the output.
-    pub(super) fn change_course(
+    fn change_course(
         &mut self,
         stops: Option<BTreeMap<String, StopPosition>>,
         mut settings: Vec<SettingChange>,

@@ -133,7 +133,7 @@ impl Checker<'_> {
             }
             RunChange::EndSourcesAt(positions) => {
                 assert!(self.job().stop_positions().is_none(), "the stop's positions are chosen twice");
-                self.change_course(
+                self.change_course_in_run(
                     Some(positions.clone()),
                     self.job().settings.clone(),
                     "stops that cut output short",
@@ -142,7 +142,7 @@ impl Checker<'_> {
             RunChange::SettingAt(number, at) => {
                 let mut settings = self.job().settings.clone();
                 settings[*number].at.get_or_insert(at.clone());
-                self.change_course(
+                self.change_course_in_run(
                     self.job().stop_positions().cloned(),
                     settings,
                     "settings that changed output",
@@ -262,9 +262,13 @@ impl Checker<'_> {
     }
 
     pub(super) fn check_tokens(&mut self, channel: ChannelId, first: u64, batch: &Batch) {
+        self.right_tokens.check(self.first_channel(channel), first, batch);
+    }
+
+    /// The channel of the job's first network that has the same tokens.
+    pub(super) fn first_channel(&self, channel: ChannelId) -> ChannelId {
         let is_detour = channel as usize >= self.first.graph.channels.len();
-        let own = self.workload.detour.filter(|_| is_detour).map_or(channel, |detour| detour.channel);
-        self.right_tokens.check(own, first, batch);
+        self.workload.detour.filter(|_| is_detour).map_or(channel, |detour| detour.channel)
     }
 
     /// Returns the snapshots, by process.

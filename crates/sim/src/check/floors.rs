@@ -27,6 +27,8 @@ const FRESH_FOR: Time = 5 * SECOND;
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Stand {
     inputs: Vec<u64>,
+    /// How far it had read each input that is closed.
+    closed_at: Vec<u64>,
     outputs: Vec<u64>,
     ending: Option<Ending>,
     state: u32,
@@ -38,7 +40,8 @@ impl Stand {
         let [inputs, outputs] = [&snapshot.inputs, &snapshot.outputs]
             .map(|ports| ports.iter().map(|port| port.position).collect());
         owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
-        Self { inputs, outputs, ending: snapshot.ending, state: crc32fast::hash(&snapshot.state), owed }
+        let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
+        Self { inputs, closed_at, outputs, ending: snapshot.ending, state: crc32fast::hash(&snapshot.state), owed }
     }
 
     fn is_behind(&self, other: &Self) -> bool {
@@ -138,6 +141,39 @@ impl Checker<'_> {
         let had_one = floors.values().next_back().is_some_and(|last| !last.is_empty());
         floors.insert(number, Floor::new());
         self.tally.add("floors given up", had_one.into());
+    }
+
+    /// How far the floors of the present lives have read each channel, as the job's first network numbers those.
+    pub(super) fn read_by_floors(&self) -> Vec<(ChannelId, u64)> {
+        let (run, mut read) = (self.job().run, vec![]);
+        for (_, tenancy) in self.floors.of_run(run).filter(|&(&id, _)| self.is_current(id)) {
+            for (&process, stand) in tenancy.usable().filter(|floor| !floor.is_empty()).last().into_iter().flatten() {
+                let positions = stand.inputs.iter().zip(&stand.closed_at);
+                let positions = positions.map(|(&at, &closed_at)| if at < u64::MAX { at } else { closed_at });
+                let inputs = self.graphs[&run].process(process).inputs.iter().map(|&id| self.first_channel(id));
+                read.extend(inputs.zip(positions).filter(|&(_, tokens)| tokens < u64::MAX));
+            }
+        }
+        read
+    }
+
+    /// Counts why a run has started from the durable checkpoint, though the last one followed the clock.
+    pub(super) fn note_floors_unused(&mut self, last: RunId) {
+        let mut latest = BTreeMap::new();
+        for (id, tenancy) in self.floors.of_run(last).filter(|(_, tenancy)| !tenancy.floors.is_empty()) {
+            latest.insert(id.slot, tenancy);
+        }
+        let is_young = self.floors.of_run(last).any(|(id, _)| latest.get(&id.slot).is_none_or(|it| it.lowest == 0));
+        let why = if self.least_memory < crate::scenario::AMPLE_MEMORY {
+            "floors unused, with little memory"
+        } else if is_young {
+            "floors unused, before all were kept"
+        } else if latest.values().any(|tenancy| tenancy.usable().any(Floor::is_empty)) {
+            "floors unused, since one was given up"
+        } else {
+            "floors unused, since their holders died or a process had just ended"
+        };
+        self.tally.add(why, 1);
     }
 
     /// A reader has asked this shard for tokens that it no longer keeps.

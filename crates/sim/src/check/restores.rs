@@ -39,15 +39,18 @@ impl Checker<'_> {
     /// The job's run has started.
     pub(super) fn check_restored(&mut self) {
         let (run, has_durable) = (self.job().run, self.job().checkpoint.is_some());
-        let has_floors = self.job().floors.range(..run).next().is_some();
+        let follows_clock = self.job().is_paced || !self.job().submission.live_sources.is_empty();
+        let floors = self.job().floors.range(..run).next().map(|(&run, _)| run).filter(|_| follows_clock);
         let Restores { durable, restored } = &mut self.restores;
         let mut restored = restored.remove(&run).unwrap_or_default();
         [&mut *durable, &mut restored].into_iter().for_each(|checksums| checksums.sort_unstable());
         let is_durable = if has_durable { restored == *durable } else { restored.is_empty() };
         if !is_durable {
             self.check_restored_floors(run);
+        } else if let Some(last) = floors {
+            self.note_floors_unused(last);
         }
         self.tally.add("restarts", (self.job().started_run > 0).into());
-        self.tally.add("restores that had lost a floor", (has_floors && is_durable).into());
+        self.tally.add("restores that had lost a floor", (floors.is_some() && is_durable).into());
     }
 }

@@ -99,6 +99,15 @@ impl<'a> RightTokens<'a> {
         METER.set(meter);
     }
 
+    /// The checksums of a channel's first tokens, as far as it has so many.
+    pub fn first(&mut self, channel: ChannelId, tokens: u64) -> &[u32] {
+        let meter = METER.with_borrow(Meter::clone);
+        self.fill(channel, tokens, 0);
+        METER.set(meter);
+        let all = &self.checksums[channel as usize];
+        &all[..all.len().min(tokens as usize)]
+    }
+
     /// Runs a channel's writer until it has written this many tokens, or has ended.
     fn fill(&mut self, channel: ChannelId, tokens: u64, depth: usize) {
         assert!(depth <= self.nodes.len(), "a checkpoint has a token that lies beyond a true deadlock");

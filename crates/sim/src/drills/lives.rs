@@ -151,6 +151,19 @@ pub(super) fn death_in_a_change(random: &mut Rng) -> Scenario {
     beside_spares(stream(random), &[change, death])
 }
 
+/// A reader has ended, with tokens that its sink has yet to get. The floors before it may not have passed that.
+pub(super) fn change_after_an_end(random: &mut Rng) -> Scenario {
+    let mut draft = draft(None);
+    let source = source(&mut draft, random, 10);
+    let added = draft.add("add", json!({}), &[source]);
+    let first = draft.add("slice", json!({ "take": random.u64(30..40) }), &[added]);
+    let clock = draft.add("count", json!({ "tokens": 40, "rate": 5 }), &[]);
+    let workload = draft.finish(&[first, clock], 1, 20 * MICROSECOND, 3);
+    let death = Trap { delay: random.u64(..2 * SECOND), ..upon(random, (Occasion::Over, 1), Fault::SeatCrash) };
+    let change = pick(random, &[Fault::Set, Fault::Stop]);
+    beside_spares(workload, &[death, upon(random, (Occasion::Ready, 1), change)])
+}
+
 pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow::Result<Tally> {
     OUTSIDE.take();
     guarded(|| Ok(simulate(seed, &drill(&mut Rng::with_seed(seed)))))
@@ -242,6 +255,11 @@ fn a_replaced_worker_runs_on_beside_its_successor() {
 fn a_worker_dies_during_a_set_or_a_stop() {
     let changed = ["settings that changed output", "stops that cut output short"];
     both_ways(death_in_a_change, &changed, &[&changed[..], &["lives"]].concat());
+}
+
+#[test]
+fn no_set_or_stop_falls_before_what_an_ended_reader_had_read() {
+    both_ways(change_after_an_end, &["stops and changes beside floors"], &["lives"]);
 }
 
 #[test]
