@@ -72,10 +72,12 @@ pub struct Credit {
 pub struct Attach {
     /// Every token below this index.
     pub received: u64,
-    /// The reader's sum over them.
-    pub checksum: u64,
+    /// The reader's sum over them, unless it was restored as over.
+    pub checksum: Option<u64>,
     /// Whether they were all.
     pub has_ended: bool,
+    /// No floor of the reader needs a token. This only has a writer that is behind come as far again.
+    pub is_final: bool,
 }
 
 /// Tokens in the code of their writer's kind.

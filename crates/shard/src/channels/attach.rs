@@ -1,7 +1,8 @@
 //! How the two ends of a channel between shards find each other: when a run starts, and again when either has a new life.
 //!
 //! The reader says what it has had, and the writer sends nothing before that. A writer that is behind passes over what it
-//! writes again (`replay`), and one that is ahead sends what it has kept (`kept`).
+//! writes again (`replay`), and one that is ahead sends what it has kept (`kept`). A reader that has ended attaches too,
+//! or a `stop` or a `set` could fall before what it had read.
 
 use kahn_process::engine::Ending;
 use kahn_protocol::planted::Planted;
@@ -62,10 +63,15 @@ impl Channels {
         let Far::Writer(inbound) = &mut end.far else { panic!("a reader's end attaches") };
         let had = if end.closed { inbound.had_at_close } else { Some((queue.pushed(), queue.ending())) };
         let (released, is_closed) = (inbound.released, end.closed);
-        // The floor of its writer may have passed a reader that has released everything.
-        if let Some((received, ending)) = had.filter(|_| released < u64::MAX) {
+        let read = Some((end.closed_at, None)).filter(|_| end.closed_at < u64::MAX);
+        if let Some((received, ending)) = had.or(read) {
             let credit = inbound.first_credit(queue, end.share, !is_closed && ending.is_none());
-            let attach = Attach { received, checksum, has_ended: ending == Some(Ending::Ended) };
+            let attach = Attach {
+                received,
+                checksum: had.and(Some(checksum)),
+                has_ended: ending == Some(Ending::Ended),
+                is_final: had.is_none() || released == u64::MAX,
+            };
             self.tell(index, ChannelMessage::Attach(Box::new((attach, credit)), self.keeps), outbox);
         }
         // A writer that was stuck for lack of readers need not be so again.
@@ -79,8 +85,11 @@ impl Channels {
     }
 
     pub fn take_attach(&mut self, index: QueueIndex, attach: Attach, credit: Credit) -> Result<(), Gone> {
+        let is_news = self.awaits_reader(index) && self.queues[index].pushed() <= attach.received;
         let outbound = self.outbound(index);
-        if attach.received < outbound.kept.first_promised() {
+        if attach.is_final && !is_news {
+            return Ok(());
+        } else if !attach.is_final && attach.received < outbound.kept.first_promised() {
             return Err(Gone);
         }
         if outbound.attach(attach, credit) > credit.window {

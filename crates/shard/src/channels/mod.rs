@@ -163,6 +163,7 @@ pub(crate) struct Channels {
     token_bytes: u64,
     codecs: Codecs,
     keeps: bool,
+    is_later_life: bool,
     kept_memory: KeptMemory,
     /// The outputs of the sinks that have an [`InputSum`].
     checked_sinks: Vec<QueueIndex>,
@@ -221,6 +222,7 @@ impl Channels {
             token_bytes: 0,
             codecs,
             keeps: plan.keeps,
+            is_later_life: plan.life > 0,
             kept_memory: KeptMemory::new(budget),
             checked_sinks,
         }
@@ -341,8 +343,13 @@ impl Channels {
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
         end.taken = end.taken.and(taken_from(&self.queues[index]));
         self.queues[index].close();
-        if matches!(end.far, Far::Writer(_)) {
-            self.tell(index, ChannelMessage::Close, outbox);
+        match end.far {
+            // Its writer may have a new life too. The leader checks the floors of a whole run.
+            Far::Writer(Inbound { had_at_close: None, .. }) if self.is_later_life => {
+                self.attach(index, outbox)
+            }
+            Far::Writer(_) => self.tell(index, ChannelMessage::Close, outbox),
+            _ => {}
         }
     }
 

@@ -85,8 +85,8 @@ impl Channels {
         if end.writer.is_none() {
             replay.entered.set(replay.began);
         } else if is_local && (queue.pushed() + 1..u64::MAX).contains(&queue.head()) {
-            replay.until =
-                Some(Attach { received: queue.head(), checksum: replay.began.value, has_ended: false });
+            let (received, checksum) = (queue.head(), Some(replay.began.value));
+            replay.until = Some(Attach { received, checksum, has_ended: false, is_final: false });
         } else if is_local {
             (replay.began.value, replay.is_unknown) = (replay.entered.get().value, false);
         }
@@ -217,8 +217,12 @@ impl Channels {
         let (replay, queue) = (&self.ends[index].replay, &self.queues[index]);
         let (pushed, ending, Sum { below, value }) = (queue.pushed(), queue.ending(), replay.entered.get());
         if pushed < until.received {
-            return Ok(ending == Some(Ending::Ended));
+            return Ok(ending == Some(Ending::Ended) && until.checksum.is_some());
         }
+        let Some(had) = until.checksum else {
+            self.ends[index].replay.until = None;
+            return Ok(false);
+        };
         let is_checked = replay.from < until.received && !replay.is_unknown;
         // Floors may have the writer's running sum, so it is the reader's that changes.
         let stands = !is_local && replay.is_running && !replay.is_unknown;
@@ -229,10 +233,11 @@ impl Channels {
             }
             (false, false) => 0,
         };
-        let difference = value.wrapping_sub(beyond).wrapping_sub(until.checksum);
+        let difference = value.wrapping_sub(beyond).wrapping_sub(had);
         let replay = &mut self.ends[index].replay;
-        let checksum = until.checksum.wrapping_add(if stands { difference } else { 0 });
-        replay.until = (until.has_ended && ending.is_none()).then_some(Attach { checksum, ..until });
+        let checksum = had.wrapping_add(if stands { difference } else { 0 });
+        replay.until =
+            (until.has_ended && ending.is_none()).then_some(Attach { checksum: Some(checksum), ..until });
         replay.is_unknown = false;
         replay.entered.set(match is_local {
             true => Sum { below: until.received, value: checksum },

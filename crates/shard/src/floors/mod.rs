@@ -175,7 +175,8 @@ impl Floors {
         } else if !self.has_floor {
             // Its writers' floors need these releases, and its own may need theirs.
             self.rise(&choice);
-            let inputs = cx.channels.indexes().filter(|&queue| matches!(cx.channels[queue].far, Far::Writer(_)));
+            let inputs =
+                cx.channels.indexes().filter(|&queue| matches!(cx.channels[queue].far, Far::Writer(_)));
             let releases = inputs.map(|queue| (queue, choice.read[queue])).collect();
             self.report_none(cx, releases);
         }

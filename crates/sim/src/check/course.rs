@@ -42,7 +42,10 @@ impl<'a> Checker<'a> {
         let before = tokens(self);
         self.change_course(stops, settings, name);
         for ((before, after), (channel, _)) in before.iter().zip(tokens(self)).zip(&read) {
-            assert!(*before == after, "a floor has read what comes after a stop or a change, on channel {channel}");
+            assert!(
+                *before == after,
+                "a floor has read what comes after a stop or a change, on channel {channel}"
+            );
         }
         self.tally.add("stops and changes beside floors", (!read.is_empty()).into());
     }

@@ -41,7 +41,14 @@ impl Stand {
             .map(|ports| ports.iter().map(|port| port.position).collect());
         owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
         let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
-        Self { inputs, closed_at, outputs, ending: snapshot.ending, state: crc32fast::hash(&snapshot.state), owed }
+        Self {
+            inputs,
+            closed_at,
+            outputs,
+            ending: snapshot.ending,
+            state: crc32fast::hash(&snapshot.state),
+            owed,
+        }
     }
 
     fn is_behind(&self, other: &Self) -> bool {
@@ -147,10 +154,13 @@ impl Checker<'_> {
     pub(super) fn read_by_floors(&self) -> Vec<(ChannelId, u64)> {
         let (run, mut read) = (self.job().run, vec![]);
         for (_, tenancy) in self.floors.of_run(run).filter(|&(&id, _)| self.is_current(id)) {
-            for (&process, stand) in tenancy.usable().filter(|floor| !floor.is_empty()).last().into_iter().flatten() {
+            for (&process, stand) in
+                tenancy.usable().filter(|floor| !floor.is_empty()).last().into_iter().flatten()
+            {
                 let positions = stand.inputs.iter().zip(&stand.closed_at);
                 let positions = positions.map(|(&at, &closed_at)| if at < u64::MAX { at } else { closed_at });
-                let inputs = self.graphs[&run].process(process).inputs.iter().map(|&id| self.first_channel(id));
+                let inputs =
+                    self.graphs[&run].process(process).inputs.iter().map(|&id| self.first_channel(id));
                 read.extend(inputs.zip(positions).filter(|&(_, tokens)| tokens < u64::MAX));
             }
         }
@@ -163,7 +173,8 @@ impl Checker<'_> {
         for (id, tenancy) in self.floors.of_run(last).filter(|(_, tenancy)| !tenancy.floors.is_empty()) {
             latest.insert(id.slot, tenancy);
         }
-        let is_young = self.floors.of_run(last).any(|(id, _)| latest.get(&id.slot).is_none_or(|it| it.lowest == 0));
+        let is_young =
+            self.floors.of_run(last).any(|(id, _)| latest.get(&id.slot).is_none_or(|it| it.lowest == 0));
         let why = if self.least_memory < crate::scenario::AMPLE_MEMORY {
             "floors unused, with little memory"
         } else if is_young {

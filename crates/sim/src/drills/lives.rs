@@ -158,7 +158,8 @@ pub(super) fn change_after_an_end(random: &mut Rng) -> Scenario {
     let first = draft.add("slice", json!({ "take": random.u64(30..40) }), &[added]);
     let clock = draft.add("count", json!({ "tokens": 40, "rate": 5 }), &[]);
     let workload = draft.finish(&[first, clock], 1, 20 * MICROSECOND, 3);
-    let death = Trap { delay: random.u64(..2 * SECOND), ..upon(random, (Occasion::Over, 1), Fault::SeatCrash) };
+    let death =
+        Trap { delay: random.u64(..2 * SECOND), ..upon(random, (Occasion::Over, 1), Fault::SeatCrash) };
     let change = pick(random, &[Fault::Set, Fault::Stop]);
     beside_spares(workload, &[death, upon(random, (Occasion::Ready, 1), change)])
 }

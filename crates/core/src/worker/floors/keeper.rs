@@ -89,7 +89,8 @@ impl Keeper {
 
     /// Lets a floor go at its shard's word, and returns it.
     pub(super) fn forget(&mut self, id: FloorId) -> Result<Option<Arc<Floor>>, Refusal> {
-        let is_sealed = self.least.get(&id) == Some(&SEALED) || self.held.get(&id).is_some_and(|held| held.is_sealed);
+        let is_sealed =
+            self.least.get(&id) == Some(&SEALED) || self.held.get(&id).is_some_and(|held| held.is_sealed);
         if is_sealed && !Planted::OpenKeeper.is_on() {
             return Err(Refusal::Sealed);
         }

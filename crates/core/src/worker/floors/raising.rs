@@ -88,10 +88,11 @@ impl Raising {
     /// Whether the keeper has just got all of those.
     pub fn take_raised(&mut self) -> bool {
         let is_raised = |shard: &Shard| {
-            shard
-                .kept
-                .as_ref()
-                .is_some_and(|kept| kept.number >= shard.urged && !kept.serials.is_empty() && self.keeper == Some(Some(kept.keeper)))
+            shard.kept.as_ref().is_some_and(|kept| {
+                kept.number >= shard.urged
+                    && !kept.serials.is_empty()
+                    && self.keeper == Some(Some(kept.keeper))
+            })
         };
         self.shards.values().all(is_raised) && std::mem::take(&mut self.is_urged)
     }
