@@ -72,10 +72,12 @@ pub struct Credit {
 pub struct Attach {
     /// Every token below this index.
     pub received: u64,
-    /// The reader's sum over them.
-    pub checksum: u64,
+    /// The reader's sum over them, unless it was restored as over.
+    pub checksum: Option<u64>,
     /// Whether they were all.
     pub has_ended: bool,
+    /// No floor of the reader needs a token. This only has a writer that is behind come as far again.
+    pub is_final: bool,
 }
 
 /// Tokens in the code of their writer's kind.
@@ -157,7 +159,7 @@ pub enum Order {
         /// By the process that saved them and their channel: the start of the first piece that is not kept.
         from: Arc<BTreeMap<(ProcessId, ChannelId), u64>>,
     },
-    /// The keeper has the floor with this number, so the input before it can be released.
+    /// The keeper has no floor from before the report with this number, so the input before that can be released.
     FloorKept(u64),
     /// Take fresh snapshots, and report a floor even if it has not risen, or that there is none.
     RaiseFloor,
@@ -222,8 +224,8 @@ pub enum Report {
     },
     /// Its floor has risen.
     Floor(Rise),
-    /// It has given its floor up, and releases input that the floor would need.
-    NoFloor,
+    /// It has no floor. This is numbered and answered as a [`Rise`] is.
+    NoFloor(u64),
     /// A live source has room for more of its journal.
     ReadJournal(JournalRead),
     /// The other shards should give memory back.
