@@ -20,7 +20,7 @@ MEASURED_SECONDS = 10
 
 def network(workers: int, processes: int) -> Json:
     chains = processes // STAGES
-    kinds = [{"kind": "count", "rate": 2}, *[{"kind": "add"}] * (STAGES - 2), {"kind": "sink"}]
+    kinds: list[Json] = [{"kind": "count", "rate": 2}, *[{"kind": "add"}] * (STAGES - 2), {"kind": "sink"}]
 
     def group(chain: int, stage: int) -> int:
         return (chain + (stage >= STAGES // 2) * (1 + chain // workers)) % workers
