@@ -13,7 +13,6 @@ const WORKERS_PER_GATHERER: usize = 50;
 pub(super) struct Pacing {
     /// As the leader last said.
     pub gap: Time,
-    /// A seat, and the worker that has it.
     gatherer: Option<(Seat, Contact)>,
     next: Time,
 }
@@ -22,18 +21,15 @@ impl Pacing {
     pub fn new(workers: &[Contact], index: u32) -> Self {
         // Neighbours tend to have like sinks, so they are dealt to different gatherers.
         let gatherers = workers.len().div_ceil(WORKERS_PER_GATHERER);
-        let seat = workers.len() - 1 - index as usize % gatherers;
-        Self {
-            gap: SHORTEST_OUTPUT_GAP,
-            gatherer: (workers.len() > 1).then(|| (seat as Seat, workers[seat])),
-            next: 0,
-        }
+        let seat = (workers.len() > 1).then(|| workers.len() - 1 - index as usize % gatherers);
+        Self { gap: SHORTEST_OUTPUT_GAP, gatherer: seat.map(|seat| (seat as Seat, workers[seat])), next: 0 }
     }
 
-    pub fn take_lives(&mut self, lives: &Lives) {
-        let is_gatherer = |&(seat, _): &(Seat, _)| self.gatherer.is_some_and(|(own, _)| own == seat);
-        self.gatherer =
-            lives.iter().map(|(seat, life)| (seat, life.worker)).find(is_gatherer).or(self.gatherer);
+    /// Gathering goes with the seat.
+    pub fn follow(&mut self, lives: &Lives) {
+        for (seat, life) in lives.iter() {
+            self.gatherer.iter_mut().filter(|(own, _)| *own == seat).for_each(|it| it.1 = life.worker);
+        }
     }
 
     /// Each put under way after the first adds a gap, so a slow store gets fewer and not more.
