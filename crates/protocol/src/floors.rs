@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Snapshot, TokenSpan};
 use crate::ledger::{RunId, SinkPosition};
-use crate::lives::Epoch;
+use crate::lives::{Epoch, Tenure};
 use crate::plan::Contact;
 
 /// Names one shard's floor, however far it has risen.
@@ -23,6 +23,13 @@ pub struct FloorId {
     pub slot: Slot,
     /// Its worker's life in that seat.
     pub life: Epoch,
+}
+
+impl FloorId {
+    /// The life that raises it.
+    pub fn tenure(self) -> Tenure {
+        Tenure { run: self.run, life: self.life }
+    }
 }
 
 /// How far a floor has risen: its shard's number for it, from 1.
@@ -109,8 +116,9 @@ pub enum Transfer {
     /// The next bytes for [`Transfer::Keep`], or of the answer to [`Transfer::Want`].
     Fragments(u64, Vec<Fragment>),
     /// The floor has risen. It has the items with these serials, of which the keeper had all but those just sent.
+    /// With none, it is given up.
     Keep(u64, FloorId, Height, Vec<u64>),
-    /// The floor is given up, or has another keeper. This has no answer.
+    /// The floor has another keeper. This has no answer.
     Forget(FloorId),
     /// Send the items of these processes, if the floor has this height.
     Want(u64, FloorId, Height, Vec<ProcessId>),
@@ -145,10 +153,12 @@ pub struct FloorSource {
 }
 
 /// A floor that a worker holds.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holding {
     /// Which floor.
     pub id: FloorId,
     /// Whether it holds it as the keeper.
     pub is_copy: bool,
+    /// Its shard's processes. A new leader knows no other way where those of a lost worker were.
+    pub processes: Vec<ProcessId>,
 }

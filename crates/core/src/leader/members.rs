@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_network::ProcessId;
 use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::floors::{FloorId, Holding, Outline};
 use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, QUIET, SILENCE};
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -21,6 +23,8 @@ const LOSS_MEMORY: Time = 600 * SECOND;
 /// A worker's part of a run.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Share {
+    /// Its seat, and the number of its life in that.
+    pub life: (Seat, Epoch),
     pub reserved: u64,
     /// The weight in its queues.
     pub queued: u64,
@@ -31,6 +35,7 @@ pub(super) struct Share {
 /// A floor that a worker holds.
 pub(super) struct HeldFloor {
     pub is_copy: bool,
+    pub processes: Vec<ProcessId>,
     is_sealed: bool,
     /// Once it is sealed, and the worker has answered.
     pub outline: Option<Outline>,
@@ -51,7 +56,7 @@ pub(super) struct Member {
     /// Until then, a client that has been told that it may drain this worker is taken to do so.
     may_leave_until: Time,
     /// Its heartbeat is overdue, while nearly all others come.
-    pub is_quiet: bool,
+    pub is_doubted: bool,
     heard_at: Time,
     status_at: Option<Time>,
     heartbeat_gap: Latency<Time>,
@@ -69,6 +74,11 @@ impl Member {
     /// Whether it is leaving, or is about to.
     pub fn is_going(&self, now: Time) -> bool {
         self.status.is_leaving || now < self.may_leave_until
+    }
+
+    /// Whether it has missed a heartbeat, and so may be the next to be given up.
+    pub fn is_quiet(&self, now: Time) -> bool {
+        now >= self.heard_at + 2 * HEARTBEAT
     }
 
     pub fn other_runs(&self, run: RunId) -> impl Iterator<Item = &Share> {
@@ -178,8 +188,12 @@ impl Members {
         self.lost_starting.retain(|(lost, until)| lost.contact != profile.contact && now < *until);
         self.links.insert(profile.contact.id, link);
         self.changes += 1;
-        let share =
-            |report: &RunReport| (report.run, Share { reserved: report.reserved, ..Share::default() });
+        let share = |report: &RunReport| {
+            (
+                report.run,
+                Share { life: (report.index, report.life), reserved: report.reserved, ..Share::default() },
+            )
+        };
         let member = Member {
             status: Status { room: profile.memory, ..Status::default() },
             profile,
@@ -187,7 +201,7 @@ impl Members {
             floors: BTreeMap::new(),
             released_at: now,
             may_leave_until: 0,
-            is_quiet: false,
+            is_doubted: false,
             heard_at: now,
             status_at: None,
             disk: 0,
@@ -212,7 +226,10 @@ impl Members {
 
     /// Returns whether the link is a member's.
     pub fn hear(&mut self, link: Link, now: Time) -> bool {
-        self.by_link.get_mut(&link).map(|member| (member.heard_at, member.is_quiet) = (now, false)).is_some()
+        self.by_link
+            .get_mut(&link)
+            .map(|member| (member.heard_at, member.is_doubted) = (now, false))
+            .is_some()
     }
 
     pub fn expect_to_leave(&mut self, link: Link, until: Time) {
@@ -272,7 +289,9 @@ impl Members {
     pub fn note_floors(&mut self, link: Link, gained: Vec<Holding>, lost: &[FloorId]) {
         let floors = &mut self.by_link.get_mut(&link).expect("only members report").floors;
         floors.retain(|id, _| !lost.contains(id));
-        let held = |Holding { id, is_copy }| (id, HeldFloor { is_copy, is_sealed: false, outline: None });
+        let held = |Holding { id, is_copy, processes }| {
+            (id, HeldFloor { is_copy, processes, is_sealed: false, outline: None })
+        };
         floors.extend(gained.into_iter().map(held));
         self.changes += 1;
     }
@@ -312,9 +331,9 @@ impl Members {
         self.by_link.get_mut(&link).expect("runs are placed on members").runs.insert(run, share);
     }
 
-    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId, WorkerId) -> bool) {
+    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId, &Share) -> bool) {
         for (&link, member) in &mut self.by_link {
-            for (run, _) in member.runs.extract_if(.., |&run, _| has_ended(run, member.profile.contact.id)) {
+            for (run, _) in member.runs.extract_if(.., |&run, share| has_ended(run, share)) {
                 io.send(link, Control::Stop(run));
                 (self.released_at, member.released_at) = (io.now, io.now);
             }
@@ -333,19 +352,19 @@ impl Members {
         if is_due {
             // By the last review, since a leader that was held up has yet to read what has come meanwhile.
             let then = std::mem::replace(&mut self.reviewed_at, now);
-            self.find_quiet(then);
+            self.doubt(then);
         }
         is_due
     }
 
-    fn find_quiet(&mut self, then: Time) {
+    fn doubt(&mut self, then: Time) {
         let others = self.iter().filter(|(link, _)| *link != Link::Own);
         let mut heard = Vec::from_iter(others.map(|(_, member)| member.heard_at));
         heard.sort_unstable();
         // Nine tenths of those but the one in question have been heard since this time.
         let most_since = heard.get(1 + heard.len().saturating_sub(1) / 10).copied().unwrap_or(then);
         for (_, member) in self.by_link.iter_mut().filter(|(link, _)| **link != Link::Own) {
-            member.is_quiet |= then >= member.heard_at + member.heartbeat_gap.timeout().max(QUIET)
+            member.is_doubted |= then >= member.heard_at + member.heartbeat_gap.timeout().max(QUIET)
                 && most_since >= member.heard_at + HEARTBEAT;
         }
     }

@@ -9,6 +9,7 @@ mod lives;
 mod mends;
 mod misjudged;
 mod moves;
+mod nights;
 mod own_sinks;
 #[cfg(debug_assertions)]
 mod planted;

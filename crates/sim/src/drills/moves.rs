@@ -96,5 +96,5 @@ fn a_pause_of_half_a_second_costs_no_life_even_if_it_is_the_leaders() {
 fn workers_are_drained_and_come_back_in_turn_for_under_a_second() {
     let drains = [&[after(5, Fault::Drain, 1)][..], &[after(3, Fault::Drain, 1); 15]].concat();
     let (seeds, tally) = assert_lag(half_busy(4, 55), &drains, SECOND);
-    assert!(tally.count("lives") >= 4 * seeds, "{tally}");
+    assert!(tally.count("lives") >= 2 * seeds, "{tally}");
 }

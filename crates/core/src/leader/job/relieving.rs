@@ -16,7 +16,10 @@ impl Job {
     /// As [`Job::successor`], for a life that could also wait.
     fn relief(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
         self.placed().filter(|run| run.checkpoints.may_lose_another(scope.io.now))?;
-        self.successor(scope, worker)
+        // A spare that is in trouble itself is better than none only once the worker is lost.
+        let is_heard =
+            |spare: Contact| scope.members.find(spare.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
+        self.successor(scope, worker).filter(|&(_, spare)| is_heard(spare))
     }
 
     /// A worker has been silent for a moment. A needless life costs less than waiting until it is surely lost.

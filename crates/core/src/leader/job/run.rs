@@ -29,7 +29,7 @@ use super::paths::BrokenPaths;
 use super::placement::Placement;
 use super::room;
 use super::roster::Roster;
-use super::seats::Seats;
+use super::seats::{Seats, spares};
 use super::settings::Settings;
 use super::stand::Stand;
 use super::stop::Stop;
@@ -277,7 +277,7 @@ impl Run {
 
     /// Whether it is never restarted to even its load. One that follows a clock may not win the replay back.
     pub fn stays_put(&self, scope: &Scope) -> bool {
-        self.keepers.is_some() && !self.seats.spares(scope, &self.roster).is_empty()
+        self.keepers.is_some() && !spares(scope, &self.roster).is_empty()
     }
 
     pub fn begin_handover(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
