@@ -141,7 +141,7 @@ pub(super) fn death_in_a_deadlock(random: &mut Rng) -> Scenario {
 
 /// The worker hears nothing of its successor, or of a change of settings, and still reaches its neighbours and its keeper.
 pub(super) fn unheard_worker(random: &mut Rng) -> Scenario {
-    let slow = Trap { skips: random.u64(8..12), ..after(0, Fault::SlowMessages, 2) };
+    let slow = Trap { skips: random.u64(2..12), ..after(0, Fault::SlowMessages, 2) };
     beside_spares(stream(random), &[after(1, Fault::Unheard, 7), slow, after(1, Fault::Set, 0)])
 }
 
