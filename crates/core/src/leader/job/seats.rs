@@ -40,7 +40,7 @@ enum Vacancy {
 pub(super) struct Seats {
     vacant: BTreeMap<Seat, Vacancy>,
     /// How many lives are on their way into the log.
-    unlogged: usize,
+    pub unlogged: usize,
     /// How many new lives each has been sent since the last checkpoint.
     recent_lives: BTreeMap<Seat, u32>,
     /// When workers lost their seats. What was wrong with one may not be over.
