@@ -310,6 +310,7 @@ impl Leader {
             self.health.review(io.now, &self.members);
             self.drop_needless_floors(io);
             let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);
+            self.output_gap.allow_for(self.log.ledger(), io.unix);
             let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
             let needed = self.jobs.values().map(Job::memory_lacked_to_lead).max().unwrap_or(0);
             self.members.send_heartbeats(io, heartbeat, |worker| {

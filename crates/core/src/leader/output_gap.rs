@@ -1,17 +1,26 @@
 //! How long workers hold output that doesn't fill an object.
 //!
 //! Each object is a call to the store and a line in the log, which all jobs share. So the leader measures the rate at
-//! which they come, and lengthens the gap until that rate is bearable.
+//! which they come, and lengthens the gap until that rate is bearable. Each must also be deleted one day, so
+//! long jobs get a longer gap too.
+//!
+//! The design is explained in `journal/decisions/what-rm-costs.md`.
 
+use kahn_protocol::ledger::{Job, Ledger};
 use kahn_protocol::limits::{LONGEST_OUTPUT_GAP, SHORTEST_OUTPUT_GAP};
 use kahn_protocol::time::{SECOND, Time};
 
 const OUTPUTS_PER_SECOND: u64 = 100;
 /// A measurement ends after a second's worth of outputs, or after this long.
 const LONGEST_MEASUREMENT: Time = 2 * SECOND;
+/// A job's output may wait for a thousandth of its age, and so for up to about a block of an antenna's samples.
+const AGE_PER_GAP: f64 = 1000.0;
+const MOST_DOUBLINGS: u32 = 3;
 
 pub(super) struct OutputGap {
     gap: Time,
+    /// What every job can wait for.
+    least: Time,
     /// When the present measurement began, and the outputs since.
     since: Time,
     outputs: u64,
@@ -19,11 +28,19 @@ pub(super) struct OutputGap {
 
 impl OutputGap {
     pub fn new(now: Time) -> Self {
-        Self { gap: SHORTEST_OUTPUT_GAP, since: now, outputs: 0 }
+        Self { gap: SHORTEST_OUTPUT_GAP, least: SHORTEST_OUTPUT_GAP, since: now, outputs: 0 }
     }
 
     pub fn get(&self) -> Time {
-        self.gap
+        self.gap.max(self.least)
+    }
+
+    /// Whoever feeds a job may wait for each answer, however old it is.
+    pub fn allow_for(&mut self, ledger: &Ledger, unix: f64) {
+        let is_fed = |job: &Job| !job.submission.live_sources.is_empty() && job.antenna_token_bytes.is_none();
+        let age = |job: &Job| job.origin.filter(|_| !is_fed(job)).map_or(0.0, |origin| unix - origin);
+        let jobs = ledger.jobs.values().filter(|job| !job.state.has_stopped());
+        self.least = jobs.map(|job| gap_at(age(job))).min().unwrap_or(SHORTEST_OUTPUT_GAP);
     }
 
     pub fn note_output(&mut self) {
@@ -45,6 +62,12 @@ impl OutputGap {
     }
 }
 
+/// It grows only by doublings, so that the workers stay in step.
+fn gap_at(seconds: f64) -> Time {
+    let gaps = (seconds / AGE_PER_GAP * SECOND as f64) as Time / SHORTEST_OUTPUT_GAP;
+    SHORTEST_OUTPUT_GAP << gaps.max(1).ilog2().min(MOST_DOUBLINGS)
+}
+
 #[cfg(test)]
 mod tests {
     use kahn_protocol::time::MILLISECOND;
@@ -64,6 +87,12 @@ mod tests {
             outputs
         };
         seconds.map(in_second).collect()
+    }
+
+    #[test]
+    fn the_gap_doubles_three_times_with_age() {
+        let gaps = [-5.0, 39.0, 41.0, 100.0, 161.0, 43_200.0].map(|age| gap_at(age) / MILLISECOND);
+        assert_eq!(gaps, [20, 20, 40, 80, 160, 160]);
     }
 
     #[test]
