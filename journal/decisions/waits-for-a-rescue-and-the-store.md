@@ -25,5 +25,7 @@ A leader that has had to wait after finding a checkpoint missing also reads it a
 ## A worker that cannot download
 
 The workers' tries are puts, so they passed. Now a read that fails for 30 s, while those tries pass without a break, moves the job if it fits on the others. The worker is a suspect for a doubling time, since no try could clear it.
-It is not limited to one move, so that a second bad worker does not stop the job; if reads fail for all, the job stands still anyway.
+It is not limited to one move, so that a second bad worker does not stop the job. I had thought a move harmless when reads fail for all, but it rolls the job back.
+So the leader has the other workers, one at a time, make that very read, and moves the job only if it still fails 5 s after one has succeeded.
+Reading the tries back (argued, not built) would need no message, but says nothing of one locked object, or of a path that fails only large downloads.
 A night's reads from holders don't count: another worker would wait too, and a rollback would need samples that may be about to be given up.

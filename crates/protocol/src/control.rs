@@ -57,6 +57,8 @@ pub enum Control {
     Committed(RunId, u64),
     /// To a spare: connect to the others among these workers, since it may be given a seat beside them.
     Warm(Vec<Contact>),
+    /// To a worker: make a read that another keeps failing, and [give this number](StoreAccess::has_read) if it works.
+    TryRead(u64, Read),
     /// To a worker: drop a run.
     Stop(RunId),
     /// To a worker: let these floors rise no more, and say what they hold.
@@ -151,6 +153,8 @@ pub struct StoreAccess {
     pub is_unanswered: bool,
     /// How long an answer usually takes.
     pub latency: Time,
+    /// The number of the last [`Control::TryRead`] that worked.
+    pub has_read: Option<u64>,
 }
 
 /// What a new leader must know of a worker's part of a run, to adopt it.
@@ -273,8 +277,17 @@ pub struct StoreWait {
     pub task: String,
     /// How that last failed, if it has had any answer.
     pub error: Option<String>,
-    /// A read has long been failing, while the store has taken this worker's puts.
-    pub cannot_read: bool,
+    /// A read that has long been failing, while the store has taken this worker's puts.
+    pub failing_read: Option<Read>,
+}
+
+/// Bytes that a run needs from the store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Read {
+    /// Of the object with this name.
+    Object(String, std::ops::Range<u64>),
+    /// Of the journal of the job with this folder, and its source with this name.
+    Journal(String, String, std::ops::Range<u64>),
 }
 
 /// One worker's part of a checkpoint.

@@ -3,17 +3,18 @@
 //! One slow request says nothing of that, as some server of a store is always slow. So a worker that waits
 //! tries small objects under fresh keys, and goes on trying after its runs have gone, until one is answered.
 //! If those pass while a put keeps failing, it tries objects of that size, since a path may drop only large packets.
+//! It also makes the reads that others fail, so that the leader knows whether a move would help.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kahn_protocol::control::StoreAccess;
+use kahn_protocol::control::{Read, StoreAccess};
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::limits::{PATH_TIMEOUT, STORE_OVERDUE};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Latency;
 
-use crate::io::{Action, Io, Request, Ticket};
+use crate::io::{Action, Io, LARGEST_GATHERED, Request, Ticket};
 
 /// The gap between tries is a tenth of the time that they have failed for, within these bounds.
 const SHORTEST_GAP: Time = SECOND;
@@ -39,6 +40,23 @@ pub(super) struct Access {
     cleared_at: Option<Time>,
     /// The tries under way, with their objects and sizes.
     open: BTreeMap<Ticket, (String, usize)>,
+    /// The read under way for the leader, with its number, and the number of the last that worked.
+    reading: Option<(Ticket, u64)>,
+    has_read: Option<u64>,
+}
+
+/// As much of a read as another worker can make without reserving memory.
+pub(super) fn read_of(request: &Request) -> Option<Read> {
+    let start_of = |start: u64, bytes: u64| start..start + bytes.min(LARGEST_GATHERED);
+    match request {
+        Request::Get { name, range } => {
+            Some(Read::Object(name.clone(), start_of(range.start, range.end - range.start)))
+        }
+        Request::ReadJournal { folder, source, offset, most, .. } => {
+            Some(Read::Journal(folder.clone(), source.clone(), start_of(*offset, *most)))
+        }
+        _ => None,
+    }
 }
 
 impl Access {
@@ -55,6 +73,8 @@ impl Access {
             failing_bytes: None,
             cleared_at: None,
             open,
+            reading: None,
+            has_read: None,
         }
     }
 
@@ -68,7 +88,12 @@ impl Access {
 
     pub fn status(&self, now: Time) -> StoreAccess {
         let is_unanswered = self.trying_since.is_some_and(|since| now >= since + SHORTEST_GAP);
-        StoreAccess { is_served: self.is_served(now), is_unanswered, latency: self.latency.mean() }
+        StoreAccess {
+            is_served: self.is_served(now),
+            is_unanswered,
+            latency: self.latency.mean(),
+            has_read: self.has_read,
+        }
     }
 
     /// The store has done what it was asked to at this time.
@@ -116,11 +141,32 @@ impl Access {
         }
     }
 
+    pub fn try_read(&mut self, io: &mut Io, number: u64, read: Read) {
+        if self.reading.is_none() {
+            let request = match read {
+                Read::Object(name, range) => Request::Get { name, range },
+                Read::Journal(folder, source, range) => Request::ReadJournal {
+                    folder,
+                    source,
+                    offset: range.start,
+                    least: 1,
+                    most: range.end - range.start,
+                },
+            };
+            let ticket = io.number();
+            self.reading = Some((ticket, number));
+            io.act(Action::Request(ticket, request));
+        }
+    }
+
     pub fn owns(&self, ticket: Ticket) -> bool {
-        self.open.contains_key(&ticket)
+        self.open.contains_key(&ticket) || self.reading.is_some_and(|(open, _)| open == ticket)
     }
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, is_done: bool) {
+        if let Some((_, number)) = self.reading.take_if(|(open, _)| *open == ticket) {
+            self.has_read = is_done.then_some(number);
+        }
         if let Some((name, bytes)) = self.open.remove(&ticket).filter(|_| is_done) {
             self.note_passed(io.now, bytes);
             self.note_answer(io.now, None);

@@ -207,6 +207,7 @@ impl Worker {
                 }
             }
             Control::Warm(workers) => io.act(Action::Warm(workers)),
+            Control::TryRead(number, read) => self.access.try_read(io, number, read),
             Control::Stop(run) => self.stop(io, run),
             Control::Seal(ids) => self.keeper.seal(ids),
             Control::DropFloors(ids) => self.keeper.drop_floors(&ids),
@@ -570,10 +571,11 @@ impl Run {
         let mut processes = self.uploads.waiting_sinks();
         processes.extend(overdue().filter_map(|((_, purpose), ..)| purpose.source()));
         let (task, error) = (request.task(), error.map(str::to_owned));
-        let cannot_read = access.served_for(io.now) >= ORPHAN_TIMEOUT
-            && requests
-                .overdue(io.now, ORPHAN_TIMEOUT)
-                .any(|((run, _), request, error)| *run == id && !request.is_put() && error.is_some());
-        Some(News::StoreWait(Some(StoreWait { processes, task, error, cannot_read })))
+        let failing_read = requests
+            .overdue(io.now, ORPHAN_TIMEOUT)
+            .filter(|((run, _), _, error)| *run == id && error.is_some())
+            .find_map(|(_, request, _)| access::read_of(request))
+            .filter(|_| access.served_for(io.now) >= ORPHAN_TIMEOUT);
+        Some(News::StoreWait(Some(StoreWait { processes, task, error, failing_read })))
     }
 }

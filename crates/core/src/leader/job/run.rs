@@ -442,16 +442,16 @@ impl Run {
         self.cut_off_check_at = scope.io.now + CUT_OFF_CHECK_GAP;
         // Samples come from holders, which any other worker would wait for too.
         let reads_store = !(placement.has_antennas && self.is_started());
+        let unable = if reads_store { self.store_waits.unable_alone(scope) } else { vec![] };
         let trouble = |&link: &Link| {
-            let (id, is_unable) =
-                (self.roster.worker(link)?.id, reads_store && self.store_waits.unable.contains(&link));
+            let (id, is_unable) = (self.roster.worker(link)?.id, unable.contains(&link));
             (is_unable || scope.health.is_cut_off(id)).then_some((link, id, self.store_waits.cause_on(link)?))
         };
         let (link, id, cause) = self.roster.links.keys().find_map(trouble)?;
         let mut others = candidates(scope, false);
-        others.retain(|(other, _)| !self.store_waits.unable.contains(other) || !reads_store);
+        others.retain(|(other, _)| !self.store_waits.is_unable(*other) || !reads_store);
         room::check(scope, placement, others, &mut Promised::new()).ok()?;
-        if self.store_waits.unable.contains(&link) {
+        if unable.contains(&link) {
             scope.health.suspect(scope.io.now, id);
         }
         Some((self.roster.worker(link)?, cause.into()))

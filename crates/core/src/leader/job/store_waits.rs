@@ -2,14 +2,16 @@
 //!
 //! The design is explained in `journal/decisions/held-up-by-the-store.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
-use kahn_protocol::control::StoreWait;
+use kahn_protocol::control::{Control, Read, StoreWait};
 use kahn_protocol::ledger::{JobChange, JournalTrouble};
+use kahn_protocol::limits::STORE_CUT_OFF;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
+use super::candidates::candidates;
 use crate::io::Link;
 use crate::leader::scope::Scope;
 
@@ -20,12 +22,21 @@ const CALM: Time = 7 * SECOND;
 /// A journal's writer that has not repeated its trouble for this long has died.
 const JOURNAL_TROUBLE_LIFE: Time = 8 * SECOND;
 
+struct FailingRead {
+    read: Read,
+    /// Under which others are asked to make it, and how many have been.
+    number: Option<u64>,
+    asked: usize,
+    /// When one of them was seen to succeed.
+    worked_at: Option<Time>,
+}
+
 #[derive(Default)]
 pub(super) struct StoreWaits {
     /// Those that last: the processes that wait, and the cause in words.
     open: BTreeMap<Link, (Vec<ProcessId>, String)>,
-    /// The workers that say that they [cannot read](StoreWait::cannot_read).
-    pub unable: BTreeSet<Link>,
+    /// The workers that say that they [cannot read](StoreWait::failing_read).
+    unable: BTreeMap<Link, FailingRead>,
     reported_at: BTreeMap<Link, Time>,
     moving_until: Time,
     /// The date of the journal's trouble that was last seen in the log, and when it lapses.
@@ -41,6 +52,33 @@ impl StoreWaits {
         self.open.get(&link).map(|(_, cause)| &**cause)
     }
 
+    pub fn is_unable(&self, link: Link) -> bool {
+        self.unable.contains_key(&link)
+    }
+
+    /// Has the other workers, one at a time, make each read that keeps failing. Returns those whose reads still fail well
+    /// after that has worked. Any other may be failing for all, and then a move would only roll the job back.
+    pub fn unable_alone(&mut self, scope: &mut Scope) -> Vec<Link> {
+        if self.unable.is_empty() {
+            return vec![];
+        }
+        let others = candidates(scope, false).into_iter().filter(|(link, _)| !self.is_unable(*link));
+        let others = Vec::from_iter(others.map(|(link, member)| (link, member.status.store.has_read)));
+        let (now, mut alone) = (scope.io.now, vec![]);
+        for (&link, failing) in &mut self.unable {
+            let number = *failing.number.get_or_insert_with(|| scope.io.number());
+            if let Some(worked_at) = failing.worked_at {
+                alone.extend((now >= worked_at + STORE_CUT_OFF).then_some(link));
+            } else if others.iter().any(|&(_, has_read)| has_read == Some(number)) {
+                failing.worked_at = Some(now);
+            } else if let Some(turn) = failing.asked.checked_rem(others.len()) {
+                failing.asked += 1;
+                scope.io.send(others[turn].0, Control::TryRead(number, failing.read.clone()));
+            }
+        }
+        alone
+    }
+
     pub fn note_output(&mut self, now: Time) {
         self.moving_until = now + STILLNESS;
     }
@@ -54,9 +92,13 @@ impl StoreWaits {
         wait: Option<StoreWait>,
     ) -> Option<(Option<ProcessId>, String)> {
         self.open.remove(&link);
-        self.unable.remove(&link);
-        let StoreWait { processes, task, error, cannot_read } = wait?;
-        self.unable.extend(cannot_read.then_some(link));
+        let known = self.unable.remove(&link);
+        let StoreWait { processes, task, error, failing_read } = wait?;
+        if let Some(read) = failing_read {
+            let known = known.filter(|known| known.read == read);
+            self.unable
+                .insert(link, known.unwrap_or(FailingRead { read, number: None, asked: 0, worked_at: None }));
+        }
         let error = error.map(|error| format!(": {error}")).unwrap_or_default();
         let stall =
             (processes.first().copied(), format!("worker {} waits for {task}{error}", worker.address));
