@@ -41,6 +41,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Checkpoints](decisions/checkpoints.md): they hold no input back, and wait for a backlog to drain before they write it.
 - [Light checkpoints](decisions/light-checkpoints.md): a second series, outside the store, shortens the replay after a failure.
 - [Failure domains](decisions/failure-domains.md): one measure of shared risk, for listeners, keepers and the standby.
+- [A status without S3](decisions/status-without-s3.md): clients keep the descriptor, sealed.
 - [Keepers, and restarts from floors](decisions/keepers.md)
 - [Kept tokens](decisions/kept-tokens.md): a writer keeps each message until its reader releases it, and a close releases nothing.
 - [Floors](decisions/floors.md): each shard picks the newest snapshots that owe their readers little, with no markers.

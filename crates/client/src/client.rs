@@ -53,6 +53,17 @@ impl Client {
         Self::opened(Patience::BRIEF.retry(|| Store::open_existing(location)).await, Some(job.into())).await
     }
 
+    /// As [`Client::open_for`], but it does [without the objects](Store::open_even_without_objects) if those are out of
+    /// reach and the log has all of the job's record.
+    pub async fn open_to_look_at(location: &str, job: &str) -> Result<Self> {
+        let store = Patience::BRIEF.retry(|| Store::open_even_without_objects(location)).await;
+        let client = Self::opened(store, Some(job.into())).await?;
+        match client.store.absence_of_objects().is_some() && client.job(job).is_err() {
+            true => Self::open_for(location, job).await,
+            false => Ok(client),
+        }
+    }
+
     /// Opens a store, and sets it up if it is a new directory.
     pub async fn open_or_create(location: &str) -> Result<Self> {
         Self::opened(Patience::BRIEF.retry(|| Store::open(location)).await, None).await
@@ -65,6 +76,7 @@ impl Client {
 
     pub(crate) async fn opened(store: kahn_store::Result<Store>, focus: Option<String>) -> Result<Self> {
         let store = store.map_err(opening_error)?;
+        store.bookmark().await;
         let mut client = Self {
             store,
             patience: Patience::BRIEF,

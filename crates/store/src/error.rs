@@ -95,6 +95,11 @@ impl Error {
         Self::new(Kind::Unavailable, place, cause)
     }
 
+    /// The same, for callers that are not to wait for it to pass.
+    pub(crate) fn for_good(self) -> Self {
+        Self { kind: Kind::Refused, ..self }
+    }
+
     /// The same, with what follows from it.
     pub(crate) fn leading_to(self, consequence: &str) -> Self {
         Self { cause: format!("{}; {consequence}", self.cause), ..self }

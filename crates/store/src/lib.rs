@@ -23,6 +23,7 @@
 
 mod anchor;
 mod ballast;
+mod bookmark;
 mod connections;
 mod descriptor;
 mod endpoints;

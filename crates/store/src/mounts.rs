@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use aws_lc_rs::digest::{SHA256, digest};
 
+use crate::settings::state_folder;
 use crate::{Error, Result};
 
 pub struct Mounts {
@@ -19,9 +20,7 @@ pub struct Mounts {
 
 impl Mounts {
     pub fn of_this_user() -> Self {
-        let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")));
-        let notes = state.map(|state| state.join("kahn/mounts"));
+        let notes = state_folder().map(|state| state.join("mounts"));
         Self { mounted: "/proc/self/mounts".into(), planned: "/etc/fstab".into(), notes }
     }
 

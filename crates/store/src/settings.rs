@@ -1,6 +1,13 @@
 //! The environment variables that say how to reach S3 and etcd.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// Where this user's processes keep notes.
+pub fn state_folder() -> Option<PathBuf> {
+    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
+    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kahn"))
+}
 
 /// A copy of the relevant variables, without space around them. An empty one counts as unset.
 #[derive(Clone, Default)]

@@ -4,10 +4,13 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::PutMode;
+use tokio::time::timeout;
 
 use crate::anchor::Anchor;
+use crate::bookmark::Bookmark;
 use crate::descriptor::{self, Descriptor};
 use crate::error::{At, Kind, optional};
 use crate::files::{self, Staged, off_thread};
@@ -29,6 +32,9 @@ pub const OBJECTS: &str = "objects";
 pub const LOG: &str = "log";
 pub const NAMED_LOGS: &str = "logs";
 pub const MARKS: &str = "marks";
+
+/// Whoever can do without a bucket waits no longer for its descriptor.
+const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A location where a store is, or may be made.
 #[derive(Clone)]
@@ -82,6 +88,32 @@ impl Site {
         let root = self.root().await?;
         let found = self.load_if_mounted(&root).await?.ok_or_else(|| self.absent())?;
         self.open_found(&root, found, Claim::None).await
+    }
+
+    /// See [`Store::open_even_without_objects`].
+    pub async fn open_even_without_objects(&self) -> Result<Store> {
+        let bookmark = Bookmark::of(self);
+        let Some(noted) = off_thread(&self.location, move || Ok(bookmark.and_then(|it| it.read()))).await?
+        else {
+            return self.open_existing().await;
+        };
+        let root = self.root().await?;
+        let silence = |_| Error::unavailable(&self.location, format!("no answer in {BUCKET_PATIENCE:?}"));
+        match timeout(BUCKET_PATIENCE, self.load(&root)).await.map_err(silence).flatten() {
+            Err(absence) if absence.is_unavailable() => {
+                self.open_logs(&root, noted, absence.clone().for_good()).await.map_err(|_| absence)
+            }
+            found => self.open_found(&root, found?.ok_or_else(|| self.absent())?, Claim::None).await,
+        }
+    }
+
+    /// etcd refuses a descriptor that is out of date.
+    async fn open_logs(&self, root: &Root, found: Found, absence: Error) -> Result<Store> {
+        let etcd = self.etcd(&found.descriptor).await?.into();
+        let home = Home::open(etcd, &found.descriptor, &found.place, Claim::None, None).await?;
+        let mut objects = self.objects_of(root, &found).await?;
+        objects.absence = Some(absence.clone());
+        self.assemble(objects, found, Some(home.into()), Guard::new(Some(absence), None))
     }
 
     /// See [`Store::open_copy`].

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use kahn_transport::Credentials;
 use tokio::time::Instant;
 
+use crate::bookmark::Bookmark;
 use crate::descriptor::Descriptor;
 use crate::files::off_thread;
 use crate::guard::Guard;
@@ -65,6 +66,28 @@ impl Store {
     /// Opens a store without creating anything. If there is none, the error [is "not found"](crate::Error::is_not_found).
     pub async fn open_existing(location: &str) -> Result<Self> {
         Site::new(location, Settings::from_environment())?.open_existing().await
+    }
+
+    /// Like [`Store::open_existing`]. But if a bucket that has a [bookmark](Store::bookmark) doesn't answer, it opens
+    /// only the logs, to be read, and all else fails at once.
+    pub async fn open_even_without_objects(location: &str) -> Result<Self> {
+        Site::new(location, Settings::from_environment())?.open_even_without_objects().await
+    }
+
+    /// Why only its logs have been opened, if so.
+    pub fn absence_of_objects(&self) -> Option<&Error> {
+        self.0.objects.absence.as_ref()
+    }
+
+    /// Notes how to reach a bucket's logs and workers, for this user on this machine, if it can.
+    pub async fn bookmark(&self) {
+        let (site, store) = (
+            Site { location: self.0.location.clone(), settings: Settings::from_environment() },
+            self.0.clone(),
+        );
+        if let Some(bookmark) = Bookmark::of(&site).filter(|_| self.0.guard.may_write().is_ok()) {
+            _ = off_thread(self, move || Ok(bookmark.write(&store.descriptor, &store.place))).await;
+        }
     }
 
     /// Opens a copy of a store, only to read it, as it would be once [`Store::init`] had adopted it.
@@ -303,7 +326,7 @@ impl Store {
     /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It returns false if that needs a
     /// write to the store, which fails or takes seconds.
     pub async fn mark_sight(&self) -> bool {
-        self.0.guard.mark_sight().await
+        self.absence_of_objects().is_none() && self.0.guard.mark_sight().await
     }
 
     /// Returns when a call has found that this process must [open the store anew](Error::is_superseded). If another

@@ -55,6 +55,8 @@ struct FullStatus<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     no_checkpoint: Option<String>,
     confirmed: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    store_trouble: Option<String>,
 }
 
 /// What a job's queues have on disks.
@@ -76,7 +78,9 @@ impl std::fmt::Display for Spill {
 
 impl Status {
     pub async fn run(self, registry: &Registry) -> Result<()> {
-        let (mut client, name) = (self.job.open().await?.look_for_leader().await?, &self.job.name);
+        let name = &self.job.name;
+        let mut client =
+            Client::open_to_look_at(&self.job.store.location, name).await?.look_for_leader().await?;
         let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
         let is_running = client.status(name)?.state == JobState::Running;
         let mut before = None;
@@ -103,6 +107,7 @@ impl Status {
             (now.alarms, now.timetable) = (alarms, timetable);
         }
         let confirmed = client.store().mark_sight().await;
+        let store_trouble = client.store().absence_of_objects().map(ToString::to_string);
         let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
         let trend = before.as_ref().map(|(earlier, outline)| Trend { earlier, outline });
         let (job, mut status, lag) = (client.job(name)?, client.status(name)?, now.lag);
@@ -131,6 +136,7 @@ impl Status {
                 spill,
                 no_checkpoint,
                 confirmed,
+                store_trouble,
             });
         }
         let facts = [
@@ -163,13 +169,19 @@ impl Status {
             ("unsaved", no_checkpoint),
             ("confirmed", (!confirmed).then(|| "no: the store has no note of the newest records yet".into())),
             (
+                "store",
+                store_trouble.map(|trouble| {
+                    format!("out of reach, so this is only from etcd and the workers: {trouble}")
+                }),
+            ),
+            (
                 "slack",
                 slack_bytes
                     .map(|bytes| format!("{} of queues for speed, apart from growth", ByteSize(bytes))),
             ),
         ];
         let facts: String =
-            facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:9}{}\n", fact?))).collect();
+            facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:8} {}\n", fact?))).collect();
         print(format!("{facts}\n{}{journal}{}", sink_table(&status), loss_table(&Loss::all(&now, None))))
     }
 }

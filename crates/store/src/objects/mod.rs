@@ -55,6 +55,8 @@ pub struct Objects {
     unsettled: Arc<Mutex<HashSet<Path>>>,
     /// How many have gone with their folders.
     removed: Arc<AtomicU64>,
+    /// Why they are out of reach, if they are not even tried.
+    pub absence: Option<Error>,
 }
 
 impl Objects {
@@ -76,7 +78,7 @@ impl Objects {
         };
         let servers = Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting));
         let (unsettled, removed) = Default::default();
-        Ok(Self { servers, prefix, place, directory, anchor: None, unsettled, removed })
+        Ok(Self { servers, prefix, place, directory, anchor: None, unsettled, removed, absence: None })
     }
 
     /// From now on, calls fail while the directory is not that store's.
@@ -85,6 +87,7 @@ impl Objects {
     }
 
     async fn hold(&self) -> Result<Option<Held>> {
+        self.absence.clone().map_or(Ok(()), Err)?;
         let Some(anchor) = self.anchor.clone() else { return Ok(None) };
         files::off_thread(&self.place, move || anchor.hold().map(Some)).await
     }
@@ -98,6 +101,7 @@ impl Objects {
             anchor: self.anchor.clone(),
             unsettled: self.unsettled.clone(),
             removed: self.removed.clone(),
+            absence: self.absence.clone(),
         }
     }
 
