@@ -23,13 +23,17 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     leading = rack[int(cluster.leader().split(":")[1])]
     name = leading if "leader" in sys.argv else next(it for it in rack.values() if it != leading)
     lost = [n for n in range(COUNT) if rack[cluster.ports[n]] == name]
-    before, struck = cluster.status("night"), time.time()
+    others = [it["address"] for it in cluster.members() if it["jobs"] and it["domain"] != name]
+    struck = time.time()
     cluster.signal(signal.SIGSTOP if "silent" in sys.argv else signal.SIGKILL, *lost)
     seconds = int(struck) - start + 2
     assert comes_true(lambda: cluster.saved_seconds("night") >= seconds, 90), "the night stands still"
     print(f"{name} was lost, and the sky until 1 to 2 s after that was saved in {time.time() - struck:.1f} s")
-    for event in cluster.events("night"):
-        print(event)
+    print([(it["event"], it.get("paused_ms")) for it in cluster.events("night") if it["event"] != "failure"])
+    # A worker's counters begin anew with each run.
+    ages = lambda: {it["address"]: it["counted_nanoseconds"] / 1e9 for it in cluster.members()}
+    has_gone_on = lambda: min(map(ages().get, others, [0] * len(others))) > time.time() - struck
+    faults += ["the other workers were restarted"] * (not comes_true(has_gone_on, 10))
     for station in STATIONS:
         count, zeros, wrong = cluster.judge("night", station, start)
         if count < seconds * FPS or zeros or wrong:

@@ -2,7 +2,7 @@
 //!
 //! Each object is a call to the store and a line in the log, which all jobs share. So the leader measures the rate at
 //! which they come, and lengthens the gap until that rate is bearable. Each must also be deleted one day, so
-//! long jobs get a longer gap too.
+//! long unpaced jobs get a longer gap too.
 //!
 //! The design is explained in `journal/decisions/what-rm-costs.md`.
 
@@ -13,7 +13,7 @@ use kahn_protocol::time::{SECOND, Time};
 const OUTPUTS_PER_SECOND: u64 = 100;
 /// A measurement ends after a second's worth of outputs, or after this long.
 const LONGEST_MEASUREMENT: Time = 2 * SECOND;
-/// A job's output may wait for a thousandth of its age, and so for up to about a block of an antenna's samples.
+/// A job's output may wait for a thousandth of its age, within so many doublings of the shortest gap.
 const AGE_PER_GAP: f64 = 1000.0;
 const MOST_DOUBLINGS: u32 = 3;
 
@@ -35,10 +35,10 @@ impl OutputGap {
         self.gap.max(self.least)
     }
 
-    /// Whoever feeds a job may wait for each answer, however old it is.
+    /// The output of a job that follows a clock is awaited, however old that is.
     pub fn allow_for(&mut self, ledger: &Ledger, unix: f64) {
-        let is_fed = |job: &Job| !job.submission.live_sources.is_empty() && job.antenna_token_bytes.is_none();
-        let age = |job: &Job| job.origin.filter(|_| !is_fed(job)).map_or(0.0, |origin| unix - origin);
+        let age =
+            |job: &Job| job.origin.filter(|_| !job.may_follow_clock()).map_or(0.0, |origin| unix - origin);
         let jobs = ledger.jobs.values().filter(|job| !job.state.has_stopped());
         self.least = jobs.map(|job| gap_at(age(job))).min().unwrap_or(SHORTEST_OUTPUT_GAP);
     }

@@ -18,10 +18,17 @@ use super::{Array, Binding};
 use crate::troubles::Troubles;
 use crate::{Complaints, Lost};
 
-/// No samples are handed on by a view of the log that is older than this.
-pub(super) const LEASE: Duration = Duration::from_secs(2);
+const SHORTEST_LEASE: Duration = Duration::from_secs(2);
+/// Each worker reads the log to renew its lease, so any number of them do that 100 times a second at most.
+const LEASE_PER_MACHINE: Duration = Duration::from_millis(10);
 /// Far more than two clocks drift apart during a lease.
 pub(super) const MARGIN: Duration = Duration::from_millis(200);
+
+/// No samples are handed on by a view of the log that is older than this. No later view has a shorter one, so whoever has
+/// announced a cut knows the longest that a reader may have.
+fn lease(array: &map::Array) -> Duration {
+    SHORTEST_LEASE.max(LEASE_PER_MACHINE * array.most_machines)
+}
 
 impl Array {
     /// Ends a job's streams. No source may have read beyond `length`, which only a stop in lockstep makes sure of.
@@ -52,7 +59,7 @@ impl Array {
             if let Some(source) = lengths.keys().find(|source| progress[*source].is_unknown) {
                 complaints
                     .make(format_args!("`{source}` cannot end until three workers with a disk hold it, and have released what its listeners heard. If one is paused, cut off or gone, the job's events name it: bring it back, or run `kahn give-up`"));
-                sleep(LEASE).await;
+                sleep(SHORTEST_LEASE).await;
                 continue;
             }
             let rest = |length| match length {
@@ -66,7 +73,8 @@ impl Array {
             if std::mem::replace(&mut is_announced, true) {
                 break;
             } else if !cuts.is_empty() {
-                sleep(LEASE + MARGIN).await;
+                let lease = lease(&self.log().await?.view().state);
+                sleep(lease + MARGIN).await;
             }
         }
         Ok(())
@@ -133,9 +141,9 @@ impl Array {
         let asked_at = Instant::now();
         let mut until = self.0.lease.lock().await;
         if *until <= asked_at {
-            let renewed_at = Instant::now();
-            self.log().await?.refresh().await?;
-            *until = renewed_at + LEASE;
+            let (renewed_at, log) = (Instant::now(), self.log().await?);
+            log.refresh().await?;
+            *until = renewed_at + lease(&log.view().state);
         }
         Ok(())
     }
@@ -163,5 +171,28 @@ impl Array {
         let end = offset.saturating_add(most).min(length);
         pieces.push(vec![0; end.saturating_sub(offset + real) as usize].into());
         Ok(Some((pieces, end == length)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::AntennaMap;
+    use crate::replica::State;
+
+    #[test]
+    fn the_lease_grows_with_the_map_and_never_shrinks() {
+        let mut array = map::Array::default();
+        let leases = [3, 400, 3].map(|machines| {
+            array.apply(Change::Map(AntennaMap {
+                sample_rate: 500,
+                sideband: Default::default(),
+                lateness: Duration::ZERO,
+                routes: BTreeMap::new(),
+                spares: (0..machines).map(|port| ([10, 0, 0, 1], port).into()).collect(),
+            }));
+            lease(&array).as_secs()
+        });
+        assert_eq!(leases, [2, 4, 4]);
     }
 }

@@ -207,6 +207,8 @@ pub struct Array {
     statements: BTreeMap<Station, Statement>,
     /// As the workers named them when a map was last made.
     pub domains: Arc<Domains>,
+    /// The most workers that any map has named.
+    pub most_machines: u32,
 }
 
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
@@ -254,7 +256,8 @@ impl State for Array {
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else { return decode_as(Self::FORMAT, bytes) };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
-        Ok(Self { map, jobs, cuts, dropped, ..Self::default() })
+        let most_machines = map.as_ref().map_or(0, |map| map.machines().len() as u32);
+        Ok(Self { map, jobs, cuts, dropped, most_machines, ..Self::default() })
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
@@ -263,7 +266,10 @@ impl State for Array {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Map(map) => self.map = Some(map.into()),
+            Change::Map(map) => {
+                self.most_machines = self.most_machines.max(map.machines().len() as u32);
+                self.map = Some(map.into());
+            }
             Change::MapAt(map, date) => {
                 self.note_dropped(&map, date);
                 self.apply(Change::Map(map));
