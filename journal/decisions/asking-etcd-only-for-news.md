@@ -41,3 +41,11 @@ With three antennas for each worker, 24 and 48 workers overloaded the cores. Sig
 | Any process defragmented | they take turns by an object in the store, since a full etcd takes no lock | not timed | |
 
 The flood on 623 workers did not come back on 103, even before the change. So the repeating of late calls to etcd was left as it is: every limit that was weighed would slow the end of an election.
+
+## The readers' lease
+
+A trace of 12 workers, each the owner of three antennas, showed that an ordinary one asks for nothing but its lease: 19 reads of one key in 40 s. All else was the leader's, the gatherer's and the gap logger's.
+On 400 workers the lease is 200 reads a second, and it alone grows with every worker. It now lasts 10 ms for each worker of the largest map so far, if that is over 2 s, which makes 100 a second at any size.
+The largest so far, and not the present one, since a reader may hold a lease from before the map shrank.
+
+The price is that on 400 workers a `stop` with a silent antenna waits 4 s for readers, and not 2. Having readers confirm a cut would avoid that, but needs a call to every worker, and the wait for those that don't answer. It was not built.

@@ -36,3 +36,15 @@ checks that a job is paused when the store ignores it and at no other time.
 - Each new leader replaced the cause with "a new leader took over", and leaders take turns while a checkpoint cannot be read.
 - The last read of a source that was stuck behind a deadlock failed for ever, once a checkpoint had freed its journal. That was in
   about one seed in 7,000. Such a read is now dropped.
+
+## A store that is only slow
+
+At 53 kB/s the smallest object of a backlog takes 5 s. So the job was paused and resumed for each one, and read as `waiting` or `stopped`.
+
+| option | verdict |
+| --- | --- |
+| A put may take three times what the last object's pace would need, before it pauses the job | Built (ae9efced). It failed its test, and the first slow put has no pace to go by |
+| The core is told when a put's bytes move | Argued. A proxy that buffers hides that |
+| **The pause stays, and its reason says whether any request has failed.** Until one has, the verdict is `falling behind` | Chosen. It needs no new limit, since a put fails only once its bytes have stood still |
+
+The price is that a store which hangs reads as `falling behind` for its first 30 s, and that the state still changes with each object.

@@ -37,5 +37,5 @@ pub use outline::Outline;
 pub use server::serve;
 pub use timetable::Timetable;
 pub use troubles::{describe_weight, disk_trouble, unfit_workers};
-pub use verdict::{Health, Sample, Trend, Verdict, is_restarting};
+pub use verdict::{Health, Sample, Trend, Verdict, is_only_delayed};
 pub use views::{Alarms, Views};

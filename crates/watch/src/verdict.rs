@@ -10,7 +10,7 @@ use kahn_client::Status;
 use kahn_ingest::Progress;
 use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
-use kahn_protocol::ledger::{Job, JobState, Reason, SinkWait};
+use kahn_protocol::ledger::{Cause, Job, JobState, Reason, SinkWait};
 use kahn_protocol::limits::STALL;
 use kahn_protocol::usage::{Saving, Usage};
 use serde::Serialize;
@@ -217,6 +217,13 @@ impl Verdict {
                     findings.into_iter().flatten().chain(alarms).chain(doubts).unzip();
                 (healths.first().copied().unwrap_or(Health::Healthy), reasons)
             }
+            Health::Stopped if is_behind_its_store(job, status) => {
+                let late = Behind::of(job, now, None).map(|it| format!("{:.0} s behind, ", it.seconds));
+                let late =
+                    (Health::FallingBehind, format!("{}limited by the store", late.unwrap_or_default()));
+                let (healths, reasons): (Vec<_>, Vec<_>) = full_disk(now).into_iter().chain([late]).unzip();
+                (healths[0], [reasons, cause()].concat())
+            }
             Health::Stopped if is_restarting(job, status) => match lateness(job, now, None) {
                 Some((health, late)) => (health, [vec![late], cause()].concat()),
                 None => (Health::Waiting, cause()),
@@ -286,8 +293,21 @@ fn awaits_input(job: &Job, status: &Status, now: &Sample) -> bool {
     is_empty && job.journal_trouble.is_none() && deadlock(status).is_none()
 }
 
+/// Whether it is paused, and yet has not stopped, so that its lag is wanted.
+pub fn is_only_delayed(job: &Job, status: &Status) -> bool {
+    is_restarting(job, status) || is_behind_its_store(job, status)
+}
+
+/// A slow store pauses a job for each object that takes seconds. One that has stopped fails the put in the end.
+fn is_behind_its_store(job: &Job, status: &Status) -> bool {
+    let is_own_cause = |cause: &&Cause| status.cause == Some(&cause.words);
+    job.state == JobState::Paused
+        && job.may_follow_clock()
+        && job.cause.as_ref().filter(is_own_cause).is_some_and(|cause| cause.reason == Reason::StoreSlow)
+}
+
 /// A move or a recovery pauses a job too, but has not stopped it unless that lasts as long as a stall.
-pub fn is_restarting(job: &Job, status: &Status) -> bool {
+fn is_restarting(job: &Job, status: &Status) -> bool {
     job.state == JobState::Paused
         && job.pause.is_none()
         && status.stall.is_some_and(|pause| pause.seconds < STALL as f64 / 1e9)

@@ -13,7 +13,7 @@ use kahn_process::view::Weight;
 use kahn_runtime::Overview;
 use kahn_watch::{
     Alarms, Behind, Health, Hops, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_weight,
-    is_restarting, unfit_workers,
+    is_only_delayed, unfit_workers,
 };
 use serde::Serialize;
 use tokio::time::timeout;
@@ -87,7 +87,7 @@ impl Status {
         let (mut before, mut outline) = (None, None);
         let later = tokio::time::sleep(TREND_SPAN);
         // A network that cannot be read costs only the trend and the views.
-        if (is_running || is_restarting(client.job(name)?, &client.status(name)?))
+        if (is_running || is_only_delayed(client.job(name)?, &client.status(name)?))
             && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await
         {
             let views = Views::of(&network, registry);

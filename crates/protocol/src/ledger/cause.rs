@@ -39,6 +39,8 @@ pub enum Reason {
     UnevenLoad,
     /// A sink waits on something that is not moving.
     SinkWaits(Box<SinkWait>),
+    /// Workers wait for the store, which has failed none of their requests.
+    StoreSlow,
 }
 
 /// A sink's wait, without what differs from one report of it to the next.

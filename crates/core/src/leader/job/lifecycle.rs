@@ -219,7 +219,7 @@ impl Lifecycle {
     }
 
     /// Keeps a job that is on its workers paused in the log, for just as long as something keeps it from saving.
-    pub fn review(&mut self, scope: &mut Scope, pause_cause: Option<String>, running_on: Option<&[Contact]>) {
+    pub fn review(&mut self, scope: &mut Scope, pause_cause: Option<Cause>, running_on: Option<&[Contact]>) {
         // Submitting it clears the count of its workers. It would wait for all of them after any outage.
         let is_uncounted = scope.job.most_workers == 0 && scope.job.state == JobState::Running;
         let must_recount = !std::mem::replace(&mut self.is_recounting, is_uncounted) && is_uncounted;

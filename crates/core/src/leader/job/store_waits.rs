@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
 use kahn_protocol::control::{Control, Read, StoreWait};
-use kahn_protocol::ledger::{JobChange, JournalTrouble};
+use kahn_protocol::ledger::{Cause, JobChange, JournalTrouble, Reason};
 use kahn_protocol::limits::STORE_CUT_OFF;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
@@ -33,8 +33,8 @@ struct FailingRead {
 
 #[derive(Default)]
 pub(super) struct StoreWaits {
-    /// Those that last: the processes that wait, and the cause in words.
-    open: BTreeMap<Link, (Vec<ProcessId>, String)>,
+    /// Those that last: the processes that wait, and the cause.
+    open: BTreeMap<Link, (Vec<ProcessId>, Cause)>,
     /// The workers that say that they [cannot read](StoreWait::failing_read).
     unable: BTreeMap<Link, FailingRead>,
     reported_at: BTreeMap<Link, Time>,
@@ -45,11 +45,11 @@ pub(super) struct StoreWaits {
 
 impl StoreWaits {
     pub fn cause_for(&self, process: ProcessId) -> Option<&str> {
-        self.open.values().find(|(processes, _)| processes.contains(&process)).map(|(_, cause)| &**cause)
+        self.open.values().find(|(processes, _)| processes.contains(&process)).map(|(_, cause)| &*cause.words)
     }
 
     pub fn cause_on(&self, link: Link) -> Option<&str> {
-        self.open.get(&link).map(|(_, cause)| &**cause)
+        self.open.get(&link).map(|(_, cause)| &*cause.words)
     }
 
     pub fn is_unable(&self, link: Link) -> bool {
@@ -99,17 +99,19 @@ impl StoreWaits {
             self.unable
                 .insert(link, known.unwrap_or(FailingRead { read, number: None, asked: 0, worked_at: None }));
         }
+        let reason = if error.is_none() { Reason::StoreSlow } else { Reason::Other };
         let error = error.map(|error| format!(": {error}")).unwrap_or_default();
         let stall =
             (processes.first().copied(), format!("worker {} waits for {task}{error}", worker.address));
-        self.open.insert(link, (processes, stall.1.clone()));
+        self.open.insert(link, (processes, reason.saying(&stall.1)));
         self.reported_at.insert(link, now).is_none_or(|last| now >= last + CALM).then_some(stall)
     }
 
     /// Why the job saves nothing, if the store is the reason.
-    pub fn pause_cause(&mut self, scope: &mut Scope) -> Option<String> {
-        let unwritten = self.journal_trouble(scope);
-        let cause = self.open.values().next().map(|(_, cause)| cause.clone()).or(unwritten);
+    pub fn pause_cause(&mut self, scope: &mut Scope) -> Option<Cause> {
+        let unwritten = self.journal_trouble(scope).map(Cause::from);
+        let causes = self.open.values().map(|(_, cause)| cause);
+        let cause = causes.min_by_key(|cause| cause.reason == Reason::StoreSlow).cloned().or(unwritten);
         cause.filter(|_| scope.io.now >= self.moving_until)
     }
 

@@ -44,7 +44,7 @@ pub(super) enum Wait {
     /// A process has failed in this way, which may pass.
     Retry(String),
     /// It is on its workers, and this keeps it from saving.
-    HeldUp(String),
+    HeldUp(Cause),
     /// It is on its workers, and no longer held up.
     Starting,
 }
@@ -53,6 +53,7 @@ impl Wait {
     pub fn cause(&self) -> Cause {
         let reason = match *self {
             Self::Store { .. } => Reason::StoreSilent,
+            Self::HeldUp(ref cause) => cause.reason.clone(),
             Self::NoWorker => Reason::TooFewWorkers(0),
             Self::TooFewWorkers(workers, _) => Reason::TooFewWorkers(workers),
             Self::Deaths(deaths, _) => Reason::Deaths(deaths),
