@@ -1,10 +1,10 @@
-"""Workers in four failure domains, of which a quarter are spares. One domain is killed during a live night.
-The arguments may give a domain's size, `leader` to take the leader's, and `silent` to freeze it instead.
+"""Workers in four failure domains, of which a quarter are spares. The leader's domain is killed during a live night.
+The arguments may give a domain's size, `other` to take another, and `silent` to freeze it instead.
 Right: no antenna has two listeners in a domain, no frame is lost, and the other workers' run goes on."""
 
 from _live import *
 
-SIZE = int(sys.argv[1]) if sys.argv[1:] else 2
+SIZE = int(sys.argv[1]) if sys.argv[1:] else 3
 COUNT, STATIONS = 4 * SIZE, range(9 * SIZE)
 
 with Cluster(COUNT, etcd=True, start=False) as cluster:
@@ -21,7 +21,7 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     assert comes_true(lambda: cluster.status("night")["sinks"] and cluster.saved_seconds("night") > 5, 90)
 
     leading = rack[int(cluster.leader().split(":")[1])]
-    name = leading if "leader" in sys.argv else next(it for it in rack.values() if it != leading)
+    name = leading if "other" not in sys.argv else next(it for it in rack.values() if it != leading)
     lost = [n for n in range(COUNT) if rack[cluster.ports[n]] == name]
     others = [it["address"] for it in cluster.members() if it["jobs"] and it["domain"] != name]
     struck = time.time()
