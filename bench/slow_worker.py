@@ -73,15 +73,15 @@ class Fleet:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
     def start(self, address: str) -> None:
-        disk = ["--disk", str(self.cluster.folder / address), "--disk-size", "2GB"] * self.options.live
+        disk = ["--disk", str(self.cluster.folder / address), "--disk-size", "4GB"] * self.options.live
         self.cluster.flags = ["--listen", address, *disk]
         self.cluster.start_worker()
         self.processes[address] = self.cluster.workers[-1]
 
     def listed(self) -> list[Json]:
-        """The busiest come first."""
+        """Those that send most come first, since they have antennas."""
         listed = json.loads(self.cluster.call("workers", "--json"))["workers"]
-        return sorted(listed, key=lambda it: -it["busy_nanoseconds"] / max(1, it["counted_nanoseconds"]))
+        return sorted(listed, key=lambda it: -it["sent_bytes"] / max(1, it["counted_nanoseconds"]))
 
     def drain(self, address: str) -> None:
         began = time.time()

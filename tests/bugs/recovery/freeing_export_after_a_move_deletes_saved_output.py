@@ -8,7 +8,8 @@ from subprocess import DEVNULL
 
 from _moves import *
 
-GROUPS, TRIES = "abc", 12
+# There is no spare, so each drain begins a new run, and the last leaves three workers.
+GROUPS, TRIES = "abcdefghijklmno", 12
 
 
 def submit(cluster, name):
@@ -50,7 +51,7 @@ def export_beside_a_pause(cluster, job, leader, seen):
 
 with Cluster() as cluster:
     leader = join(cluster, "128MiB")
-    for _ in GROUPS:
+    for _ in GROUPS[1:]:
         join(cluster, "128MiB")
     for n in range(TRIES // 2):
         submit(cluster, f"control{n}")
@@ -58,7 +59,6 @@ with Cluster() as cluster:
         cluster.kahn("cancel", f"control{n}")
     submit(cluster, "j")
     for n in range(TRIES):
-        join(cluster, "128MiB")
         time.sleep(1)
         seen = first_checkpoints(cluster, "j")
         cluster.spawn(

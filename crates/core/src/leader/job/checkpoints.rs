@@ -10,6 +10,7 @@ use kahn_protocol::ledger::{Checkpoint, Job, RunId};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 use crate::io::Link;
+use crate::leader::scope::Scope;
 
 /// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
 const LEAST_REST: Time = 250 * MILLISECOND;
@@ -253,8 +254,10 @@ impl Checkpoints {
     }
 
     /// Each life abandons a checkpoint, and only those free live input.
-    pub fn may_lose_another(&self, now: Time) -> bool {
-        !self.is_overdue || now < self.committed_at + LONGEST_PUT_OFF
+    pub fn may_lose_another(&self, scope: &Scope) -> bool {
+        scope.job.submission.live_sources.is_empty()
+            || !self.is_overdue
+            || scope.io.now < self.committed_at + LONGEST_PUT_OFF
     }
 
     /// Returns whether that checkpoint was the one under way.

@@ -15,7 +15,7 @@ use crate::leader::scope::Scope;
 impl Job {
     /// As [`Job::successor`], for a life that could also wait.
     fn relief(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
-        self.placed().filter(|run| run.checkpoints.may_lose_another(scope.io.now))?;
+        self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
         // A spare that is in trouble itself is better than none only once the worker is lost.
         let is_heard =
             |spare: Contact| scope.members.find(spare.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
@@ -84,7 +84,7 @@ impl Job {
             (Some(Move::Off(leaver, cause)), _) => {
                 let must_wait = self.placed().is_some_and(|run| {
                     let awaits_floors = run.hangs.is_empty() && self.successor(scope, leaver).is_some();
-                    run.is_started() && (awaits_floors || !run.checkpoints.may_lose_another(scope.io.now))
+                    run.is_started() && (awaits_floors || !run.checkpoints.may_lose_another(scope))
                 });
                 if !must_wait {
                     self.replace(scope, leaver, Interruption::Move(cause));
