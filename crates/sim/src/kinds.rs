@@ -62,6 +62,8 @@ pub struct Pace {
     /// The run that it started in then, and the firings of those before it, which may live on in a partition.
     pub run: RunId,
     pub fired_earlier: u64,
+    /// The last run that tries each of its firings on a copy first.
+    pub tried_in: RunId,
 }
 
 impl Pace {
@@ -75,7 +77,8 @@ impl Pace {
     fn fire(&mut self, run: RunId) -> Time {
         let fired = if run < self.run { &mut self.fired_earlier } else { &mut self.fired };
         *fired += 1;
-        let fatigue = (fired.saturating_sub(self.needed + 100) * 20 * MICROSECOND).min(20 * MILLISECOND);
+        let real = if run == self.tried_in && run > 0 { *fired / 2 } else { *fired };
+        let fatigue = (real.saturating_sub(self.needed + 100) * 20 * MICROSECOND).min(20 * MILLISECOND);
         let nap = self.nap.take_if(|(firing, _)| firing == fired).map_or(0, |(_, length)| length);
         self.firing_time.max(fatigue) + nap
     }

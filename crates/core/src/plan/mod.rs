@@ -9,5 +9,6 @@ mod sizing;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use self::sizing::windows;
 pub(crate) use memory::{grown_states, reservations, reservations_if_grown};
 pub(crate) use planner::{Layout, Planner, Unfit};

@@ -84,9 +84,15 @@ impl Planner<'_> {
         })
     }
 
-    /// For a run that has these slots. The other seats' plans only give the windows of the channels that they write.
-    pub fn plan_seats(&self, slots: &[Slot], seats: &[u32]) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        self.lay_out_for(slots, &self.restored_weights(), self.may_overdraw, Some(seats))
+    /// For new lives in some seats of a run that has these slots. The other seats' plans would only give the
+    /// [`windows`](super::windows) of the channels that they write, so they are left empty if those are known.
+    pub fn plan_seats(
+        &self,
+        slots: &[Slot],
+        seats: &[u32],
+        windows: &[u64],
+    ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
+        self.lay_out_for(slots, &self.restored_weights(), self.may_overdraw, Some(seats), windows)
     }
 
     /// What a channel costs depends on where its ends are, so placement first assumes the worst. If that doesn't fit
@@ -139,7 +145,7 @@ impl Planner<'_> {
         let mut slots = self.slots(&memory, &hosts)?;
         let first = self.lay_out(&slots, restored, false);
         for _ in (0..MOST_PLACINGS).take_while(|_| first.is_err()) {
-            let (mut shards, places) = self.shards(&slots, restored);
+            let (mut shards, places) = self.shards(&slots, restored, None);
             let plans = self.worker_plans(&places, &shards);
             let need =
                 |plan: &WorkerPlan| self.needed(plan, &Vec::from_iter(on_worker(&mut shards, plan.index))).0;
@@ -213,7 +219,7 @@ impl Planner<'_> {
         restored: &Weights,
         may_overdraw: bool,
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        self.lay_out_for(slots, restored, may_overdraw, None)
+        self.lay_out_for(slots, restored, may_overdraw, None, &[])
     }
 
     fn lay_out_for(
@@ -222,8 +228,9 @@ impl Planner<'_> {
         restored: &Weights,
         may_overdraw: bool,
         seats: Option<&[u32]>,
+        windows: &[u64],
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
-        let (mut shards, places) = self.shards(slots, restored);
+        let (mut shards, places) = self.shards(slots, restored, seats.filter(|_| !windows.is_empty()));
         let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
         for (plan, host) in plans.iter_mut().zip(self.hosts) {
             let own: Vec<_> = on_worker(&mut shards, plan.index).collect();
@@ -246,7 +253,7 @@ impl Planner<'_> {
             }
             self.size_queues(own, &ports, host.memory.saturating_sub(needed));
         }
-        agree_on_windows(&mut shards);
+        agree_on_windows(&mut shards, windows);
         for shard in shards.into_values() {
             plans[shard.slot.worker as usize].shards.push(shard);
         }
@@ -277,7 +284,13 @@ impl Planner<'_> {
         weights
     }
 
-    fn shards(&self, slots: &[Slot], restored: &Weights) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
+    /// Those of some seats, or of all, and the place of every process.
+    fn shards(
+        &self,
+        slots: &[Slot],
+        restored: &Weights,
+        seats: Option<&[u32]>,
+    ) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
         let pace = match self.job.submission.live_sources.is_empty() {
             true => kahn_network::slowest_pace(self.graph.processes.iter().map(|process| &process.params)),
@@ -299,13 +312,15 @@ impl Planner<'_> {
             is_live: !self.job.submission.live_sources.is_empty(),
             keeps: self.workers.len() > 1 && !audit && self.job.may_follow_clock(),
         };
-        let mut shards: BTreeMap<Slot, ShardPlan> =
-            BTreeSet::from_iter(slots).into_iter().map(|&slot| (slot, empty(slot))).collect();
+        let is_meant = |slot: &&Slot| seats.is_none_or(|seats| seats.contains(&slot.worker));
+        let meant = BTreeSet::from_iter(slots.iter().filter(is_meant));
+        let mut shards = BTreeMap::from_iter(meant.into_iter().map(|&slot| (slot, empty(slot))));
         let channel_ends = self.add_channels(&mut shards, slots, restored);
         let mut passing = BTreeMap::<Slot, u64>::new();
-        let mut places = Vec::with_capacity(slots.len());
+        let mut indexes = Indexes::new(self.workers.len());
+        let places = Vec::from_iter(slots.iter().map(|&slot| indexes.take(slot)));
         for ((id, process), &slot) in (0..).zip(&self.graph.processes).zip(slots) {
-            let shard = shards.get_mut(&slot).expect("every slot has a shard");
+            let Some(shard) = shards.get_mut(&slot) else { continue };
             let mut inputs: Vec<u32> =
                 process.inputs.iter().map(|&input| channel_ends[input as usize].1).collect();
             let mut outputs: Vec<u32> =
@@ -319,7 +334,6 @@ impl Planner<'_> {
             let most = passing.entry(slot).or_default();
             *most = passing_bytes(process, &inputs, &outputs, &shard.ends).max(*most);
             shard.reserved += process_bytes(process);
-            places.push(Place { slot, index: shard.processes.len() as u32 });
             shard.processes.push(ProcessPlan {
                 id,
                 kind: process.kind.clone(),
@@ -342,26 +356,33 @@ impl Planner<'_> {
         slots: &[Slot],
         restored: &Weights,
     ) -> Vec<(u32, u32)> {
+        let (mut is_planned, mut indexes) =
+            (vec![false; self.workers.len()], Indexes::new(self.workers.len()));
+        shards.keys().for_each(|slot| is_planned[slot.worker as usize] = true);
+        let is_planned = |workers: [u32; 2]| workers.iter().any(|&worker| is_planned[worker as usize]);
         let mut alike = BTreeMap::<(u32, u32), u32>::new();
         for (channel, &class) in self.graph.channels.iter().zip(self.classes) {
-            let [writer, reader] = [channel.writer, channel.reader].map(|id| slots[id as usize].worker);
-            *alike.entry((writer, class)).or_default() += 1;
-            *alike.entry((reader, class)).or_default() += u32::from(reader != writer);
+            let ends @ [writer, reader] =
+                [channel.writer, channel.reader].map(|id| slots[id as usize].worker);
+            if is_planned(ends) {
+                *alike.entry((writer, class)).or_default() += 1;
+                *alike.entry((reader, class)).or_default() += u32::from(reader != writer);
+            }
         }
         let add = |(id, channel): (ChannelId, &GraphChannel)| {
-            let next = |process: ProcessId| {
-                let slot = slots[process as usize];
-                Place { slot, index: shards[&slot].ends.len() as u32 }
-            };
-            let (writer, reader) = (next(channel.writer), next(channel.reader));
+            let (writer, to) = (indexes.take(slots[channel.writer as usize]), slots[channel.reader as usize]);
+            let reader = if to == writer.slot { writer } else { indexes.take(to) };
+            if !is_planned([writer.slot.worker, to.worker]) {
+                return (writer.index, reader.index);
+            }
             let class = self.classes[id as usize];
             let mut add_end = |slot: Slot, beyond, writes: bool, reads: bool| {
+                let Some(shard) = shards.get_mut(&slot) else { return };
                 let footprint = footprint(channel, writes, reads);
                 let owners =
                     BTreeSet::from_iter([writes.then_some(channel.writer), reads.then_some(channel.reader)]);
                 let weight = owners.into_iter().filter_map(|owner| restored.get(&(id, owner?))).sum();
                 let in_flight = if reads { 0 } else { footprint.memory(channel.sizes.heaviest()) };
-                let shard = shards.get_mut(&slot).expect("every slot has a shard");
                 shard.restored += footprint.grant_to_hold(weight);
                 shard.reserved += footprint.least() + footprint.grant_to_hold(weight) + in_flight + END_BYTES;
                 shard.ends.push(EndPlan {
@@ -459,6 +480,22 @@ impl Planner<'_> {
             plans[slot.worker as usize].restore.push((slot.thread, index, piece.clone()));
         }
         plans
+    }
+}
+
+/// By worker and thread: how many places have been given out.
+struct Indexes(Vec<Vec<u32>>);
+
+impl Indexes {
+    fn new(workers: usize) -> Self {
+        Self(vec![vec![]; workers])
+    }
+
+    fn take(&mut self, slot: Slot) -> Place {
+        let (counts, thread) = (&mut self.0[slot.worker as usize], slot.thread as usize);
+        counts.resize(counts.len().max(thread + 1), 0);
+        counts[thread] += 1;
+        Place { slot, index: counts[thread] - 1 }
     }
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::placement::Slot;
 use kahn_network::{GraphChannel, ProcessId};
 use kahn_protocol::budget::discretionary;
-use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, ShardPlan, largest_where};
+use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, ShardPlan, WorkerPlan, largest_where};
 
 use super::Planner;
 
@@ -25,8 +25,9 @@ const WRITER_BYTES: u64 = 32 << 20;
 /// No worker has so much, and sums of many still fit.
 pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
 
-/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
-pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
+/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays. Where the writer is
+/// not among the shards, it is `known` by channel.
+pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>, known: &[u64]) {
     let mut windows = vec![];
     for shard in shards.values_mut() {
         for end in &mut shard.ends {
@@ -35,17 +36,29 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
                 let window = std::mem::take(&mut end.share).max(heaviest);
                 shard.windows += end.footprint.grant(window - heaviest);
                 windows.push((reader, window));
+            } else if let Beyond::Writer { window, .. } = &mut end.beyond {
+                *window = known.get(end.channel as usize).copied().unwrap_or(0);
             }
         }
         shard.reserved += shard.windows;
     }
     for (reader, agreed) in windows {
-        let end =
-            &mut shards.get_mut(&reader.slot).expect("every slot has a shard").ends[reader.index as usize];
-        if let Beyond::Writer { window, .. } = &mut end.beyond {
+        let end = shards.get_mut(&reader.slot).map(|shard| &mut shard.ends[reader.index as usize].beyond);
+        if let Some(Beyond::Writer { window, .. }) = end {
             *window = agreed;
         }
     }
+}
+
+/// The window of each of so many channels, in the plans of a whole run.
+pub(crate) fn windows<'a>(channels: usize, plans: impl Iterator<Item = &'a WorkerPlan>) -> Vec<u64> {
+    let mut windows = vec![0; channels];
+    for end in plans.flat_map(|plan| &plan.shards).flat_map(|shard| &shard.ends) {
+        if let Beyond::Writer { window, .. } = end.beyond {
+            windows[end.channel as usize] = window;
+        }
+    }
+    windows
 }
 
 /// What is known of one worker's ports.

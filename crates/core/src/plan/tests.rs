@@ -33,6 +33,11 @@ fn parse(network: &str) -> Graph {
 
 /// The plans for one worker's threads, with processes dealt to the slots in turn.
 fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
+    let slots = Vec::from_iter(slots.iter().copied().cycle().take(graph.processes.len()));
+    with_planner(&graph, 1, |planner| planner.plan(Some(&slots)).unwrap().1.remove(0).shards)
+}
+
+fn with_planner<T>(graph: &Graph, workers: u64, plan: impl FnOnce(Planner) -> T) -> T {
     let submission = Submission {
         folder: String::new(),
         network: Extent::whole(String::new(), b""),
@@ -49,26 +54,20 @@ fn plan(graph: Graph, slots: &[Slot]) -> Vec<ShardPlan> {
     let mut ledger = Ledger::default();
     let changes = vec![Change::Submit(graph.name.clone(), submission, JobOptions::default())];
     ledger.apply(&Record { author: 0, time: 0.0, changes });
-    let planner = Planner {
+    plan(Planner {
         job: &ledger.jobs[&graph.name],
-        graph: &graph,
-        classes: &Planner::classes(&graph),
+        graph,
+        classes: &Planner::classes(graph),
         stages: &vec![0; graph.processes.len()],
         pieces: &[],
-        workers: &[Contact { id: 1, address: ([127, 0, 0, 1], 1).into() }],
-        hosts: &[Host::new(2, MEMORY, 1.0)],
+        workers: &Vec::from_iter((1..=workers).map(|id| Contact { id, address: ([127, 0, 0, 1], 1).into() })),
+        hosts: &vec![Host::new(2, MEMORY, 1.0); workers as usize],
         bound: &[],
         has_disks: false,
         audit: false,
         may_overdraw: false,
         grows_largest: false,
-    };
-    planner
-        .plan(Some(&slots.iter().copied().cycle().take(graph.processes.len()).collect::<Vec<_>>()))
-        .unwrap()
-        .1
-        .remove(0)
-        .shards
+    })
 }
 
 fn build(plan: ShardPlan) -> Shard {
@@ -185,4 +184,22 @@ fn busy_queues_within_a_thread_leave_room_for_the_window_between_two() {
         .flat_map(|shard| shard.ends)
         .filter_map(|end| if let Beyond::Writer { window, .. } = end.beyond { Some(window) } else { None });
     assert!(windows.min().unwrap() > 2 << 20);
+}
+
+#[test]
+fn a_seat_that_is_planned_alone_has_the_plan_that_it_has_among_all() {
+    let graph = parse(include_str!("../../../../examples/uneven.toml"));
+    let slots = Vec::from_iter(
+        (0..graph.processes.len() as u32).map(|id| Slot { worker: id % 3, thread: id / 3 % 2 }),
+    );
+    with_planner(&graph, 3, |planner| {
+        let (_, all) = planner.plan(Some(&slots)).unwrap();
+        let windows = super::windows(graph.channels.len(), all.iter());
+        assert!(windows.iter().any(|&window| window > 0));
+        for seat in 0..3 {
+            let (_, plans) = planner.plan_seats(&slots, &[seat as u32], &windows).unwrap();
+            assert_eq!(format!("{:?}", plans[seat]), format!("{:?}", all[seat]));
+            assert!(plans[(seat + 1) % 3].shards.is_empty());
+        }
+    });
 }

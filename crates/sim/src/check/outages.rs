@@ -22,8 +22,6 @@ pub(super) struct Outage {
     saved: (Vec<SinkPosition>, Time),
     /// When a shard was last told to go.
     pub started_at: Time,
-    /// When the run was last found replaying.
-    replaying_at: Time,
 }
 
 impl Checker<'_> {
@@ -46,17 +44,6 @@ impl Checker<'_> {
 
     pub fn is_going(&self) -> bool {
         !self.job().state.has_stopped() && self.runs.get(&self.job().run).is_some_and(|run| run.is_running())
-    }
-
-    /// Whether a writer has yet to write again what its reader has read, or a sink what is saved.
-    fn is_behind(&self) -> bool {
-        let (job, picture) = (self.job(), &self.runs[&self.job().run]);
-        picture.graph.channels.iter().zip(&picture.channels).any(|(channel, seen)| {
-            let [writer, reader] = seen.ends;
-            let saved = job.sinks.get(&channel.reader).map_or(0, |sink| sink.position.bytes);
-            let largest = seen.footprints[1].map_or(u32::MAX, |footprint| footprint.sizes.largest);
-            reader.head < u64::MAX && writer.pushed < reader.head.max(saved / u64::from(largest.max(1)))
-        })
     }
 
     pub fn audit_outage(&mut self, now: Time, calm_since: Time) {
@@ -83,11 +70,8 @@ impl Checker<'_> {
         let is_overdue = now >= calm_since.max(self.outage.started_at) + CLEARING_LIMIT;
         // The checkpoint before a failure cannot be taken in the middle of a firing. A job is also given the time
         // to replay up to there, while it gets on with that.
-        if self.is_behind() {
-            self.outage.replaying_at = now;
-        }
         let (job, picture) = (self.job(), &self.runs[&self.job().run]);
-        let is_replaying = now < self.outage.started_at.max(self.outage.replaying_at) + LONGEST_PAUSE
+        let is_replaying = now < self.outage.started_at + LONGEST_PAUSE
             && now < picture.changed_at.max(picture.saved_at) + TELLING_LIMIT;
         let is_rescued = (is_replaying || now < self.naps.end + SECOND)
             && job.cause.as_ref().is_some_and(|cause| cause.reason == Reason::Rescue);

@@ -54,7 +54,7 @@ pub struct End {
 pub struct Channel {
     /// The writer's and the reader's. In one shard they are the same.
     pub ends: [End; 2],
-    pub footprints: [Option<Footprint>; 2],
+    footprints: [Option<Footprint>; 2],
     is_local: bool,
     read_at: Time,
     written_at: Time,

@@ -266,6 +266,10 @@ impl World<'_> {
                 self.checker(id.run).note_given(id, process, piece);
             }
             Order::FloorKept(number) => self.checker(id.run).note_kept(id, *number),
+            &Order::Directive(Directive::Doom(process, _)) => {
+                let job = self.job_of(id.run);
+                METER.with_borrow_mut(|meter| meter.paces[job][process as usize].tried_in = id.run);
+            }
             // Until now, its probes could not reach the new life.
             Order::Directive(Directive::Lives(_)) => self.mishaps.calm.disturb(Reach::Queues, self.now),
             _ => {}

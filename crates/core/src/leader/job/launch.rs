@@ -47,7 +47,8 @@ pub(super) fn launch(
         plans => plans,
     }?;
     let has_turn = matches!(placement.lack, Lack::Turn(_));
-    let mut links = BTreeMap::new();
+    let mut roster = Roster::new(scope.run, layout.clone(), BTreeMap::new());
+    roster.note_windows(placement.graph(), &parts);
     for (index, (link, reserved, mut plan)) in parts.into_iter().enumerate() {
         if !plan.shards.is_empty() {
             floors.inspect(|floors| floors.restore_in(&mut plan));
@@ -57,12 +58,12 @@ pub(super) fn launch(
                 Share { life: (plan.index, 0), reserved, queued: 0, has_turn },
             );
             scope.io.send(link, Control::Prepare(Box::new(plan)));
-            links.insert(link, index);
+            roster.links.insert(link, index);
         }
     }
     if has_turn {
         placement.lack = Lack::None;
     }
-    (placement.last, placement.wish, placement.tried_at) = (Some(layout.clone()), None, None);
-    Ok(Roster::new(scope.run, layout, links))
+    (placement.last, placement.wish, placement.tried_at) = (Some(layout), None, None);
+    Ok(roster)
 }

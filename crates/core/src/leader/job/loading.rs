@@ -12,7 +12,7 @@ use super::reads::Reads;
 use super::wait::Wait;
 use crate::io::{Io, Link, Reply, Ticket};
 use crate::leader::scope::Scope;
-use crate::plan::Planner;
+use crate::plan::{Planner, reservations};
 
 /// The leader's memory for each process and channel of a job.
 const GRAPH_BYTES: (u64, u64) = (3 << 10, 1 << 10);
@@ -27,6 +27,8 @@ pub(super) struct Loaded {
     pub graph: Graph,
     pub classes: Vec<u32>,
     pub stages: Vec<StageId>,
+    /// By process, if none of its channels is remote.
+    pub least_memory: Vec<u64>,
     _memory: Account,
 }
 
@@ -120,6 +122,7 @@ impl Loader {
         let processes = graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
         let stages = Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
         tracing::debug!("the graph of {} is loaded", scope.name);
-        Ok(Some(Loaded { classes: Planner::classes(&graph), stages, graph, _memory: memory }))
+        let (classes, least_memory) = (Planner::classes(&graph), reservations(&graph, false));
+        Ok(Some(Loaded { classes, least_memory, stages, graph, _memory: memory }))
     }
 }

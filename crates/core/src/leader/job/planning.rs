@@ -7,7 +7,7 @@ use kahn_protocol::plan::WorkerPlan;
 
 use super::candidates::{Chosen, contacts, has_had_more};
 use super::placement::{Lack, Placement};
-use super::roster::Layout;
+use super::roster::{Layout, Roster};
 use super::succession::{same_slots, slots_after};
 use super::wait::Wait;
 use crate::io::Link;
@@ -24,8 +24,8 @@ pub(super) enum Terms<'a> {
     Anywhere,
     /// They have just these slots.
     Exactly(&'a [Slot]),
-    /// A run has this layout, and only these seats' new lives must fit.
-    Lives(&'a Layout, &'a [Seat]),
+    /// Only the new lives in these seats of a run are wanted, and must fit.
+    Lives(&'a Roster, &'a [Seat]),
     /// The workers are taken to have no other job. These slots are tried first.
     Alone(Option<&'a [Slot]>),
 }
@@ -72,9 +72,9 @@ pub(super) fn plan(
     let (layout, plans) = match terms {
         Terms::Anywhere => anywhere(scope, placement, chosen, planner)?,
         Terms::Exactly(slots) => planner.plan(Some(slots))?,
-        Terms::Lives(Layout { workers, slots }, seats) => {
+        Terms::Lives(Roster { layout: Layout { workers, slots }, windows, .. }, seats) => {
             let may_overdraw = seats.iter().all(|&seat| chosen[seat as usize].1.runs.is_empty());
-            Planner { workers, may_overdraw, ..planner }.plan_seats(slots, seats)?
+            Planner { workers, may_overdraw, ..planner }.plan_seats(slots, seats, windows)?
         }
         Terms::Alone(wish) => alone(scope, chosen, &planner, wish)?,
     };

@@ -8,11 +8,10 @@ use super::roster::Layout;
 use crate::io::Link;
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
-use crate::plan::reservations;
 
 /// By process, without its backlogs.
 fn needs_of_memory(placement: &Placement) -> Vec<u64> {
-    let reserved = reservations(placement.graph(), false).into_iter().zip(0..);
+    let reserved = placement.loaded.least_memory.iter().zip(0..);
     reserved.map(|(bytes, process)| bytes + placement.states.undeclared(process)).collect()
 }
 
@@ -27,7 +26,7 @@ fn overhead(scope: &Scope, placement: &Placement) -> u64 {
     let shares = scope.members.iter().filter_map(|(_, member)| member.runs.get(&scope.run));
     let (reserved, workers) =
         shares.fold((0, 0), |(bytes, count), share| (bytes + share.reserved, count + 1));
-    reserved.saturating_sub(reservations(placement.graph(), false).iter().sum()) / u64::max(workers, 1)
+    reserved.saturating_sub(placement.loaded.least_memory.iter().sum()) / u64::max(workers, 1)
 }
 
 /// Says why, if the job could not go on with only these workers. Otherwise adds what it would take.

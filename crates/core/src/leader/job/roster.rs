@@ -2,20 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
+use kahn_network::{Graph, ProcessId};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::lives::Seat;
-use kahn_protocol::plan::Contact;
+use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::planted::Planted;
 use serde::{Deserialize, Serialize};
 
 use super::candidates::candidates;
 use crate::io::{Io, Link};
 use crate::leader::scope::Scope;
+use crate::plan::windows;
 
 /// Workers, and each process's slot among them. It is stored after a merged manifest.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -66,6 +67,8 @@ pub(super) struct Roster {
     /// The workers that have processes, with their indexes in the layout. A new life has none until it has its plan.
     pub links: BTreeMap<Link, usize>,
     pub shards: BTreeSet<Slot>,
+    /// By channel, as they were planned. A new leader has none until it has planned a life.
+    pub windows: Vec<u64>,
 }
 
 impl Roster {
@@ -75,7 +78,14 @@ impl Roster {
             links.values().all(|index| busy.contains(index)),
             "only a worker that has processes has a link"
         );
-        Self { run, shards: layout.slots.iter().copied().collect(), layout, links }
+        Self { run, shards: layout.slots.iter().copied().collect(), layout, links, windows: vec![] }
+    }
+
+    /// Takes the windows from the plans of the whole run, unless it has them.
+    pub fn note_windows(&mut self, graph: &Graph, parts: &[(Link, u64, WorkerPlan)]) {
+        if self.windows.is_empty() {
+            self.windows = windows(graph.channels.len(), parts.iter().map(|(.., plan)| plan));
+        }
     }
 
     pub fn worker(&self, link: Link) -> Option<Contact> {

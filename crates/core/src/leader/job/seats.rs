@@ -136,6 +136,7 @@ impl Seats {
             return Ok(());
         }
         let mut parts = plan_lives(scope, placement, roster, &seats, &found)?;
+        roster.note_windows(graph, &parts);
         // Each removal leaves the lower seats' plans in their places.
         for (&seat, floors) in seats.iter().zip(found).rev() {
             let (link, reserved, mut plan) = parts.swap_remove(seat as usize);
@@ -200,7 +201,7 @@ fn plan_lives(
     // A worker that has gone had no processes, so any other may stand for it.
     let chosen = layout.workers.iter().map(|worker| find(worker).unwrap_or(any)).collect();
     let pieces = Vec::from_iter(floors.iter().flat_map(|floors| floors.pieces.iter().cloned()));
-    match plan(scope, placement, &pieces, &chosen, Terms::Lives(layout, seats)) {
+    match plan(scope, placement, &pieces, &chosen, Terms::Lives(roster, seats)) {
         Ok(plans) => Ok(plans.parts),
         Err(Shortage::Lasting(why)) => Err(why),
         Err(_) => unreachable!("only a run that may go anywhere waits"),
