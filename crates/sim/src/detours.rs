@@ -21,6 +21,7 @@ pub const PACES: [Pace; 2] = [Pace {
     fired: 0,
     run: 0,
     fired_earlier: 0,
+    tried_in: 0,
 }; 2];
 
 /// How a network differs from its job's first.
