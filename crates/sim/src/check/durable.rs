@@ -84,7 +84,10 @@ impl Checker<'_> {
 
     fn check_change(&mut self, now: Time, change: &RunChange, objects: &Objects) {
         match change {
-            RunChange::Save(output) => self.check_output(output, objects),
+            RunChange::Save(output) => {
+                self.note_saves(now, output);
+                self.check_output(output, objects)
+            }
             RunChange::EndSink { sink, at, ending } => {
                 let name = &self.workload.graph.process(*sink).name;
                 let right =

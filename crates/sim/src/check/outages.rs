@@ -1,7 +1,10 @@
 //! A job that the store holds up says so, and no other does.
 
+use std::collections::BTreeMap;
+
 use kahn_core::io::Request;
-use kahn_protocol::ledger::{JobState, Reason, RunId, SinkPosition};
+use kahn_network::ProcessId;
+use kahn_protocol::ledger::{JobState, Reason, RunId, SavedObject, SinkPosition};
 use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::WaitView;
@@ -22,6 +25,8 @@ pub(super) struct Outage {
     saved: (Vec<SinkPosition>, Time),
     /// When a shard was last told to go.
     pub started_at: Time,
+    /// When each sink last saved.
+    saved_at: BTreeMap<ProcessId, Time>,
 }
 
 impl Checker<'_> {
@@ -40,6 +45,13 @@ impl Checker<'_> {
     /// Another fault may keep the news from the log.
     pub fn note_fault(&mut self) {
         self.outage.ignored = None;
+    }
+
+    pub(super) fn note_saves(&mut self, now: Time, output: &SavedObject) {
+        for segment in &output.segments {
+            let last = self.outage.saved_at.insert(segment.sink, now).unwrap_or(now);
+            self.tally.add("pauses of a sink for half a second", (now >= last + SECOND / 2).into());
+        }
     }
 
     pub fn is_going(&self) -> bool {

@@ -5,8 +5,8 @@ use kahn_protocol::time::{MICROSECOND, SECOND};
 use serde_json::json;
 
 use super::lives::{draft, repeat, source};
-use super::{after, scenario};
-use crate::faults::{Fault, Trap};
+use super::{Pipelines, after, scenario};
+use crate::faults::{Fault, Occasion, Trap};
 use crate::pick;
 use crate::scenario::{AMPLE_MEMORY, Scenario};
 
@@ -37,4 +37,44 @@ fn one_spare_lasts_through_faults_of_every_sort() {
     let faults = [SeatCrash, LeaderCrash, KeeperCrash, PowerCut, Pause, Unheard, Drain];
     let (seeds, tally) = repeat(|random| night(random, &faults));
     assert!(tally.count("restarts") == 0 && tally.count("lives") >= seeds * FAULTS / 2, "{tally}");
+}
+
+/// Eight pipelines, each on two of eight workers.
+fn pauses(fault: Fault) -> (u64, u64) {
+    let (seeds, tally) = repeat(|random| {
+        let workload = Pipelines { tokens_a_second: 20, ..Pipelines::light(8, 12) }.workload(0);
+        let trap = Trap { delay: random.u64(..SECOND), ..after(3, fault, 20) };
+        scenario(10, (AMPLE_MEMORY, 0), vec![workload], &[trap])
+    });
+    assert_eq!(tally.count("restarts"), 0, "{tally}");
+    (seeds, tally.count("pauses of a sink for half a second"))
+}
+
+#[test]
+fn only_the_sinks_that_need_a_silent_worker_pause() {
+    let (seeds, pauses) = pauses(Fault::Unheard);
+    assert!((seeds..=2 * seeds).contains(&pauses), "{pauses} in {seeds} seeds");
+}
+
+#[test]
+fn no_sink_pauses_for_half_a_second_when_a_worker_or_the_leader_is_killed() {
+    assert_eq!([Fault::SeatCrash, Fault::LeaderCrash].map(|fault| pauses(fault).1), [0, 0]);
+}
+
+/// It is stopped as useless at once, and its writer knows that.
+#[test]
+fn a_loop_that_feeds_no_sink_is_stopped_again_in_its_next_life() {
+    let (_, tally) = repeat(|random| {
+        let mut draft = draft(None);
+        let source = source(&mut draft, random, 6);
+        let fork = draft.add("fork", json!({}), &[source]);
+        let idle = draft.add("zip", json!({}), &[format!("{fork}.0")]);
+        draft.network.connect_named(&idle, format!("{idle}.1"));
+        let workload = draft.finish(&[format!("{fork}.1")], 1, 20 * MICROSECOND, 3);
+        let delay = random.u64(..SECOND / 2);
+        let death =
+            Trap { occasion: Occasion::Over, skips: 0, delay, fault: Fault::SeatCrash, length: SECOND };
+        scenario(5, (AMPLE_MEMORY, 0), vec![workload], &[death])
+    });
+    assert!(tally.count("lives") > 0, "{tally}");
 }
