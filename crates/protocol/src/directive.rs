@@ -164,8 +164,6 @@ pub struct Survey {
     pub is_replaying: bool,
     /// Whether a writer has yet to write again tokens that its reader has had, or to learn where that is.
     pub is_behind: bool,
-    /// Whether a reader has yet to end again, which its writer has seen it do.
-    pub awaits_close: bool,
     /// For the processes that were asked about.
     pub standings: Vec<(ProcessId, Standing)>,
     /// For the channels from live sources.
@@ -179,7 +177,6 @@ impl Survey {
         self.settings_reached.extend(other.settings_reached);
         self.is_replaying |= other.is_replaying;
         self.is_behind |= other.is_behind;
-        self.awaits_close |= other.awaits_close;
         self.standings.extend(other.standings);
         self.taken.extend(other.taken);
     }

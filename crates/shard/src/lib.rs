@@ -464,7 +464,6 @@ impl Shard {
                 || self.channels.is_input_replaying()
                 || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
             is_behind: self.channels.is_behind(),
-            awaits_close: self.channels.awaits_close(),
             standings: watched
                 .iter()
                 .filter_map(|&id| Some((id, self.standing(self.processes.find(id)?))))

@@ -105,14 +105,12 @@ impl Channels {
         !end.closed && matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
     }
 
-    /// Whether some writer has yet to write again what its reader has had.
+    /// Whether one end of some channel has yet to do again what the other has seen it do.
     pub fn is_behind(&self) -> bool {
-        self.indexes().any(|index| self.reader_ahead_by(index) > 0)
-    }
-
-    /// Whether some reader has yet to end again.
-    pub fn awaits_close(&self) -> bool {
-        self.indexes().any(|index| matches!(&self[index].far, Far::Reader(outbound) if outbound.awaits_close))
+        self.indexes().any(|index| {
+            self.reader_ahead_by(index) > 0
+                || matches!(&self[index].far, Far::Reader(outbound) if outbound.awaits_close)
+        })
     }
 
     /// Lets the writer of a reader's end drop the tokens below this index. Only a floor that its keeper has may do that.

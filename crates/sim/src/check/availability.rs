@@ -1,6 +1,7 @@
 //! No job is rolled back or left idle without a cause, and an outage is logged at its real length.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use kahn_protocol::ledger::{
     self, Change, EventKind, Job, JobChange, JobState, Reason, Record, RunChange, RunId,
@@ -47,6 +48,8 @@ pub struct Availability {
     excused_until: BTreeMap<usize, Time>,
     /// The runs that were given to a worker whose death no leader could know yet, and until when each may be lost.
     doomed: BTreeMap<RunId, Time>,
+    /// The leaders that died with a part of each job. The next can log that only once the store gives it the graph.
+    seated_leaders: BTreeSet<(usize, SocketAddr)>,
     /// By then, a new leader must have adopted a run.
     adoption_due: Option<Time>,
     /// Every worker has just been dead for this long, while a job was running.
@@ -69,6 +72,10 @@ impl Availability {
     /// This run alone may be lost, and only as soon as after any other fault.
     pub fn doom(&mut self, run: RunId, now: Time) {
         self.doomed.entry(run).or_insert(now + AFTERMATH);
+    }
+
+    pub fn note_seated_leaders_death(&mut self, job: usize, address: SocketAddr) {
+        self.seated_leaders.insert((job, address));
     }
 
     /// Something may slow the next leader down.
@@ -124,7 +131,12 @@ impl Availability {
                 // A loss is logged in the run that follows it.
                 let lost = checker.begun.iter().rfind(|&&earlier| earlier < run);
                 let is_doomed = lost.and_then(|lost| self.doomed.remove(lost)).is_some_and(is_in_time);
-                assert!(is_for_memory || is_excused || is_doomed, "a run is lost for nothing: {cause}");
+                let is_leaders =
+                    matches!(cause.reason, Reason::WorkerLost(at) if self.seated_leaders.remove(&(job, at)));
+                assert!(
+                    is_for_memory || is_excused || is_leaders || is_doomed,
+                    "a run is lost for nothing: {cause}"
+                );
                 tally.add("runs lost only to an earlier death", (is_doomed && !is_excused).into());
                 tally.add("turns given up for memory", (cause.reason == Reason::NoRoomToGrow).into());
             }

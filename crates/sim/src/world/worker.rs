@@ -131,6 +131,9 @@ impl World<'_> {
         self.deaths.insert(index, self.now);
         let worker = self.workers[index].take().expect("a machine's worker is alive");
         worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.halt(run, index));
+        for &run in worker.runs.keys().filter(|_| worker.node.is_leader()) {
+            self.availability.note_seated_leaders_death(self.job_of(run), worker.contact.address);
+        }
         self.close_sockets(index);
     }
 

@@ -34,8 +34,6 @@ pub(super) struct Frontier {
     uncovered: Pending,
     /// Some reader may be beyond the positions in the log, and beyond its writer.
     is_behind: bool,
-    /// The same, but for readers that have only to end again.
-    lacks_tokens: bool,
     /// A replay may last minutes, and each survey costs every shard a message.
     backoff: Backoff<Time>,
     ask_again_at: Time,
@@ -57,7 +55,7 @@ impl Frontier {
 
     /// Some processes start again from floors. Any change that waits here may be beyond them, so it is dropped.
     pub fn go_back(&mut self) -> Vec<RunChange> {
-        (self.is_behind, self.lacks_tokens) = (true, true);
+        self.is_behind = true;
         (self.backoff, self.ask_again_at) = Default::default();
         self.survey.iter_mut().for_each(|open| open.found = None);
         self.take_changes()
@@ -76,11 +74,6 @@ impl Frontier {
 
     pub fn is_behind(&self) -> bool {
         self.is_behind
-    }
-
-    /// A reader that was stopped as useless ends again only if it is stopped again, so that cannot wait for it.
-    pub fn allows_pruning(&self) -> bool {
-        !self.lacks_tokens
     }
 
     /// Whether to ask now. With `is_polled`, something else waits for the run to get further.
@@ -127,8 +120,7 @@ impl Frontier {
         }
         let Open { found, covered, .. } = self.survey.take_if(|open| open.unanswered.is_empty())?;
         let found = found?;
-        self.lacks_tokens &= found.is_behind;
-        self.is_behind &= found.is_behind || found.awaits_close;
+        self.is_behind &= found.is_behind;
         if self.is_behind {
             self.ask_again_later(scope.io.now);
             return None;
