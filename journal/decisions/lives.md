@@ -17,12 +17,10 @@ The choices below were weighed by argument. Only the last column was built.
 | question | not chosen | chosen |
 | --- | --- | --- |
 | who refuses an old life's output | the log, by a life in each save. The leader is the log's only writer of saves, so that would refuse nothing that the leader could not. It would not do alone either: the old life must not be told that its output is committed | the leader takes no news from a link that has no seat, and a new leader no report of a life that the log has ended |
-| a life's plan | keeping the run's plans. A new leader has none, so planning would be needed too | planning again, with the same slots |
+| a life's plan | keeping the run's plans. A new leader has none, so planning would be needed too | planning that seat again, with the same slots |
 | when a seat has had too many lives | three in 10 s. Or the count of deaths alone, which any saved output clears, and the other seats go on saving | two between durable checkpoints. The third failure restarts the job |
 | lives that abandon every checkpoint, until live input fills the disks | no moves after 45 s or 90 s without one, which does nothing about failures | the one after an abandoned one has no rest and doesn't wait for cheap states, and a drain waits for it |
 | which end of a broken path goes | always the far one, so a bad worker costs a spare for each of its peers | a suspect, or else the end with more broken paths. The end that stays is a suspect at its next |
-| a worker that comes back | letting it have another life in the run. Workers know a run by its number, so reports of the old shards would pass for the new ones' | it is a spare again from the next run |
-| the leader dies with a seat of its own | logging the layout, which is 15,000 slots | the processes that nobody reports are that seat's, and its floors have their threads. With two such seats the job restarts |
 
 **What was seen.** A worker of three was killed in a paced night of six antennas. A spare ran in its seat 68 ms later, and all 272 sinks
 had the reference's bytes. That is one run, and says nothing of lag at size.
@@ -37,3 +35,41 @@ Of the simulator's first 30,000 seeds, those with a spare and a fault were run w
 | 1 | live input is freed beyond what the checker allows, after a new life's source ends as stuck | open |
 
 **My wrong guess** was that a survey which finds no writer behind its reader knows every source's position.
+
+## Making lives last a night
+
+Lives became the default, and the option that turned them on was deleted. Three things would still have restarted a long night.
+
+**Spares ran out.** Workers knew a run by its number, so one that had been replaced was no spare until the next run. A frozen or slow
+worker keeps its process, so each such fault used one up for good.
+
+| option | outcome |
+| --- | --- |
+| wait until the worker says that its old shards are gone | Not built. It cannot know what a neighbour's connection still holds for them, and a hung firing never goes |
+| put the receiver's life in each message, and a generation in each report | Not built. Firings, saves, disk replies and crashes come back by run too, so each would need its own check |
+| know a worker's part by run and life, a `Tenure` (chosen) | All of those are dropped by the code that already drops an old run's. The log's list of replaced workers went |
+
+Two things still name a worker. Its news is numbered from its life times 2^32, so the leader can tell an earlier life's. A broken path comes with
+the epoch, since workers repeat that news to each new leader. A spare that never lost a seat is preferred, and one that has missed a heartbeat comes last.
+
+**A new leader could replace only one seat.** It took the processes that nobody reported to be that seat's. Floors now come with their
+processes, so any number of seats is known. A life counts against its seat, and a death against its processes, only once the plan is sent: a rack's
+spares die with it, and are found dead one after another.
+
+**A drained leader left before its successor ran.** The next leader found a life that was logged and never planned, and no second spare.
+That restarted 5 of 24 drilled nights. The leader now stays, and such a life goes to the same worker again.
+
+**Planning.** A life's plan needs the windows of the channels that it reads, and those follow from their writers' whole plans. In a corner turn that is
+every worker. The leader now keeps the windows, 8 bytes a channel. A new leader has none, and plans everything for its first life.
+CPU time of one plan on 400 workers, three runs each, on a busy machine at opt-level 2:
+
+| graph | all seats, as before | one seat | 20 seats |
+| --- | --- | --- | --- |
+| 14,942 processes, 125,890 channels | 175 to 214 ms, for each lost seat | 5 ms | 10 to 11 ms |
+| 27,294 and 247,802, with two polarisations | 363 to 419 ms, likewise | 11 to 12 ms | 20 ms |
+
+Choosing a spare also summed every channel's memory, 5 to 18 ms for each one tried. That is now done once for a graph.
+A new leader decodes the graph in 47 to 111 ms.
+
+**The simulator's rescue.** Its bound of 60 s had been lifted, since a replay with trial firings took longer. That was the simulator's doing: it
+tires a process that fires more often than the reference, and it counted the trials. It no longer does, and the bound is back.
