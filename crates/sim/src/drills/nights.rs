@@ -1,14 +1,14 @@
 //! Long jobs that lose worker after worker, and never restart.
 
 use fastrand::Rng;
-use kahn_protocol::time::{MICROSECOND, SECOND};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
 use serde_json::json;
 
 use super::lives::{draft, repeat, source};
 use super::{Pipelines, after, scenario};
 use crate::faults::{Fault, Occasion, Trap};
-use crate::pick;
 use crate::scenario::{AMPLE_MEMORY, Scenario};
+use crate::{pick, spread};
 
 const FAULTS: u64 = 8;
 const SECONDS_APART: u64 = 15;
@@ -71,7 +71,7 @@ fn a_loop_that_feeds_no_sink_is_stopped_again_in_its_next_life() {
         let idle = draft.add("zip", json!({}), &[format!("{fork}.0")]);
         draft.network.connect_named(&idle, format!("{idle}.1"));
         let workload = draft.finish(&[format!("{fork}.1")], 1, 20 * MICROSECOND, 3);
-        let delay = random.u64(..SECOND / 2);
+        let delay = spread(random, MILLISECOND, SECOND);
         let death =
             Trap { occasion: Occasion::Over, skips: 0, delay, fault: Fault::SeatCrash, length: SECOND };
         scenario(5, (AMPLE_MEMORY, 0), vec![workload], &[death])
