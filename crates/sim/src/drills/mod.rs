@@ -8,6 +8,7 @@ mod input;
 mod lives;
 mod mends;
 mod misjudged;
+mod moves;
 mod nights;
 mod own_sinks;
 #[cfg(debug_assertions)]
