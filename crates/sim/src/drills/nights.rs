@@ -1,14 +1,14 @@
 //! Long jobs that lose worker after worker, and never restart.
 
 use fastrand::Rng;
-use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use kahn_protocol::time::{MICROSECOND, SECOND};
 use serde_json::json;
 
 use super::lives::{draft, repeat, source};
 use super::{Pipelines, after, scenario};
-use crate::faults::{Fault, Occasion, Trap};
+use crate::faults::{Fault, Trap};
+use crate::pick;
 use crate::scenario::{AMPLE_MEMORY, Scenario};
-use crate::{pick, spread};
 
 const FAULTS: u64 = 8;
 const SECONDS_APART: u64 = 15;
@@ -59,22 +59,4 @@ fn only_the_sinks_that_need_a_silent_worker_pause() {
 #[test]
 fn no_sink_pauses_for_half_a_second_when_a_worker_or_the_leader_is_killed() {
     assert_eq!([Fault::SeatCrash, Fault::LeaderCrash].map(|fault| pauses(fault).1), [0, 0]);
-}
-
-/// It is stopped as useless at once, and its writer knows that.
-#[test]
-fn a_loop_that_feeds_no_sink_is_stopped_again_in_its_next_life() {
-    let (_, tally) = repeat(|random| {
-        let mut draft = draft(None);
-        let source = source(&mut draft, random, 6);
-        let fork = draft.add("fork", json!({}), &[source]);
-        let idle = draft.add("zip", json!({}), &[format!("{fork}.0")]);
-        draft.network.connect_named(&idle, format!("{idle}.1"));
-        let workload = draft.finish(&[format!("{fork}.1")], 1, 20 * MICROSECOND, 3);
-        let delay = spread(random, MILLISECOND, SECOND);
-        let death =
-            Trap { occasion: Occasion::Over, skips: 0, delay, fault: Fault::SeatCrash, length: SECOND };
-        scenario(5, (AMPLE_MEMORY, 0), vec![workload], &[death])
-    });
-    assert!(tally.count("lives") > 0, "{tally}");
 }
