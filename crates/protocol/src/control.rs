@@ -345,6 +345,8 @@ pub struct WorkerView {
     pub memory: u64,
     /// How much of that is free.
     pub room: u64,
+    /// Memory for antennas' samples.
+    pub set_aside: u64,
     /// Its resident size, a few seconds ago at most.
     pub resident: u64,
     /// The weight in its queues.

@@ -21,6 +21,7 @@ mod band;
 mod channel;
 pub mod elements;
 mod observation;
+mod packet_inputs;
 mod saturation;
 mod search;
 pub mod sky;
@@ -38,6 +39,7 @@ pub use observation::{
     Changes, HeardAntenna, Instrument, Labels, Manifest, Observation, RecordingFormat, Sending, Site,
     StormTruth, Truth, Tuning,
 };
+pub use packet_inputs::PacketInputs;
 pub use search::Search;
 
 /// Adds the observation's own kinds. It also uses the general-purpose ones, and `recording`.

@@ -29,4 +29,4 @@ pub use kahn_protocol::control::{Overview, Why, WorkerView};
 pub use kahn_protocol::plan::Contact;
 pub use kahn_protocol::usage::Usage;
 pub use memory::can_spare_backtrace;
-pub use worker::{WorkerConfig, check_disk, memory_for_antennas, run_worker};
+pub use worker::{WorkerConfig, check_disk, run_worker};

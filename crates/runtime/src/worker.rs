@@ -15,8 +15,7 @@ use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
 use kahn_process::Registry;
 use kahn_process::engine::JobRun;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::control::WorkerView;
-use kahn_protocol::plan::{Contact, largest_where};
+use kahn_protocol::plan::Contact;
 use kahn_shard::Report;
 use kahn_store::{Patience, Store};
 use kahn_transport::Listener;
@@ -61,14 +60,10 @@ pub struct WorkerConfig {
     pub memory: u64,
     /// Where it holds antennas' samples and backlogs, if it does.
     pub disk: Option<DiskSettings>,
+    /// How much of `memory` it sets aside for those samples, if not the usual part.
+    pub antenna_memory: Option<u64>,
     /// If it is to run one job and no other, that job's folder.
     pub only_job: Option<String>,
-}
-
-/// What a worker that has a disk has set aside for antennas, going by its budget.
-pub fn memory_for_antennas(view: &WorkerView) -> u64 {
-    let budget = |memory| Budget::setting_aside(Service::memory(memory), memory, view.threads).limit();
-    Service::memory(largest_where(u64::MAX, |memory| budget(memory) <= view.memory))
 }
 
 /// Runs a worker on this thread and some of its own. It returns once it has been drained, and the process
@@ -100,7 +95,8 @@ async fn budget(config: &WorkerConfig, journal: &Journal, address: SocketAddr) -
     if config.disk.is_none() {
         return Ok(Budget::for_worker(memory, threads));
     }
-    let (usual, needed) = (Service::memory(memory), Service::needed_memory(journal, address).await?);
+    let usual = config.antenna_memory.unwrap_or(Service::memory(memory));
+    let needed = Service::needed_memory(journal, address).await?;
     let budget = Budget::setting_aside(needed.clamp(usual, memory), memory, threads);
     if needed > usual {
         let why = format!("the antennas that the map gives {address} need {} MiB", needed.div_ceil(1 << 20));
@@ -108,7 +104,7 @@ async fn budget(config: &WorkerConfig, journal: &Journal, address: SocketAddr) -
             budget.limit() > 0,
             "{why}, which its --memory cannot hold; give it more, or map them to others"
         );
-        tracing::warn!("{why}, which is more than an eighth of its --memory, so jobs get less");
+        tracing::warn!("{why}, which is more than it would set aside, so jobs get less");
     }
     Ok(budget)
 }

@@ -57,6 +57,7 @@ impl Leader {
             threads: member.profile.threads,
             memory: member.profile.memory,
             room: member.status.room,
+            set_aside: member.profile.set_aside,
             resident: member.status.resident,
             queued_bytes: stages()
                 .flat_map(|stage| stage.outputs.values())

@@ -19,8 +19,9 @@ const BUSY_REMOTE: (f64, u64) = (30e-3, 16 << 20);
 /// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
 const WRITER_TOKENS: u64 = 1 << 18;
 const PORT_TOKENS: u64 = 2048;
-/// The most bytes in them.
+/// The most bytes in them, but for each at least so many tokens. Those of a paced job come a few at a time.
 const WRITER_BYTES: u64 = 32 << 20;
+const LEAST_PORT_TOKENS: u64 = 20;
 
 /// No worker has so much, and sums of many still fit.
 pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
@@ -75,7 +76,7 @@ impl Planner<'_> {
             let part = (channel.traffic / written[channel.writer as usize]).max(1.0 / ports);
             let tokens = PORT_TOKENS.max((part * WRITER_TOKENS as f64) as u64);
             let heaviest = channel.sizes.heaviest();
-            ((part * WRITER_BYTES as f64) as u64).max(2 * heaviest).min(tokens * heaviest)
+            ((part * WRITER_BYTES as f64) as u64).max(LEAST_PORT_TOKENS * heaviest).min(tokens * heaviest)
         };
         self.graph.channels.iter().map(limit).collect()
     }

@@ -88,7 +88,12 @@ impl AntennaMap {
 
     /// The memory that a worker needs for the samples that it listens to.
     pub fn memory_of(&self, worker: SocketAddr) -> u64 {
-        self.listening(worker).stations.len() as u64 * Rate(self.sample_rate).bytes(self.lateness + IN_MEMORY)
+        self.listening(worker).stations.len() as u64 * self.memory_of_one()
+    }
+
+    /// The same for one antenna.
+    pub fn memory_of_one(&self) -> u64 {
+        Rate(self.sample_rate).bytes(self.lateness + IN_MEMORY)
     }
 
     /// Every worker that it names.

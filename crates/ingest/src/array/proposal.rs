@@ -22,6 +22,8 @@ const PEER: f64 = 0.0086;
 pub struct Proposal {
     /// Each worker's threads.
     pub workers: BTreeMap<SocketAddr, u32>,
+    /// How many antennas each has the memory to hear, where that is known.
+    pub rooms: BTreeMap<SocketAddr, u64>,
     /// Antennas whose first stages end in one process, and which should so have one owner.
     pub teams: Vec<Vec<Station>>,
     /// The later stages come in this many pieces, for which room is left.
@@ -36,60 +38,72 @@ struct Load {
     address: SocketAddr,
     threads: f64,
     work: f64,
+    /// How many more antennas it can hear.
+    room: u64,
     /// Whether it pays already for each end of the corner turn.
     has_end: [bool; 2],
 }
 
-/// An end of the corner turn, and what its writes cost a worker.
-type End = (usize, f64);
+#[derive(Clone, Copy)]
+struct Piece {
+    work: f64,
+    /// How many antennas it takes listening to.
+    antennas: u64,
+    /// The end of the corner turn that it has, and what its writes cost a worker.
+    end: Option<(usize, f64)>,
+}
+
+const LISTENING: Piece = Piece { work: 1.0, antennas: 1, end: None };
 
 impl Load {
-    fn with(&self, work: f64, end: Option<End>) -> f64 {
+    fn with(&self, Piece { work, end, .. }: Piece) -> f64 {
         self.work + work + end.filter(|&(end, _)| !self.has_end[end]).map_or(0.0, |(_, writes)| writes)
     }
 
-    fn take(&mut self, work: f64, end: Option<End>) {
-        self.work = self.with(work, end);
-        end.into_iter().for_each(|(end, _)| self.has_end[end] = true);
+    fn take(&mut self, piece: Piece) {
+        (self.work, self.room) = (self.with(piece), self.room.saturating_sub(piece.antennas));
+        piece.end.into_iter().for_each(|(end, _)| self.has_end[end] = true);
     }
 }
 
 /// Gives work to a worker that is none of the `others`, and on another machine if there is one.
-fn deal(loads: &mut [Load], work: f64, end: Option<End>, others: &[SocketAddr]) -> SocketAddr {
+fn deal(loads: &mut [Load], piece: Piece, others: &[SocketAddr]) -> SocketAddr {
     let free = loads.iter_mut().filter(|load| !others.contains(&load.address));
     let best = free.min_by_key(|load| {
         let is_crowded = others.iter().any(|other| other.ip() == load.address.ip());
-        (is_crowded, (load.with(work, end) / load.threads).to_bits())
+        (is_crowded, load.room < piece.antennas, (load.with(piece) / load.threads).to_bits())
     });
     let load = best.expect("there is a worker for each copy");
-    load.take(work, end);
+    load.take(piece);
     load.address
 }
 
 impl Proposal {
     /// Every antenna's listeners. A team's other listeners are apart, so that a lost owner's work is shared out.
     pub fn complete(self) -> BTreeMap<Station, Vec<SocketAddr>> {
-        let Self { workers, mut teams, later_pieces, copies, mut listeners } = self;
+        let Self { workers, rooms, mut teams, later_pieces, copies, mut listeners } = self;
         let writes = |peers: usize| PEER * peers.min(workers.len() / 2) as f64;
         let (sending, taking) = (Some((0, writes(later_pieces))), Some((1, writes(teams.len()))));
+        let owning = |antennas: u64| Piece { work: (1.0 + OWNING) * antennas as f64, antennas, end: sending };
         let load_of = |(&address, &threads): (&SocketAddr, &u32)| {
-            let mut load = Load { address, threads: threads.into(), work: 0.0, has_end: [false; 2] };
+            let room = rooms.get(&address).copied().unwrap_or(u64::MAX);
+            let mut load = Load { address, threads: threads.into(), work: 0.0, room, has_end: [false; 2] };
             for rank in listeners.values().filter_map(|all| all.iter().position(|&it| it == address)) {
-                if rank == 0 { load.take(1.0 + OWNING, sending) } else { load.take(1.0, None) }
+                load.take(if rank == 0 { owning(1) } else { LISTENING });
             }
             load
         };
         let mut loads = Vec::from_iter(workers.iter().map(load_of));
-        let piece = LATER_STAGES * teams.iter().flatten().count() as f64 / later_pieces as f64;
+        let work = LATER_STAGES * teams.iter().flatten().count() as f64 / later_pieces as f64;
         teams.iter_mut().for_each(|team| team.retain(|station| !listeners.contains_key(station)));
         for team in teams.iter().filter(|team| !team.is_empty()) {
-            let owner = deal(&mut loads, (1.0 + OWNING) * team.len() as f64, sending, &[]);
+            let owner = deal(&mut loads, owning(team.len() as u64), &[]);
             listeners.extend(team.iter().map(|&station| (station, vec![owner])));
         }
-        (0..later_pieces).for_each(|_| _ = deal(&mut loads, piece, taking, &[]));
+        (0..later_pieces).for_each(|_| _ = deal(&mut loads, Piece { work, antennas: 0, end: taking }, &[]));
         for station in (1..copies).flat_map(|_| teams.iter().flatten()) {
             let chosen = listeners.get_mut(station).expect("it has an owner");
-            chosen.push(deal(&mut loads, 1.0, None, chosen));
+            chosen.push(deal(&mut loads, LISTENING, chosen));
         }
         listeners
     }
@@ -105,6 +119,7 @@ mod tests {
         let address = |n: u16, port| SocketAddr::from(([10, 0, (n >> 8) as u8, n as u8], port));
         Proposal {
             workers: (0..machines).flat_map(|n| (0..ports).map(move |port| (address(n, port), 1))).collect(),
+            rooms: BTreeMap::new(),
             teams: Vec::from_iter(0..antennas).chunks(3).map(Vec::from).collect(),
             later_pieces: 256,
             copies: 3,
@@ -119,6 +134,20 @@ mod tests {
             assert_eq!(all[0], listeners[&(station / 3 * 3)][0]);
             assert_eq!(BTreeSet::from_iter(all.iter().map(SocketAddr::ip)).len(), 3);
         }
+    }
+
+    #[test]
+    fn no_worker_hears_more_than_it_has_room_for() {
+        let most = |room: u64| {
+            let plain = proposal(1200, 385, 1);
+            let rooms = plain.workers.keys().map(|&worker| (worker, room)).collect();
+            let teams = Vec::from_iter(0..1200).chunks(9).map(Vec::from).collect();
+            let mut heard =
+                Vec::from_iter(Proposal { rooms, teams, ..plain }.complete().into_values().flatten());
+            heard.sort();
+            heard.chunk_by(|one, other| one == other).map(<[_]>::len).max().unwrap()
+        };
+        assert!(most(100) > 10 && most(10) == 10);
     }
 
     #[test]

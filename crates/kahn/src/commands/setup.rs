@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::ledger::{self, Change, Record};
 use kahn_client::{Client, bad_input, opening_error};
-use kahn_ingest::DiskSettings;
+use kahn_ingest::{DiskSettings, Service};
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
@@ -126,6 +126,9 @@ pub struct Worker {
     /// The most that the directory may take [default: four fifths of what is free]
     #[arg(long, value_name = "SIZE", requires = "disk")]
     disk_size: Option<ByteSize>,
+    /// The part of --memory that is for antennas' samples: from an eighth to a half [default: an eighth]
+    #[arg(long, value_name = "SIZE", requires = "disk")]
+    antenna_memory: Option<ByteSize>,
     /// Take jobs with Python stages, commands, files or recordings. Whoever can submit one can then act as this worker's user
     #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
     allow_programs: bool,
@@ -155,11 +158,16 @@ impl Worker {
             return Err(bad_input(cause));
         }
         let (store, threads) = (self.store.location, self.size.threads.unwrap_or_else(machine::cores));
+        let (memory, antenna_memory) = (self.size.memory(), self.antenna_memory.map(|size| size.0));
+        if antenna_memory.is_some_and(|bytes| !(Service::memory(memory)..=memory / 2).contains(&bytes)) {
+            return Err(bad_input("--antenna-memory must be from an eighth to a half of --memory"));
+        }
         let config = WorkerConfig {
             store,
             listen: self.listen,
             threads,
-            memory: self.size.memory(),
+            memory,
+            antenna_memory,
             disk: self
                 .disk
                 .map(|directory| DiskSettings { directory, size: self.disk_size.map(|size| size.0) }),

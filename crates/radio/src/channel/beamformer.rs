@@ -10,8 +10,7 @@ use crate::band::Band;
 use crate::elements::{Quality, Sample};
 use crate::saturation::SaturatedRows;
 use crate::sky::{Direction, Field, Layout, steady_blocks, steering};
-use crate::units::PacketInputs;
-use crate::{check_integration, selected_isa, takes_solution};
+use crate::{PacketInputs, check_integration, selected_isa, takes_solution};
 
 /// Under a turning sky, the beams are steered afresh after this many blocks, or sooner in a large array.
 const STEERING_BLOCKS: u64 = 8;

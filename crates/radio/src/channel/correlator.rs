@@ -6,8 +6,7 @@ use super::antenna_rows;
 use super::presence::Presence;
 use crate::band::Band;
 use crate::elements::{Cf32, Sample};
-use crate::units::PacketInputs;
-use crate::{check_integration, is_silent, selected_isa};
+use crate::{PacketInputs, check_integration, is_silent, selected_isa};
 
 /// Sums every baseline of one channel over an integration, exactly. It reads one packet for each packer from
 /// its input. If that ends part of the way through an integration, it writes what it has.

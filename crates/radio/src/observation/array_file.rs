@@ -16,7 +16,7 @@ use super::{Instrument, Site, Tuning, antenna_table, usual_integration};
 use crate::band::{Band, Sideband};
 use crate::search::SearchRequest;
 use crate::sky::{Catalogue, Field, Layout, Source, steady_blocks};
-use crate::{Flagging, check_size, count_inputs};
+use crate::{Flagging, PacketInputs, check_size, count_inputs};
 
 const VERSION: u32 = 1;
 const MOST_SOURCES: usize = 64;
@@ -39,6 +39,7 @@ pub struct ArrayFile {
     #[serde(alias = "polarizations")]
     pub polarisations: Option<usize>,
     pub integration_seconds: Option<f64>,
+    pub packet_inputs: Option<PacketInputs>,
     #[serde(alias = "phase_center")]
     phase_centre: Option<Pointing>,
     pub wideband: Option<bool>,

@@ -12,7 +12,7 @@ use super::inputs::Input;
 use super::{Observation, Plan};
 use crate::band::Band;
 use crate::elements::Sample;
-use crate::{selected_isa, spares};
+use crate::{PacketInputs, selected_isa, spares};
 
 /// A night with no stated start begins this many seconds from now.
 const LEAD_SECONDS: i64 = 3;
@@ -48,6 +48,8 @@ impl Sending {
 pub struct HeardAntenna {
     /// Its number in the array.
     pub number: usize,
+    /// The number of the packer in which its first stages end.
+    pub packer: usize,
     /// Its VDIF station.
     pub station: u16,
     /// Where it sends. Nothing is said of a simulated one.
@@ -56,7 +58,12 @@ pub struct HeardAntenna {
 
 /// The antennas that the workers listen to. With `is_played`, those are the generators. `labels` are the inputs'
 /// antennas' own numbers, if they have any.
-pub(super) fn heard(inputs: &[Input], labels: &[u32], is_played: bool) -> Result<Vec<HeardAntenna>> {
+pub(super) fn heard(
+    inputs: &[Input],
+    labels: &[u32],
+    packet_inputs: PacketInputs,
+    is_played: bool,
+) -> Result<Vec<HeardAntenna>> {
     let (mut heard, mut numbers) = (Vec::new(), BTreeMap::new());
     // The numbers are the places if they rise from 0 with no hole, whatever the polarisations.
     let antennas = labels.chunk_by(|one, next| one == next).map(|inputs| inputs[0]);
@@ -83,7 +90,7 @@ pub(super) fn heard(inputs: &[Input], labels: &[u32], is_played: bool) -> Result
         if let Some(other) = numbers.insert(station, number) {
             bail!("antennas {other} and {number} are both station {station}");
         }
-        heard.push(HeardAntenna { number, station, sending });
+        heard.push(HeardAntenna { number, packer: number / packet_inputs.get(), station, sending });
     }
     Ok(heard)
 }

@@ -40,7 +40,7 @@ use crate::band::Band;
 use crate::search::SearchRequest;
 use crate::sky::{Field, Layout, SimulatedAntenna, Simulation, array_radius, fringe_rate};
 use crate::units::{CHANNELS, FULL_INTEGRATION, LONGEST_INTEGRATION};
-use crate::{Flagging, check_integration, check_size, count_inputs, selected_isa};
+use crate::{Flagging, PacketInputs, check_integration, check_size, count_inputs, selected_isa};
 
 /// A phase error of this much is that of a gain that only just counts as solved.
 const NOTICEABLE_DEGREES: f64 = 6.0;
@@ -88,6 +88,9 @@ pub struct Observation {
     /// 1 or 2 [default: the array file's, or 1]
     #[arg(long, value_name = "N", alias = "polarizations")]
     pub polarisations: Option<usize>,
+    /// Inputs in each packet of the corner turn, which one thread prepares [default: the array file's, or 3; 6 from 800 inputs; 9 from 1200]
+    #[arg(long, value_name = "N")]
+    pub packet_inputs: Option<PacketInputs>,
     /// Stages to replace and streams to tap: an array file's `replace` and `taps`, as one JSON object, or @FILE
     #[arg(long, value_name = "JSON")]
     pub own_stages: Option<Changes>,
@@ -124,6 +127,7 @@ impl Default for Observation {
             integration_seconds: None,
             channels: None,
             polarisations: None,
+            packet_inputs: None,
             own_stages: None,
             beams: None,
             input: None,
@@ -159,6 +163,7 @@ struct Plan {
     heard: Vec<HeardAntenna>,
     /// Each antenna, were it simulated.
     simulated: Vec<SimulatedAntenna>,
+    packet_inputs: PacketInputs,
     changes: Changes,
     /// Those of the sources. `None` to go on until an input ends.
     blocks: Option<u64>,
@@ -260,7 +265,9 @@ impl Observation {
         let start = self.start.or(self.in_array_file(file.as_ref().map_or(Ok(None), ArrayFile::start))?);
         let numbers =
             self.in_array_file(file.as_ref().map_or(Ok(Vec::new()), |file| file.numbers(division)))?;
-        let heard = live::heard(&inputs, &numbers, self.live)?;
+        let packet_inputs = self.packet_inputs.or(file.as_ref().and_then(|file| file.packet_inputs));
+        let packet_inputs = packet_inputs.unwrap_or(PacketInputs::for_array(inputs.len()));
+        let heard = live::heard(&inputs, &numbers, packet_inputs, self.live)?;
         let start = if self.live || heard.is_empty() { start } else { Some(live::start_of_night(start)?) };
         self.rulings.apply(&mut inputs)?;
         let mut recordings = Recordings::open(&mut inputs, start.unwrap_or_else(Timestamp::now))?;
@@ -354,6 +361,7 @@ impl Observation {
             inputs,
             heard,
             simulated,
+            packet_inputs,
             changes,
             blocks: blocks.transpose()?,
             pace: self.pace,

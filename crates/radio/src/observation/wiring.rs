@@ -29,7 +29,7 @@ use crate::search::filter::{self, BoxcarFilter};
 use crate::search::sifter::{self, Sifter};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
 use crate::search::verifier::{self, Verifier};
-use crate::units::{CHANNELS, PacketInputs, STATION_ANTENNAS};
+use crate::units::{CHANNELS, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -42,7 +42,6 @@ struct Wiring<'a> {
     sifter: ProcessHandle,
     subbands: Vec<ProcessHandle>,
     packers: Vec<ProcessHandle>,
-    packet_inputs: PacketInputs,
 }
 
 /// The processes that a station's antennas share.
@@ -56,7 +55,6 @@ struct Station {
 pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     let (antennas, integration) = (plan.inputs.len(), plan.instrument.integration);
     let band = plan.instrument.band;
-    let packet_inputs = PacketInputs::for_array(antennas);
     let mut network = Network::new(name);
     network.lockstep = true;
     let mut wiring = Wiring {
@@ -69,8 +67,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
         subbands: (0..band.channels / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
-        packet_inputs,
-        packers: (0..antennas.div_ceil(packet_inputs.get()))
+        packers: (0..antennas.div_ceil(plan.packet_inputs.get()))
             .map(|n| network.add(format!("packer_{n}"), Packer { band }))
             .collect(),
         network,
@@ -151,7 +148,7 @@ impl Wiring<'_> {
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
-        let (network, packed) = (&mut self.network, self.packet_inputs.get());
+        let (network, packed) = (&mut self.network, self.plan.packet_inputs.get());
         network.connect(raw(0), channelizer.input(channelizer::RAW));
         network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
         network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
@@ -174,7 +171,7 @@ impl Wiring<'_> {
 
     fn channel(&mut self, channel: usize) {
         let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
-        let (network, packet_inputs) = (&mut self.network, self.packet_inputs);
+        let (network, packet_inputs) = (&mut self.network, self.plan.packet_inputs);
         let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration, packet_inputs };
         let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
         let beamformer = Beamformer {

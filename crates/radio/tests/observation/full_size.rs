@@ -4,12 +4,17 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use kahn_ingest::Proposal;
-use kahn_network::GraphChannel;
 use kahn_network::placement::{Host, Listening, Slot, bottleneck, is_on_holders, place, rebalance};
-use kahn_radio::Observation;
-use kahn_radio::units::{CHANNELS, FULL_INTEGRATION, PacketInputs};
+use kahn_network::{Graph, GraphChannel};
+use kahn_radio::units::{CHANNELS, FULL_INTEGRATION};
+use kahn_radio::{Observation, PacketInputs};
 
 use crate::graph;
+
+/// With packets of three, which unlike machines need: a packer of nine is most of what one of 400 can do.
+fn in_small_pieces() -> Graph {
+    graph(&Observation { antennas: Some(1200), packet_inputs: 3.try_into().ok(), ..Observation::default() })
+}
 
 #[test]
 fn the_network_has_the_size_of_the_fixed_workload() {
@@ -34,7 +39,7 @@ fn any_seed_has_a_late_pulse_and_a_train_in_six_integrations() {
 
 #[test]
 fn correlators_go_to_the_fastest_of_unlike_machines() {
-    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
+    let graph = in_small_pieces();
     let placed = |speeds: &[f64], workers: usize| {
         let hosts = speeds.iter().cycle().map(|&speed| Host::new(1, 2 << 30, speed));
         let hosts: Vec<_> = hosts.take(workers).collect();
@@ -66,7 +71,7 @@ fn a_slow_machine_moves_under_a_fiftieth_of_the_processes() {
 }
 
 fn part_moved_for_a_slow_machine() -> f64 {
-    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
+    let graph = in_small_pieces();
     let memory = vec![1 << 16; graph.processes.len()];
     let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
     let slots = place(&graph, &memory, &hosts).unwrap();
@@ -97,67 +102,80 @@ fn the_busiest_machine_of_a_live_night_is_within_15_percent_of_the_mean() {
     assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
 }
 
-/// The busiest machine's load over the mean, for three sizes of cluster.
-fn busiest_in_live_nights() -> [f64; 3] {
-    let graph = graph(&Observation { antennas: Some(1200), live: true, ..Observation::default() });
-    let memory = vec![1 << 16; graph.processes.len()];
-    [400, 500, 600].map(|machines| {
-        let addresses = Vec::from_iter((0..machines).map(|n| SocketAddr::from((Ipv4Addr::from_bits(n), 1))));
-        let proposal = Proposal {
-            workers: addresses.iter().map(|&address| (address, 1)).collect(),
-            teams: Vec::from_iter(0..1200)
-                .chunks(PacketInputs::for_array(1200).get())
-                .map(Vec::from)
-                .collect(),
-            later_pieces: CHANNELS,
-            copies: 3,
-            listeners: Default::default(),
-        };
-        let listeners = proposal.complete();
-        let host = |address: &SocketAddr| {
-            let rank = |all: &Vec<_>| all.iter().position(|listener| listener == address);
-            let stations: Vec<_> =
-                listeners.iter().filter_map(|(&it, all)| Some((it, rank(all)? as u8))).collect();
-            let listening = Listening { bytes_per_second: 5_000_000 * stations.len() as u64, stations };
-            Host { crossing: 10e-9, listening, ..Host::new(1, 2 << 30, 1.0) }
-        };
-        let mut hosts: Vec<_> = addresses.iter().map(host).collect();
-        let worker =
-            |slots: &[Slot], name: String| slots[graph.find(&name).unwrap() as usize].worker as usize;
-        let slots = place(&graph, &memory, &hosts).unwrap();
-        let crossing = |slots: &[Slot]| -> f64 {
-            let is_cut = |it: &&GraphChannel| slots[it.writer as usize] != slots[it.reader as usize];
-            graph.channels.iter().filter(is_cut).map(|channel| channel.traffic).sum()
-        };
-        let work = graph.processes.iter().map(|process| process.cost).sum::<f64>();
-        let listening = hosts.iter().map(|host| host.listening.traffic()).sum::<f64>();
-        let wide = graph
-            .processes
-            .iter()
-            .zip(&slots)
-            .filter(|(it, _)| ["packer", "beamformer"].contains(&&*it.kind));
-        let wide = BTreeSet::from_iter(wide.map(|(process, slot)| (&process.kind, slot))).len() as f64;
-        let writes = wide * f64::from(machines.min(512) / 2) * 60e3;
-        let mean = (work + (listening + writes + 2.0 * crossing(&slots)) * 10e-9) / f64::from(machines);
-        let busiest = bottleneck(&graph, &slots, &hosts);
-        assert!(crossing(&slots) < 6.3e9, "{} bytes a second", crossing(&slots));
-        for stage in ["antenna", "gate", "dump", "weigher"] {
-            let is_home = |(antenna, all): &(&u16, &Vec<_>)| {
-                addresses[worker(&slots, format!("{stage}_{antenna}"))] == all[0]
-            };
-            assert_eq!(listeners.iter().filter(is_home).count(), 1200, "{stage}");
-        }
+#[test]
+fn the_busiest_of_400_machines_is_within_15_percent_of_the_mean_with_one_polarisation_or_two() {
+    let busiest = [1, 2].map(|polarisations| busiest_in_live_night(400, polarisations, None));
+    assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
+}
 
-        // A spare takes an owner's place.
-        hosts[worker(&slots, "antenna_21".into())].listening = Listening::default();
-        assert!(!is_on_holders(&graph, &slots, &hosts));
-        let kept: Vec<_> = slots.iter().map(|slot| Some(slot.worker as usize)).collect();
-        let after = rebalance(&graph, &memory, &hosts, &kept).unwrap();
-        for stage in ["antenna", "gate"] {
-            assert_eq!(addresses[worker(&after, format!("{stage}_21"))], listeners[&21][1]);
-        }
-        busiest / mean
-    })
+/// For three sizes of cluster, with the packets that the manual advises.
+fn busiest_in_live_nights() -> [f64; 3] {
+    let six = 6.try_into().ok();
+    [(400, None), (500, six), (600, six)]
+        .map(|(machines, packets)| busiest_in_live_night(machines, 1, packets))
+}
+
+/// The busiest machine's load over the mean.
+fn busiest_in_live_night(machines: u32, polarisations: usize, packet_inputs: Option<PacketInputs>) -> f64 {
+    let night = Observation {
+        antennas: Some(1200),
+        polarisations: Some(polarisations),
+        packet_inputs,
+        live: true,
+        ..Observation::default()
+    };
+    let (graph, (heard, _)) = (graph(&night), night.heard().unwrap());
+    let memory = vec![1 << 16; graph.processes.len()];
+    let teams = heard.chunk_by(|one, next| one.packer == next.packer);
+    let addresses = Vec::from_iter((0..machines).map(|n| SocketAddr::from((Ipv4Addr::from_bits(n), 1))));
+    let proposal = Proposal {
+        workers: addresses.iter().map(|&address| (address, 1)).collect(),
+        rooms: Default::default(),
+        teams: teams.map(|team| team.iter().map(|antenna| antenna.station).collect()).collect(),
+        later_pieces: CHANNELS,
+        copies: 3,
+        listeners: Default::default(),
+    };
+    let listeners = proposal.complete();
+    let host = |address: &SocketAddr| {
+        let rank = |all: &Vec<_>| all.iter().position(|listener| listener == address);
+        let stations: Vec<_> =
+            listeners.iter().filter_map(|(&it, all)| Some((it, rank(all)? as u8))).collect();
+        let listening = Listening { bytes_per_second: 5_000_000 * stations.len() as u64, stations };
+        Host { crossing: 10e-9, listening, ..Host::new(1, 2 << 30, 1.0) }
+    };
+    let mut hosts: Vec<_> = addresses.iter().map(host).collect();
+    let worker = |slots: &[Slot], name: String| slots[graph.find(&name).unwrap() as usize].worker as usize;
+    let slots = place(&graph, &memory, &hosts).unwrap();
+    let crossing = |slots: &[Slot]| -> f64 {
+        let is_cut = |it: &&GraphChannel| slots[it.writer as usize] != slots[it.reader as usize];
+        graph.channels.iter().filter(is_cut).map(|channel| channel.traffic).sum()
+    };
+    let work = graph.processes.iter().map(|process| process.cost).sum::<f64>();
+    let listening = hosts.iter().map(|host| host.listening.traffic()).sum::<f64>();
+    let wide =
+        graph.processes.iter().zip(&slots).filter(|(it, _)| ["packer", "beamformer"].contains(&&*it.kind));
+    let wide = BTreeSet::from_iter(wide.map(|(process, slot)| (&process.kind, slot))).len() as f64;
+    let writes = wide * f64::from(machines.min(512) / 2) * 60e3;
+    let mean = (work + (listening + writes + 2.0 * crossing(&slots)) * 10e-9) / f64::from(machines);
+    let busiest = bottleneck(&graph, &slots, &hosts);
+    assert!(crossing(&slots) < 6.3e9 * polarisations as f64, "{} bytes a second", crossing(&slots));
+    for stage in ["antenna", "gate", "dump", "weigher"] {
+        let is_home = |(antenna, all): &(&u16, &Vec<_>)| {
+            addresses[worker(&slots, format!("{stage}_{antenna}"))] == all[0]
+        };
+        assert_eq!(listeners.iter().filter(is_home).count(), heard.len(), "{stage}");
+    }
+
+    // A spare takes an owner's place.
+    hosts[worker(&slots, "antenna_21".into())].listening = Listening::default();
+    assert!(!is_on_holders(&graph, &slots, &hosts));
+    let kept: Vec<_> = slots.iter().map(|slot| Some(slot.worker as usize)).collect();
+    let after = rebalance(&graph, &memory, &hosts, &kept).unwrap();
+    for stage in ["antenna", "gate"] {
+        assert_eq!(addresses[worker(&after, format!("{stage}_21"))], listeners[&21][1]);
+    }
+    busiest / mean
 }
 
 /// Otherwise a thread cannot write a dump queue again by itself, and every light checkpoint waits for a verdict.

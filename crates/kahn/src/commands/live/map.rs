@@ -10,10 +10,10 @@ use clap::{Args, value_parser};
 use kahn_client::{Client, bad_input};
 use kahn_ingest::{AntennaMap, Journal, Proposal, Route, Service};
 use kahn_network::ByteSize;
-use kahn_radio::units::{CHANNELS, PacketInputs};
-use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
+use kahn_radio::units::CHANNELS;
+use kahn_radio::{Band, HeardAntenna, Observation, PacketInputs, Tuning};
 use kahn_recordings::vdif::station_name;
-use kahn_runtime::{WorkerView, memory_for_antennas};
+use kahn_runtime::WorkerView;
 use kahn_vdif::parse_station;
 use tokio::time::timeout;
 
@@ -39,6 +39,12 @@ pub struct Map {
     /// Map this many simulated antennas, for `observe --live`
     #[arg(long, value_name = "N", group = "what", requires = "senders")]
     antennas: Option<usize>,
+    /// As for `observe`
+    #[arg(long, value_name = "N", alias = "polarizations", requires = "what")]
+    polarisations: Option<usize>,
+    /// As for `observe`. The antennas of a packet get one owner
+    #[arg(long, value_name = "N", requires = "what")]
+    packet_inputs: Option<PacketInputs>,
     /// The hosts that play the simulated antennas with `observe --send`, with commas between
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires = "what", value_parser = address::host)]
     senders: Vec<Vec<IpAddr>>,
@@ -113,6 +119,8 @@ impl Map {
         let observation = Observation {
             array,
             antennas: self.antennas,
+            polarisations: self.polarisations,
+            packet_inputs: self.packet_inputs,
             live,
             tuning: self.tuning,
             ..Observation::default()
@@ -146,7 +154,10 @@ impl Map {
         let mut free = workers.clone();
         // Those that listen already are the last to be left spare.
         free.sort_by_key(|(address, _)| named.contains(address));
-        complete(&mut map, &antennas, free.drain(spares..).collect(), self.listeners.into());
+        let rooms =
+            views.iter().map(|view| Ok((view.address.parse()?, view.set_aside / map.memory_of_one())));
+        let rooms = rooms.collect::<Result<_>>()?;
+        complete(&mut map, &antennas, free.drain(spares..).collect(), rooms, self.listeners.into());
         let (up, listening) =
             (BTreeSet::from_iter(workers.into_iter().map(|(address, _)| address)), map.machines());
         map.spares = up.difference(&listening).copied().collect();
@@ -172,17 +183,18 @@ impl Map {
 fn check_memory(map: &AntennaMap, present: Option<&AntennaMap>, view: &WorkerView) -> Result<()> {
     let address: SocketAddr = view.address.parse()?;
     let (antennas, needed) = (map.listening(address).stations.len() as u64, map.memory_of(address));
-    let set_aside = memory_for_antennas(view).max(present.map_or(0, |present| present.memory_of(address)));
+    let set_aside = view.set_aside.max(present.map_or(0, |present| present.memory_of(address)));
     if needed <= set_aside {
         return Ok(());
     }
     let enough = needed.div_ceil(Service::memory(64 << 20)) * 64;
     Err(bad_input(format!(
-        "{address} would need {} for its {}, and has set {} aside; start more workers, or give them --memory {}MiB",
+        "{address} would need {} for its {}, and has set {} aside; start more workers, or give them --memory {}MiB, or --antenna-memory {}MiB",
         ByteSize(needed),
         counted(antennas, "antenna"),
         ByteSize(set_aside),
-        enough
+        enough,
+        needed.div_ceil(1 << 20)
     )))
 }
 
@@ -205,7 +217,7 @@ async fn workers_with_disks(views: &[WorkerView], journal: &Journal) -> Result<V
 
 /// As much of a map as the array file gives.
 pub(super) fn stated(antennas: &[HeardAntenna], band: Band) -> Result<AntennaMap> {
-    let route = |HeardAntenna { number, station, sending }: &HeardAntenna| {
+    let route = |HeardAntenna { number, station, sending, .. }: &HeardAntenna| {
         let fault = |text: &str, why| bad_input(format!("antenna {number}: `{text}`: {why}"));
         let socket = |text: &String| address::socket(text).map_err(|why| fault(text, why));
         let host = |text: &String| address::host(text).map_err(|why| fault(text, why));
@@ -230,13 +242,14 @@ pub(super) fn complete(
     map: &mut AntennaMap,
     antennas: &[HeardAntenna],
     workers: BTreeMap<SocketAddr, u32>,
+    rooms: BTreeMap<SocketAddr, u64>,
     copies: usize,
 ) {
-    let packed = PacketInputs::for_array(antennas.last().map_or(0, |last| last.number + 1)).get();
-    let teams = antennas.chunk_by(|left, right| left.number / packed == right.number / packed);
+    let teams = antennas.chunk_by(|left, right| left.packer == right.packer);
     let chosen = map.routes.iter().filter(|(_, route)| !route.listeners.is_empty());
     let proposal = Proposal {
         workers,
+        rooms,
         teams: teams.map(|team| team.iter().map(|antenna| antenna.station).collect()).collect(),
         later_pieces: CHANNELS,
         copies,

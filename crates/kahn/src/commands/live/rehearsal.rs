@@ -74,7 +74,13 @@ impl<'a> Rehearsal<'a> {
         let (antennas, band) = observation.heard().map_err(bad_input)?;
         let mut map = AntennaMap { lateness: LATENESS, ..map::stated(&antennas, band)? };
         map.routes.values_mut().for_each(|route| route.senders = vec![Ipv4Addr::LOCALHOST.into()]);
-        map::complete(&mut map, &antennas, addresses.iter().map(|&at| (at, 1)).collect(), COPIES);
+        map::complete(
+            &mut map,
+            &antennas,
+            addresses.iter().map(|&at| (at, 1)).collect(),
+            Default::default(),
+            COPIES,
+        );
         let listening = map.machines();
         map.spares = addresses.into_iter().filter(|at| !listening.contains(at)).collect();
         journal.array().set_map(map.clone()).await.map_err(blame)?;
