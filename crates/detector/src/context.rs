@@ -234,6 +234,7 @@ impl<S: Waits> Context<'_, S> {
             share: queue.share,
             fill: queue.fill,
             room: queue.room,
+            has_lent: queue.has_lent,
             disk: queue.disk,
         }
     }

@@ -83,6 +83,8 @@ pub struct QueueState {
     pub fill: u64,
     /// Its worker's free memory.
     pub room: u64,
+    /// Whether its run has lent memory there that backlogs are promised.
+    pub has_lent: bool,
     /// What it could do with its worker's disk.
     pub disk: DiskUse,
     /// The index of the next token to enter it.

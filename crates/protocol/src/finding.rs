@@ -94,6 +94,8 @@ pub struct Side {
     pub fill: u64,
     /// Its worker's free memory.
     pub room: u64,
+    /// Whether its run has lent memory there that backlogs are promised.
+    pub has_lent: bool,
     /// What it could do with its worker's disk.
     pub disk: DiskUse,
 }

@@ -20,7 +20,7 @@ use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::{Process, Processes, Wait};
-use crate::snapshots::Snapshots;
+use crate::snapshots::{Older, Snapshots};
 use crate::spill::Spills;
 use crate::{Message, Outbox, Phase, Shard};
 
@@ -103,17 +103,29 @@ impl Shard {
     }
 
     fn attend_detector(&mut self) {
-        let Self { now, phase, processes, channels, capacity, spills, snapshots, outbox, detection, .. } =
-            self;
+        let Self {
+            now,
+            phase,
+            processes,
+            channels,
+            capacity,
+            spills,
+            snapshots,
+            older,
+            outbox,
+            detection,
+            ..
+        } = self;
         let firing_time = processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
         let work = Work { firing_time, token_bytes: channels.token_bytes() };
         let mut view = View {
             now: *now,
             is_running: matches!(phase, Phase::Running { .. }),
             ends: &detection.ends,
-            predicted_room: capacity.budget().room_for(Claim::Predicted),
+            rooms: [Claim::Predicted, Claim::Needed].map(|claim| capacity.budget().room_for(claim)),
             processes,
             snapshots,
+            older,
             channels,
             capacity,
             spills,
@@ -124,6 +136,9 @@ impl Shard {
         let output = detection.detector.attend(*now, work, &mut view);
         let View { grown, to_flush, .. } = view;
 
+        if !grown.is_empty() {
+            self.lend();
+        }
         // Tokens and credit go first, so that a probe does not find them still on their way.
         let awaited = [grown, to_flush].concat();
         awaited.iter().for_each(|&queue| self.note_room(queue));
@@ -138,6 +153,12 @@ impl Shard {
         }
         for finding in output.findings {
             self.outbox.notify(Notice::Finding(finding));
+        }
+    }
+
+    pub(crate) fn lend(&mut self) {
+        for queue in self.capacity.lend(&self.processes, &mut self.channels, &self.older) {
+            self.note_room(queue);
         }
     }
 
@@ -178,10 +199,11 @@ struct View<'a> {
     now: Time,
     is_running: bool,
     ends: &'a [(ChannelId, QueueIndex)],
-    /// The memory for predictions before this call, which like queues share equally.
-    predicted_room: u64,
+    /// The memory for predictions before this call, which like queues share equally: without a loan, and with one.
+    rooms: [u64; 2],
     processes: &'a Processes,
     snapshots: &'a Snapshots,
+    older: &'a Older,
     channels: &'a mut Channels,
     capacity: &'a mut Capacity,
     spills: &'a mut Spills,
@@ -263,6 +285,7 @@ impl Waits for View<'_> {
             fill: queue.weight() + stored,
             disk: self.spills.loan(index).map_or(self.capacity.budget().disk.state(), |_| DiskUse::Spilling),
             room: self.capacity.budget().room(),
+            has_lent: self.capacity.has_lent(),
             position: queue.pushed(),
             written: queue.written_weight(),
             consumed: queue.consumed_weight(),
@@ -331,16 +354,20 @@ impl Queues for View<'_> {
     fn grow_as_predicted(&mut self, channel: ChannelId, least: u64, wish: u64) -> Option<u64> {
         let index = self.end(channel);
         let end = &self.channels[index];
+        let (room, claim) = match self.capacity.may_borrow(index, self.processes, self.channels, self.older) {
+            false => (self.rooms[0], Claim::Predicted),
+            true => (self.rooms[1], Claim::Needed),
+        };
         // If the first took all that is predicted, the last would get nothing, and need a detection each.
-        let fair = self.predicted_room / u64::from(end.alike.max(1));
+        let fair = room / u64::from(end.alike.max(1));
         let share = end.footprint.affordable(wish, end.footprint.grant(self.capacity.granted(index)) + fair);
-        if share < least
-            || end.closed
-            || self.spills.loan(index).is_some()
-            || !self.capacity.raise_to(self.now, self.channels, index, share, Claim::Predicted)
-        {
+        if share < least || end.closed || self.spills.loan(index).is_some() {
             return None;
         }
+        if claim == Claim::Needed {
+            self.capacity.note_loan(self.channels, index, share, Claim::Predicted);
+        }
+        self.capacity.raise_to(self.now, self.channels, index, share, claim).then_some(())?;
         self.note_growth(index);
         Some(share)
     }

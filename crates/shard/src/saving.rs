@@ -22,6 +22,8 @@ impl Shard {
         let mut older = vec![];
         if self.now >= self.older.due_at() {
             older = self.older.review(self.now, &self.processes, &self.channels, &mut self.outbox);
+            // Only now may it be known that a branch can be written again.
+            self.lend();
             if self.channels.keeps() {
                 self.alarms.set(self.older.due_at(), Alarm::Turn);
             }

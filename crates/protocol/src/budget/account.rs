@@ -1,7 +1,7 @@
 //! One holder's part of a budget.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 
 use kahn_network::ProcessId;
@@ -20,6 +20,7 @@ pub struct Account {
     has_overdrawn: bool,
     /// Shared with the accounts that are split from it, as are those of one run.
     calls_to_shed: Arc<AtomicU64>,
+    has_lent: Arc<AtomicBool>,
     /// Likewise: the cycle whose turn it is to grow, and until when.
     turn: Arc<Mutex<(ProcessId, Time)>>,
 }
@@ -35,6 +36,7 @@ impl Account {
             contenders: 0,
             has_overdrawn: false,
             calls_to_shed: Arc::default(),
+            has_lent: Arc::default(),
             turn: Arc::default(),
         }
     }
@@ -98,8 +100,19 @@ impl Account {
         let mut part = Self::new(&self.budget);
         (part.reserved, part.has_overdrawn) = (bytes, self.has_overdrawn);
         part.calls_to_shed = self.calls_to_shed.clone();
+        part.has_lent = self.has_lent.clone();
         part.turn = self.turn.clone();
         part
+    }
+
+    /// Notes that a queue has, with no proof of its own, memory that backlogs are promised.
+    pub fn note_lent(&self) {
+        self.has_lent.store(true, SeqCst);
+    }
+
+    /// Whether any of its run has had such memory.
+    pub fn has_lent(&self) -> bool {
+        self.has_lent.load(SeqCst)
     }
 
     /// The cycle of its run that has the turn to grow, if any, by its least member.

@@ -4,10 +4,11 @@
 
 mod contest;
 mod growth;
+mod loans;
 mod slack;
 mod spilling;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use index_vec::IndexVec;
 use kahn_network::{ChannelId, ProcessId};
@@ -54,6 +55,8 @@ struct Grant {
     remembered: u64,
     /// The part of the share that is there for speed.
     slack: u64,
+    /// It has been [lent](loans) slack, which is meant for rare backlogs.
+    has_loan: bool,
     meter: Meter,
     /// Since when the queue has been watched, the most that it has held, and whether it has been tight.
     reviewed_at: Time,
@@ -85,6 +88,8 @@ pub(crate) struct Raise<'a> {
 pub(crate) struct Capacity {
     grants: IndexVec<QueueIndex, Grant>,
     account: Account,
+    /// The queues that have had no [loan](loans) since they last grew.
+    grown: BTreeSet<QueueIndex>,
     /// What placement reserved for restored tokens, until they have it.
     for_restored: u64,
     /// The job has run out of memory, and tries another order. Cycles then take turns to grow, and queues don't start
@@ -105,6 +110,7 @@ impl Capacity {
         Self {
             grants: grants.collect(),
             account,
+            grown: BTreeSet::new(),
             for_restored: plan.restored,
             is_retrying: plan.grows_largest,
             filling: None,
@@ -182,6 +188,7 @@ impl Capacity {
         let share = footprint.affordable(grant.base, held + budget.room());
         let share = share.max(footprint.affordable(grown, held + budget.room_for(Claim::Spare) / 2));
         grant.remembered = if share < grown { grown } else { 0 };
+        self.grown.extend((grown > 0).then_some(index));
         self.account.note_granted(0, held);
         if !self.set_share(channels, index, share, None) {
             self.set_share(channels, index, 0, None);
@@ -279,6 +286,7 @@ impl Capacity {
         grant.watch_from(now);
         (grant.slack, grant.refused) = (0, None);
         grant.contest.enter(now, channels.queue(index), share);
+        self.grown.insert(index);
         self.recount(now, index);
         true
     }
@@ -305,6 +313,7 @@ impl Capacity {
             grant.remembered = grant.remembered.max(needed);
         }
         grant.slack = grant.slack.min(share.saturating_sub(needed));
+        grant.has_loan &= share >= before;
         self.set_share(channels, index, share.min(before), None);
     }
 
@@ -482,7 +491,7 @@ impl Capacity {
             let is_moving = matches!(end.far, Far::Reader(_)) || end.moved_at + SECOND > now;
             let is_useful =
                 grant.was_tight && share <= grant.meter.useful_share(end.footprint.sizes.heaviest());
-            if grant.peak <= share / 4 {
+            if grant.peak <= share / 4 && !grant.has_loan {
                 share = grant.base.max(2 * grant.peak);
             } else if is_moving && !is_useful && grant.peak + end.footprint.sizes.heaviest() > share {
                 share = grant.base.max(share / 2);

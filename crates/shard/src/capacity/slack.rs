@@ -19,7 +19,7 @@ use crate::processes::{Processes, Wait};
 const HORIZON: Time = 3 * SECOND;
 /// A branch gets room for up to so many of those, or so many tokens if that is more.
 const BRANCH_HORIZONS: u64 = 4;
-const BRANCH_TOKENS: u64 = 128;
+pub(super) const BRANCH_TOKENS: u64 = 128;
 /// In one review a share is multiplied by no more than this.
 const STEEPEST_RISE: u64 = 4;
 /// A thread that is idle for less than this part of its time is itself what limits the job.

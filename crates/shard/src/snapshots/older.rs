@@ -129,10 +129,14 @@ impl Older {
         self.rewindable.extend(processes, channels, outbox);
     }
 
+    pub fn is_rewindable(&self, index: ProcessIndex) -> bool {
+        self.rewindable.has(index)
+    }
+
     /// A channel's other end has a new life, which has been told nothing and has asked for nothing.
     pub fn meet_again(&mut self, queue: QueueIndex, channels: &Channels, outbox: &mut Outbox) {
         self.asked.remove(&queue);
-        if channels[queue].writer.is_some_and(|writer| self.rewindable.order().contains(&writer)) {
+        if channels[queue].writer.is_some_and(|writer| self.is_rewindable(writer)) {
             channels.tell(queue, ChannelMessage::Rewindable, outbox);
         }
     }

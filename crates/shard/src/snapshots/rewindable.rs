@@ -16,6 +16,7 @@ pub(crate) const LARGEST_OLDER_STATE: u64 = 64 << 10;
 pub(super) struct Rewindable {
     /// Writers first.
     order: Vec<ProcessIndex>,
+    is_known: IndexVec<ProcessIndex, bool>,
     /// The inputs whose writers are not known to be rewindable.
     open_inputs: IndexVec<ProcessIndex, usize>,
     /// Those with no open input, that have yet to be judged.
@@ -35,11 +36,16 @@ impl Rewindable {
             |process: &Process| process.inputs().filter(|&queue| channels[queue].is_channel()).count();
         let open_inputs: IndexVec<_, _> = processes.iter().map(count).collect();
         let ready = processes.indexes().filter(|&index| open_inputs[index] == 0).collect();
-        Self { order: vec![], open_inputs, ready, far_inputs: vec![] }
+        let is_known = processes.iter().map(|_| false).collect();
+        Self { order: vec![], is_known, open_inputs, ready, far_inputs: vec![] }
     }
 
     pub fn order(&self) -> &[ProcessIndex] {
         &self.order
+    }
+
+    pub fn has(&self, index: ProcessIndex) -> bool {
+        self.is_known[index]
     }
 
     pub fn far_inputs(&self) -> &[QueueIndex] {
@@ -62,6 +68,7 @@ impl Rewindable {
                 continue;
             }
             self.order.push(index);
+            self.is_known[index] = true;
             for queue in process.outputs() {
                 if let Some(reader) = channels[queue].reader {
                     self.pass_on(reader);

@@ -3,6 +3,7 @@
 //! The smallest keeps memory bounded whenever it can be, but grows like branches in step where one would do. So a job
 //! that runs out of memory on a cycle with several is tried once more, with the largest growing. So is one that
 //! runs out on several cycles, which then take turns: one that has all it needs can end, and leave its memory to the next.
+//! And so is one that has lent memory to like queues, since that order lends none.
 
 use kahn_protocol::finding::Cycle;
 use kahn_protocol::ledger::Job;
@@ -27,6 +28,12 @@ impl Order {
 
 fn saved(job: &Job) -> u64 {
     job.sinks.values().map(|sink| sink.position.bytes).sum()
+}
+
+/// Whether a full queue lacks memory that may only be lent out.
+pub(super) fn is_beside_loans(cycle: &Cycle) -> bool {
+    let mut full = cycle.hops.iter().flat_map(|hop| &hop.full);
+    full.any(|full| full.near.has_lent || full.far.is_some_and(|far| far.has_lent))
 }
 
 /// Whether the order matters: the cycle has several full branches, and the largest is not nearly all of its backlog.

@@ -12,7 +12,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 use super::describe::Describer;
 use crate::leader::job::endings::Endings;
-use crate::leader::job::order::has_rival_branches;
+use crate::leader::job::order::{has_rival_branches, is_beside_loans};
 use crate::leader::scope::Scope;
 
 /// Every sink must stay held this long after the last change, for the job to be out of memory.
@@ -117,7 +117,8 @@ impl Exhaustion {
         drop(running);
         let has_rivals = || {
             let cycles = BTreeSet::from_iter(self.held.values().map(|held| held.waits.1));
-            cycles.len() > 1 || self.held.values().any(|held| has_rival_branches(&held.cycle))
+            let has_others = |held: &Held| has_rival_branches(&held.cycle) || is_beside_loans(&held.cycle);
+            cycles.len() > 1 || self.held.values().any(has_others)
         };
         self.wants_retry = is_out && self.may_retry && has_rivals();
         if self.wants_retry {
