@@ -6,9 +6,10 @@ from _core import *
 
 ANTENNAS = 120
 with Cluster() as c:
+    c.call("init")
     for _ in range(4):
         c.worker("850MiB")
-    c.kahn("observe", "--antennas", ANTENNAS, "--seconds", 2.5, "--seed", 7, "--name", "j", "--submit")
+    c.call("observe", "--antennas", ANTENNAS, "--seconds", 2.5, "--seed", 7, "--name", "j", "--submit")
     assert c.wait(timeout=300)["state"] == "finished"
     grown = [e for e in c.events() if e["event"] == "grow" and "->gate_" in e["channel"]]
 reasons = collections.Counter(e["reason"] for e in grown)
