@@ -83,7 +83,7 @@ fn loans_that_cannot_drain_go_back_for_a_backlog_that_is_promised() {
     let (late, fork) = draft.delay(json!({ "tokens": lag + 10, "size": 2048, "rate": lag / 5 }), lag);
     let mut streams = vec![draft.add("zip", json!({}), &[late, format!("{fork}.1")])];
     for _ in 0..4 {
-        let (late, fork) = draft.delay(json!({ "tokens": 300, "size": 4096 }), 12);
+        let (late, fork) = draft.delay(json!({ "tokens": 300, "size": 4096 }), 40);
         let one = draft.add("slice", json!({ "take": 1 }), &[late]);
         streams.push(draft.add("gather", json!({ "counts": [1, 300] }), &[one, format!("{fork}.1")]));
     }
