@@ -179,6 +179,8 @@ pub struct RunReport {
 pub struct Profile {
     /// Who and where it is.
     pub contact: Contact,
+    /// The failure domain that it has named.
+    pub domain: Option<String>,
     /// Threads for processes.
     pub threads: u32,
     /// Memory for processes and queues.
@@ -251,8 +253,8 @@ pub enum News {
     FloorsLost(String),
     /// From one of its shards.
     Notice(Notice),
-    /// It cannot reach this worker, whose life may be over already.
-    PeerLost(WorkerId),
+    /// It cannot reach this worker, which had a seat in this epoch. That life may be over already.
+    PeerLost(WorkerId, crate::lives::Epoch),
     /// It has waited seconds for the store, or with `None`, no longer does.
     StoreWait(Option<StoreWait>),
     /// This process doesn't return.
@@ -337,6 +339,8 @@ pub struct Overview {
 pub struct WorkerView {
     /// Where it listens.
     pub address: String,
+    /// The failure domain that it has named.
+    pub domain: Option<String>,
     /// Whether it leads.
     pub is_leader: bool,
     /// Threads for processes.

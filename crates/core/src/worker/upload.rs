@@ -13,13 +13,16 @@ use kahn_process::engine::{Ending, Run};
 use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{self, Piece, PieceEntry, TokenSpan};
 use kahn_protocol::control::{News, Part};
+use kahn_protocol::delay::Hop;
 use kahn_protocol::ledger::{
-    Copies, Extent, RunId, SavedObject, Segment, SinkPosition, output_folder, output_object,
+    Copies, Extent, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
+use super::delays::Delays;
 use super::kept::Kept;
 use super::pacing::Pacing;
 use super::pack::Pack;
@@ -49,6 +52,10 @@ impl Upload {
     fn is_output(&self) -> bool {
         matches!(self.news, Some(News::Output(..)))
     }
+}
+
+fn segments(news: &News) -> &[Segment] {
+    if let News::Output(Some(output), _) = news { &output.segments } else { &[] }
 }
 
 /// A stretch of the sinks' output.
@@ -84,7 +91,7 @@ struct OpenPart {
 pub(super) struct Uploads {
     folder: String,
     output_folder: String,
-    run: RunId,
+    run: Tenure,
     worker: u32,
     shards: usize,
     /// An object is sent once it is this large, and output also when it is due.
@@ -101,6 +108,7 @@ pub(super) struct Uploads {
     open: Option<OpenPart>,
     pub states: LargeStates,
     pub kept: Kept,
+    pub delays: Delays,
     in_order: VecDeque<Upload>,
 }
 
@@ -118,7 +126,7 @@ impl Uploads {
         Self {
             folder: plan.folder.clone(),
             output_folder: output_folder(&plan.folder, plan.run, 0),
-            run: plan.run,
+            run: plan.tenure(),
             // Each life numbers its own objects.
             worker: plan.index + plan.life * plan.workers.len() as u32,
             shards: plan.shards.len(),
@@ -132,11 +140,12 @@ impl Uploads {
             open: None,
             states: LargeStates::default(),
             kept: Kept::default(),
+            delays: Delays::new(plan),
             in_order: VecDeque::new(),
         }
     }
 
-    pub fn add_output(&mut self, Output { sink, from, to, batch, ending, staged }: Output) {
+    pub fn add_output(&mut self, now: Time, Output { sink, from, to, batch, ending, staged }: Output) {
         let bytes = to.bytes - from.bytes;
         if bytes == 0 && ending.is_none() {
             return;
@@ -147,6 +156,7 @@ impl Uploads {
         if bytes == 0 {
             return;
         }
+        self.delays.note_written(now, sink, to.bytes);
         let (segment, pack) =
             written.sinks.entry(sink).or_insert_with(|| (Segment { sink, from, to }, Pack::default()));
         segment.to = to;
@@ -163,7 +173,7 @@ impl Uploads {
     }
 
     pub fn begin_part(&mut self, number: u64, committed: u64) {
-        self.output_folder = output_folder(&self.folder, self.run, committed);
+        self.output_folder = output_folder(&self.folder, self.run.run, committed);
         self.states.begin(number, committed, format!("{}-{}", self.group(number), self.worker));
         self.open = Some(OpenPart { number, unfinished_shards: self.shards, ..OpenPart::default() });
     }
@@ -176,7 +186,7 @@ impl Uploads {
 
     /// How the names of a checkpoint's objects start.
     fn group(&self, number: u64) -> String {
-        format!("{}/checkpoints/{}-{number}", self.folder, self.run)
+        format!("{}/checkpoints/{}-{number}", self.folder, self.run.run)
     }
 
     fn open_part(&mut self, number: u64) -> Option<&mut OpenPart> {
@@ -266,34 +276,32 @@ impl Uploads {
     }
 
     /// What the leader may now be told.
-    pub fn take_news(&mut self) -> impl Iterator<Item = News> {
+    pub fn take_news(&mut self, now: Time) -> impl Iterator<Item = News> {
+        let (in_order, kept, delays) = (&mut self.in_order, &mut self.kept, &mut self.delays);
         let durable = std::iter::from_fn(|| {
-            let first_output = self.in_order.iter().position(Upload::is_output);
-            let is_durable =
-                |&index: &usize| self.in_order.get(index).is_some_and(|upload| upload.is_durable);
+            let first_output = in_order.iter().position(Upload::is_output);
+            let is_durable = |&index: &usize| in_order.get(index).is_some_and(|upload| upload.is_durable);
             let index = [0].into_iter().chain(first_output).find(is_durable)?;
-            self.in_order.remove(index)
+            in_order.remove(index)
         });
-        durable.filter_map(|upload| upload.news).inspect(|news| {
+        durable.filter_map(|upload| upload.news).inspect(move |news| {
+            segments(news).iter().for_each(|segment| delays.note_passed(now, Hop::Stored, segment));
             if let News::Part(part) = news {
-                self.kept.note_finished(part.number, &part.pieces);
+                kept.note_finished(part.number, &part.pieces);
             }
         })
     }
 
     /// The sinks whose output is on its way.
     pub fn waiting_sinks(&self) -> Vec<ProcessId> {
-        let segments = self.in_order.iter().flat_map(|upload| match &upload.news {
-            Some(News::Output(Some(output), _)) => &output.segments[..],
-            _ => &[],
-        });
+        let segments = self.in_order.iter().flat_map(|upload| &upload.news).flat_map(segments);
         BTreeSet::from_iter(segments.map(|segment| segment.sink)).into_iter().collect()
     }
 
     /// Sends the objects that are due, and returns when the next is. With `is_pressed`, shards wait for
     /// staging room, so nothing may be held back to fill an object.
-    pub fn send(&mut self, io: &mut Io, run: RunId, is_pressed: bool, requests: &mut RunRequests) -> Time {
-        let is_own = |(of, purpose): &(RunId, Purpose)| *of == run && matches!(purpose, Purpose::Upload(_));
+    pub fn send(&mut self, io: &mut Io, run: Tenure, is_pressed: bool, requests: &mut RunRequests) -> Time {
+        let is_own = |(of, purpose): &(Tenure, Purpose)| *of == run && matches!(purpose, Purpose::Upload(_));
         if requests.pending().any(|(purpose, _, error)| error.is_some() && is_own(purpose)) {
             return NEVER;
         }
@@ -336,7 +344,7 @@ impl Uploads {
         }
     }
 
-    fn send_output(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {
+    fn send_output(&mut self, io: &mut Io, run: Tenure, limit: Size, requests: &mut RunRequests) {
         let bundles = self.output.take(limit);
         if let Some(follows) = self.open.as_mut().and_then(|open| open.follows.as_mut()) {
             *follows = follows.saturating_sub(bundles.len());
@@ -381,7 +389,7 @@ impl Uploads {
     }
 
     /// Pieces that go before the manifest keep the name that they are given, so that it need not wait for them.
-    fn send_checkpoint(&mut self, io: &mut Io, run: RunId, limit: Size, requests: &mut RunRequests) {
+    fn send_checkpoint(&mut self, io: &mut Io, run: Tenure, limit: Size, requests: &mut RunRequests) {
         let Some(open) = &mut self.open else { return };
         let (mut entries, mut pack) = (vec![], Pack::default());
         for pieces in open.pieces.take(limit) {
@@ -398,7 +406,7 @@ impl Uploads {
         }
         let name = format!(
             "{}/checkpoints/{}-{}-{}-{}",
-            self.folder, self.run, open.number, self.worker, open.objects
+            self.folder, self.run.run, open.number, self.worker, open.objects
         );
         for entry in entries {
             open.entries[entry].extent.object = name.clone();
@@ -409,7 +417,7 @@ impl Uploads {
     }
 
     /// Sends the manifest, followed by the pieces that have not gone yet.
-    fn send_part(&mut self, io: &mut Io, run: RunId, pieces: Pack, requests: &mut RunRequests) {
+    fn send_part(&mut self, io: &mut Io, run: Tenure, pieces: Pack, requests: &mut RunRequests) {
         let Some(open) = self.open.take() else { return };
         let (list, mut pack) = (checkpoint::encode(&open.entries), Pack::default());
         let part = Part {
@@ -432,13 +440,14 @@ impl Uploads {
     fn put(
         &mut self,
         io: &mut Io,
-        run: RunId,
+        run: Tenure,
         requests: &mut RunRequests,
         pack: Pack,
         request: impl FnOnce(Vec<Bytes>) -> Request,
         news: Option<News>,
     ) {
         let (number, bytes, (chunks, charges)) = (io.number(), pack.len, pack.finish());
+        news.iter().flat_map(segments).for_each(|it| self.delays.note_passed(io.now, Hop::Held, it));
         self.in_order.push_back(Upload { number, is_durable: chunks.is_empty(), news });
         if !chunks.is_empty() {
             let sent = Sent { number, place: self.window.enter(io.now, bytes), _charges: charges };

@@ -17,14 +17,16 @@ mod reading;
 mod service;
 mod survey;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use kahn_journal::{Cluster, Reader, Station, find_lost};
+use kahn_retry::Domains;
 use kahn_store::Store;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 pub use self::links::HOLDER_GREETING;
@@ -50,6 +52,8 @@ struct Parts {
     readers: Mutex<HashMap<Station, Arc<Reader>>>,
     /// Until when the view of the log is fresh enough to read samples by.
     lease: tokio::sync::Mutex<Instant>,
+    /// The workers that the leader hears, if it has said.
+    members: watch::Sender<Option<BTreeSet<SocketAddr>>>,
 }
 
 impl Array {
@@ -59,6 +63,7 @@ impl Array {
             log: OnceCell::new(),
             readers: Mutex::default(),
             lease: Instant::now().into(),
+            members: watch::Sender::new(None),
         }))
     }
 
@@ -91,6 +96,20 @@ impl Array {
             }
             Ok((array.map.as_deref() != Some(&map)).then(|| Change::MapAt(map.clone(), self.0.links.date())))
         };
+        self.log().await?.change(decide).await
+    }
+
+    /// The failure domains by which holders choose who stands in for a listener.
+    pub async fn domains(&self) -> Result<Arc<Domains>> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        Ok(log.view().state.domains.clone())
+    }
+
+    /// Replaces those.
+    pub async fn set_domains(&self, domains: Domains) -> Result<()> {
+        let decide =
+            |array: &map::Array| Ok((*array.domains != domains).then(|| Change::Domains(domains.clone())));
         self.log().await?.change(decide).await
     }
 

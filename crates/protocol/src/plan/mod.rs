@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::PieceEntry;
 use crate::floors::FloorSource;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
-use crate::lives::Epoch;
+use crate::lives::{Epoch, Tenure};
 use crate::usage::StageId;
 
 /// An end or a process of some shard, by its index there.
@@ -63,6 +63,13 @@ pub struct WorkerPlan {
     pub floors: Vec<FloorSource>,
 }
 
+impl WorkerPlan {
+    /// What its worker knows it by.
+    pub fn tenure(&self) -> Tenure {
+        Tenure { run: self.run, life: self.life }
+    }
+}
+
 /// One thread's part of a run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardPlan {
@@ -93,6 +100,15 @@ pub struct ShardPlan {
     /// Whether it keeps the tokens that it sends, and raises floors, unless it is told to
     /// [keep nothing](crate::directive::Directive::KeepNothing).
     pub keeps: bool,
+    /// The seconds of signal that its job's sources give in a second, if they follow a clock.
+    pub pace: Option<f64>,
+}
+
+impl ShardPlan {
+    /// Whether one of its processes writes to the store.
+    pub fn is_sink(&self, process: &ProcessPlan) -> bool {
+        process.outputs.iter().any(|&end| matches!(self.ends[end as usize].beyond, Beyond::Store { .. }))
+    }
 }
 
 /// One process.

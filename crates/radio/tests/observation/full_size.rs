@@ -131,6 +131,7 @@ fn busiest_in_live_night(machines: u32, polarisations: usize, packet_inputs: Opt
     let proposal = Proposal {
         workers: addresses.iter().map(|&address| (address, 1)).collect(),
         rooms: Default::default(),
+        domains: Default::default(),
         teams: teams.map(|team| team.iter().map(|antenna| antenna.station).collect()).collect(),
         later_pieces: CHANNELS,
         copies: 3,

@@ -18,14 +18,14 @@ use crate::{Tally, pick, spread};
 pub(super) type Drill = fn(&mut Rng) -> Scenario;
 
 /// Its processes are on the three workers in turn.
-fn draft(capacity: Option<u64>) -> Draft {
+pub(super) fn draft(capacity: Option<u64>) -> Draft {
     let mut draft = Draft::new((0..30).rev().map(|id| Some((id % 3).to_string())).collect());
     draft.network.capacity = capacity.map(ByteSize);
     draft
 }
 
 /// Twenty tokens a second, paced or live.
-fn source(draft: &mut Draft, random: &mut Rng, seconds: u64) -> String {
+pub(super) fn source(draft: &mut Draft, random: &mut Rng, seconds: u64) -> String {
     let tokens = 20 * seconds;
     if random.bool() {
         return draft.add("count", json!({ "tokens": tokens, "rate": 20 }), &[]);
@@ -78,8 +78,7 @@ fn uneven(random: &mut Rng) -> Workload {
     draft.finish(&[late, format!("{fork}.1")], 1, 20 * MICROSECOND, 3)
 }
 
-fn beside_spares(mut workload: Workload, traps: &[Trap]) -> Scenario {
-    workload.options.lives = true;
+fn beside_spares(workload: Workload, traps: &[Trap]) -> Scenario {
     scenario(6, (AMPLE_MEMORY, 0), vec![workload], traps)
 }
 
@@ -151,35 +150,49 @@ pub(super) fn death_in_a_change(random: &mut Rng) -> Scenario {
     beside_spares(stream(random), &[change, death])
 }
 
+/// A reader has ended, with tokens that its sink has yet to get. The floors before it may not have passed that.
+pub(super) fn change_after_an_end(random: &mut Rng) -> Scenario {
+    let mut draft = draft(None);
+    let source = source(&mut draft, random, 10);
+    let added = draft.add("add", json!({}), &[source]);
+    let first = draft.add("slice", json!({ "take": random.u64(30..40) }), &[added]);
+    let clock = draft.add("count", json!({ "tokens": 40, "rate": 5 }), &[]);
+    let workload = draft.finish(&[first, clock], 1, 20 * MICROSECOND, 3);
+    let death =
+        Trap { delay: random.u64(..2 * SECOND), ..upon(random, (Occasion::Over, 1), Fault::SeatCrash) };
+    let change = pick(random, &[Fault::Set, Fault::Stop]);
+    beside_spares(workload, &[death, upon(random, (Occasion::Ready, 1), change)])
+}
+
 pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow::Result<Tally> {
     OUTSIDE.take();
     guarded(|| Ok(simulate(seed, &drill(&mut Rng::with_seed(seed)))))
 }
 
 /// Runs 24 seeds, and returns their number too. With `TRACE`, only that seed runs.
-fn repeat(drill: impl Fn(&mut Rng) -> Scenario + Sync) -> (u64, Tally) {
+pub(super) fn repeat(drill: impl Fn(&mut Rng) -> Scenario + Sync) -> (u64, Tally) {
     let seeds = super::seeds(24);
     let passed = |seed| attempt(&drill, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
     (seeds.end - seeds.start, seeds.into_par_iter().map(passed).reduce(Tally::default, Tally::merge))
 }
 
-/// Runs a drill with whole restarts and with lives, and checks that each way reaches some counts.
+/// Runs a drill with no spares and with them, and checks that each way reaches some counts.
 fn both_ways(drill: impl Fn(&mut Rng) -> Scenario + Sync, whole: &[&str], by_lives: &[&str]) {
-    for (lives, expected) in [(false, whole), (true, by_lives)] {
-        let (_, tally) = repeat(|random| with_lives(drill(random), lives));
+    let (without, with) = (repeat(|random| without_spares(drill(random))), repeat(&drill));
+    for ((_, tally), expected) in [(without, whole), (with, by_lives)] {
         for reached in expected {
             assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
         }
     }
 }
 
-fn with_lives(mut scenario: Scenario, lives: bool) -> Scenario {
-    scenario.workloads[0].options.lives = lives;
+fn without_spares(mut scenario: Scenario) -> Scenario {
+    scenario.machines.truncate(3);
     scenario
 }
 
 fn assert_restarts_from_fresh_floors(drill: Drill) {
-    let (seeds, tally) = repeat(|random| with_lives(drill(random), false));
+    let (seeds, tally) = repeat(|random| without_spares(drill(random)));
     let counts = ["restores of floors", "floors restored that were over 5 s old"];
     assert_eq!(counts.map(|count| tally.count(count)), [seeds, 0], "not all had fresh floors:\n{tally}");
 }
@@ -242,6 +255,11 @@ fn a_replaced_worker_runs_on_beside_its_successor() {
 fn a_worker_dies_during_a_set_or_a_stop() {
     let changed = ["settings that changed output", "stops that cut output short"];
     both_ways(death_in_a_change, &changed, &[&changed[..], &["lives"]].concat());
+}
+
+#[test]
+fn no_set_or_stop_falls_before_what_an_ended_reader_had_read() {
+    both_ways(change_after_an_end, &["stops and changes beside floors"], &["lives"]);
 }
 
 #[test]

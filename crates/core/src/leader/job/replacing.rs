@@ -15,8 +15,7 @@ impl Job {
     fn successor(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
         let (run, placement) = self.placed().zip(self.placement.as_ref())?;
         let seat = run.roster.seat_of(worker)?;
-        let may_go_on = scope.job.options.lives
-            && matches!(self.purpose, Purpose::Work)
+        let may_go_on = matches!(self.purpose, Purpose::Work)
             && scope.job.pause.is_none()
             && run.keepers.is_some()
             && attendance::old_start(scope, placement.graph()).is_none()
@@ -32,6 +31,7 @@ impl Job {
         let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
         tracing::info!("worker {} takes the seat of {} in {}", spare.address, worker.address, scope.name);
         run.unseat(scope, seat, spare);
+        self.lifecycle.note_life(seat, worker, spare);
         placement.queued.note_restart();
         self.deaths.tried_at = scope.io.now;
         self.retries.note_end(scope.io.now);
