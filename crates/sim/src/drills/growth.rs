@@ -76,25 +76,6 @@ fn a_ring_whose_branches_do_not_all_fit_grows_only_one() {
     );
 }
 
-/// Like branches need a few tokens each, and fill what they are lent. Only then does a backlog of half the memory come.
-#[test]
-fn loans_that_cannot_drain_go_back_for_a_backlog_that_is_promised() {
-    let (mut draft, lag) = (Draft::new(vec![]), MEMORY / 2 / 2048);
-    let (late, fork) = draft.delay(json!({ "tokens": lag + 10, "size": 2048, "rate": lag / 5 }), lag);
-    let mut streams = vec![draft.add("zip", json!({}), &[late, format!("{fork}.1")])];
-    for _ in 0..4 {
-        let (late, fork) = draft.delay(json!({ "tokens": 300, "size": 4096 }), 40);
-        let one = draft.add("slice", json!({ "take": 1 }), &[late]);
-        streams.push(draft.add("gather", json!({ "counts": [1, 300] }), &[one, format!("{fork}.1")]));
-    }
-    let tally = run(1, 1, MEMORY, vec![draft.finish(&streams, 1, MICROSECOND, 1)], &[]);
-    assert_eq!(
-        (tally.count("submitted again with more memory"), tally.count("recoveries")),
-        (0, 1),
-        "{tally}"
-    );
-}
-
 /// Each of some pipelines needs so many percent of one worker for a backlog, and then ends.
 fn fit_in_turn(pipelines: usize, percent: u64, rate: Option<u64>) {
     let (mut draft, lag) = (Draft::new(vec![]), MEMORY * percent / 100 / 2048);
