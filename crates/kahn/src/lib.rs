@@ -17,6 +17,7 @@ mod checks;
 mod commands;
 mod ending;
 mod exit;
+mod floor_status;
 mod journal_events;
 mod journal_status;
 mod local_workers;

@@ -40,6 +40,8 @@ pub struct Usage {
     pub spilled_bytes: u64,
     /// How long the first of those disks to fill will last, if one is filling.
     pub spill_seconds_left: Option<u64>,
+    /// What a failure would cost, if the run raises floors.
+    pub floors: Option<FloorUsage>,
     /// Why a backlog has long kept the job from taking a checkpoint. The leader adds this.
     pub no_checkpoint: Option<String>,
     /// For each live source that still reads, the offsets of its next token in its stream.
@@ -51,6 +53,30 @@ pub struct Usage {
     /// The recent delays, by stage.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub delays: BTreeMap<StageId, BTreeMap<Hop, Delay>>,
+}
+
+/// How a run's floors stand.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FloorUsage {
+    /// The most time that any shard has spent in firings since its floor.
+    pub replay: Time,
+    /// How many shards have no floor.
+    pub missing: u32,
+    /// How many have dropped tokens that a reader's floor needs.
+    pub incomplete: u32,
+    /// The most memory that floors and kept tokens take on any worker.
+    pub bytes: u64,
+}
+
+impl FloorUsage {
+    fn and(self, other: Self) -> Self {
+        Self {
+            replay: self.replay.max(other.replay),
+            missing: self.missing + other.missing,
+            incomplete: self.incomplete + other.incomplete,
+            bytes: self.bytes.max(other.bytes),
+        }
+    }
 }
 
 /// How a run's output gets into the store.
@@ -136,6 +162,7 @@ impl Usage {
         self.token_bytes += other.token_bytes;
         self.slack_bytes += other.slack_bytes;
         self.spilled_bytes += other.spilled_bytes;
+        self.floors = self.floors.into_iter().chain(other.floors).reduce(FloorUsage::and);
         self.next_tokens.extend(other.next_tokens.clone());
         self.written.extend(&other.written);
         self.spill_seconds_left = self.spill_seconds_left.into_iter().chain(other.spill_seconds_left).min();

@@ -27,6 +27,6 @@ mod worker;
 pub use ask::{LeaderGone, drain, going, may_leave, overview, why};
 pub use kahn_protocol::control::{Overview, Why, WorkerView};
 pub use kahn_protocol::plan::Contact;
-pub use kahn_protocol::usage::Usage;
+pub use kahn_protocol::usage::{FloorUsage, Usage};
 pub use memory::can_spare_backtrace;
 pub use worker::{WorkerConfig, check_disk, memory_for_antennas, run_worker};

@@ -358,6 +358,7 @@ impl Shard {
             slack_bytes: self.capacity.slack(),
             spilled_bytes: self.spills.all_stored(),
             spill_seconds_left: self.spills.seconds_left,
+            floors: self.floors.usage(&self.processes, &self.channels, self.capacity.budget()),
             ..usage::count(&self.processes, &self.channels, self.job_age())
         };
         self.count_lags(&mut usage);

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::ask::overview_now;
 use super::{JobArgument, StoreArgument};
+use crate::floor_status::Floors;
 use crate::journal_status::JournalStatus;
 use crate::terminal::{Output, local_time, note, print, print_json, sink_table, state_name, table};
 
@@ -53,6 +54,7 @@ struct FullStatus<'a> {
     data_unchecked: bool,
     slack_bytes: Option<u64>,
     spill: Option<Spill>,
+    floors: Option<Floors>,
     #[serde(skip_serializing_if = "Option::is_none")]
     no_checkpoint: Option<String>,
     confirmed: bool,
@@ -119,6 +121,7 @@ impl Status {
         let spilling = now.usage.as_ref().filter(|usage| usage.spilled_bytes > 0);
         let spill = spilling
             .map(|usage| Spill { bytes: usage.spilled_bytes, seconds_left: usage.spill_seconds_left });
+        let floors = now.usage.as_ref().and_then(|usage| usage.floors).map(Floors::from);
         let no_checkpoint = now.usage.as_ref().and_then(|usage| usage.no_checkpoint.clone());
         if self.json {
             return print_json(&FullStatus {
@@ -132,6 +135,7 @@ impl Status {
                 data_unchecked,
                 slack_bytes,
                 spill,
+                floors,
                 no_checkpoint,
                 confirmed,
             });
@@ -164,6 +168,7 @@ impl Status {
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
             ("spill", spill.map(|spill| spill.to_string())),
             ("unsaved", no_checkpoint),
+            ("floors", floors.map(|floors| floors.to_string())),
             ("confirmed", (!confirmed).then(|| "no: the store has no note of the newest records yet".into())),
             (
                 "slack",

@@ -110,19 +110,25 @@ impl Budget {
         Staged::new(account, bytes, if borrows { Pool::Borrowed } else { Pool::Outgoing })
     }
 
-    /// Charges bytes of floors, if that leaves an eighth of the budget. They may have a quarter.
+    /// How much more floors and kept tokens may take. They may have half the budget, but leave free half as much as they
+    /// have, and an eighth of the budget at least.
+    fn floor_room(&self) -> u64 {
+        let (room, floors) = (self.room(), self.floors());
+        let in_proportion = room.saturating_sub(floors / 2) / 3 * 2;
+        in_proportion.min(room.saturating_sub(self.limit / 8)).min((self.limit / 2).saturating_sub(floors))
+    }
+
+    /// Charges bytes of floors, if there is room.
     pub fn stage_floor(self: &Arc<Self>, bytes: u64) -> Option<Staged> {
         let mut account = Account::new(self);
-        let is_granted = self.floors() + bytes <= self.limit / 4
-            && bytes + self.limit / 8 <= self.room()
-            && account.try_claim(bytes, Claim::Needed);
+        let is_granted = bytes <= self.floor_room() && account.try_claim(bytes, Claim::Needed);
         is_granted.then(|| Staged::new(account, bytes, Pool::Floors))
     }
 
-    /// Charges more kept tokens, for a shard that has so many. They leave half as much again for floors, which must rise
-    /// before any is released.
+    /// Charges more kept tokens, for a shard that has so many. They leave room for floors, which must rise before any is released.
     pub fn stage_kept(self: &Arc<Self>, held: u64, more: u64) -> Option<Staged> {
-        (self.floors() + more + (held + more) / 2 <= self.limit / 4).then(|| self.stage_floor(more))?
+        (more + ((held + more) / 2).min(self.limit / 16) <= self.floor_room())
+            .then(|| self.stage_floor(more))?
     }
 
     /// Charges bytes that a run fetches from floors. They may have all the room, as they are given back

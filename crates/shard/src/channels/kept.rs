@@ -286,6 +286,13 @@ impl Channels {
         batches.flat_map(Batch::runs).map(|run| run.bytes().len() as u64).sum()
     }
 
+    /// Whether some reader could not start again from its floor, for lack of tokens.
+    pub fn has_dropped_kept(&self) -> bool {
+        let lacks = |kept: &Kept| kept.released < kept.tokens().start;
+        self.iter()
+            .any(|(end, _)| matches!(&end.far, Far::Reader(outbound) if !end.closed && lacks(&outbound.kept)))
+    }
+
     pub fn take_release(&mut self, index: QueueIndex, below: u64) {
         self.change_kept(index, |kept| kept.released = below.max(kept.released));
         self.kept_memory.settle();

@@ -24,6 +24,8 @@ pub(super) struct Candidate {
     pub snapshot: Snapshot,
     /// How often the process had fired in this life.
     pub firings: u64,
+    /// How long that had taken.
+    pub nanoseconds: u64,
     /// `None` while another thread serializes it, and once the worker has it.
     pub state: Option<(Bytes, Staged)>,
     /// What its light queues held, since their readers may take that before the floor is chosen. In order of queue.
@@ -66,6 +68,7 @@ impl Candidate {
             _charge: budget.stage_floor(Self::bookkeeping(process))?,
             snapshot,
             firings: process.load.firings,
+            nanoseconds: process.load.nanoseconds,
             state: None,
             queued: vec![],
             closed: process.outputs().filter(is_closed).collect(),

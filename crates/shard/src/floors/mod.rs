@@ -15,10 +15,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use index_vec::IndexVec;
-use kahn_protocol::budget::Staged;
+use kahn_protocol::budget::{Budget, Staged};
 use kahn_protocol::limits::OLDEST_FLOOR;
 use kahn_protocol::planted::Planted;
 use kahn_protocol::time::Time;
+use kahn_protocol::usage::FloorUsage;
 
 use self::candidate::Candidate;
 use self::choice::{Allowance, Choice};
@@ -69,6 +70,20 @@ impl Floors {
     fn is_dear(&self, index: ProcessIndex, process: &Process) -> bool {
         process.is_open()
             && (process.runs_users_code || self.histories[index].state_bytes > LARGEST_OLDER_STATE)
+    }
+
+    pub fn usage(&self, processes: &Processes, channels: &Channels, budget: &Budget) -> Option<FloorUsage> {
+        let since_floor = |(history, process): (&History, &Process)| {
+            Some(
+                process.load.nanoseconds - history.candidates.front().filter(|_| self.has_floor)?.nanoseconds,
+            )
+        };
+        channels.keeps().then(|| FloorUsage {
+            replay: self.histories.iter().zip(processes.iter()).filter_map(since_floor).sum(),
+            missing: (!self.has_floor).into(),
+            incomplete: channels.has_dropped_kept().into(),
+            bytes: budget.floors(),
+        })
     }
 
     pub fn urge(&mut self) {

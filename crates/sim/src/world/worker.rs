@@ -59,7 +59,7 @@ impl Worker {
     pub fn audit_memory(&self) {
         let (kept, charged) = (self.lanes.iter().map(Lane::kept_bytes).sum::<u64>(), self.budget.floors());
         assert!(
-            kept <= charged.min(self.budget.limit() / 4),
+            kept <= charged.min(self.budget.limit() / 2),
             "{kept} bytes are kept, and {charged} paid for"
         );
         assert!(charged <= self.budget.limit() - self.budget.room(), "floors lie outside the budget");
