@@ -162,12 +162,24 @@ pub struct Survey {
     pub settings_reached: Vec<(ProcessId, u64)>,
     /// Whether a sink has yet to write again bytes that it saved in an earlier run.
     pub is_replaying: bool,
-    /// Whether a writer has yet to write again tokens that its reader has had, or to learn where that is.
-    pub is_behind: bool,
+    /// What some process has yet to do again.
+    pub behind: Behind,
     /// For the processes that were asked about.
     pub standings: Vec<(ProcessId, Standing)>,
     /// For the channels from live sources.
     pub taken: Vec<Taken>,
+}
+
+/// What a process that has gone back has yet to do again, which its neighbour has seen it do. The last is the most.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Behind {
+    /// Nothing.
+    #[default]
+    Nothing,
+    /// It has yet to end. On a loop that feeds no sink, only the leader ends it.
+    Ending,
+    /// It has yet to write tokens that its reader has had.
+    Writing,
 }
 
 impl Survey {
@@ -176,7 +188,7 @@ impl Survey {
         self.reached.extend(other.reached);
         self.settings_reached.extend(other.settings_reached);
         self.is_replaying |= other.is_replaying;
-        self.is_behind |= other.is_behind;
+        self.behind = self.behind.max(other.behind);
         self.standings.extend(other.standings);
         self.taken.extend(other.taken);
     }

@@ -464,7 +464,7 @@ impl Shard {
             is_replaying: self.replaying_sink().is_some()
                 || self.channels.is_input_replaying()
                 || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
-            is_behind: self.channels.is_behind(),
+            behind: self.channels.behind(),
             standings: watched
                 .iter()
                 .filter_map(|&id| Some((id, self.standing(self.processes.find(id)?))))

@@ -5,6 +5,7 @@
 //! or a `stop` or a `set` could fall before what it had read.
 
 use kahn_process::engine::Ending;
+use kahn_protocol::directive::Behind;
 use kahn_protocol::planted::Planted;
 use kahn_protocol::time::Time;
 
@@ -89,10 +90,12 @@ impl Channels {
         let outbound = self.outbound(index);
         if attach.is_final && !is_news {
             return Ok(());
-        } else if !attach.is_final && attach.received < outbound.kept.first_promised() {
-            return Err(Gone);
         }
-        if outbound.attach(attach, credit) > credit.window {
+        // Even if it is refused, since more credit may follow.
+        let window = outbound.attach(attach, credit);
+        if !attach.is_final && attach.received < outbound.kept.first_promised() {
+            return Err(Gone);
+        } else if window > credit.window {
             self.owed_credit.push(index);
         }
         self.ends[index].replay.until = Some(attach);
@@ -105,12 +108,14 @@ impl Channels {
         !end.closed && matches!(&end.far, Far::Reader(outbound) if outbound.credit.is_none())
     }
 
-    /// Whether one end of some channel has yet to do again what the other has seen it do.
-    pub fn is_behind(&self) -> bool {
-        self.indexes().any(|index| {
-            self.reader_ahead_by(index) > 0
-                || matches!(&self[index].far, Far::Reader(outbound) if outbound.awaits_close)
-        })
+    /// What one end of some channel has yet to do again, which the other has seen it do.
+    pub fn behind(&self) -> Behind {
+        let behind = |index| match &self[index].far {
+            _ if self.reader_ahead_by(index) > 0 => Behind::Writing,
+            Far::Reader(outbound) if outbound.awaits_close => Behind::Ending,
+            _ => Behind::Nothing,
+        };
+        self.indexes().map(behind).max().unwrap_or_default()
     }
 
     /// Lets the writer of a reader's end drop the tokens below this index. Only a floor that its keeper has may do that.

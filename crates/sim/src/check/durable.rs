@@ -10,7 +10,7 @@ use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Reason, Record, RunChange,
     SavedObject,
 };
-use kahn_protocol::time::Time;
+use kahn_protocol::time::{SECOND, Time};
 
 use super::Checker;
 use super::picture::from_least;
@@ -83,6 +83,10 @@ impl Checker<'_> {
     }
 
     fn check_change(&mut self, now: Time, change: &RunChange, objects: &Objects) {
+        if matches!(change, RunChange::Checkpoint(_) | RunChange::Stop { .. }) {
+            let gap = now - std::mem::replace(&mut self.checkpointed_at, now);
+            self.tally.add("gaps of 10 s between checkpoints", (gap >= 10 * SECOND).into());
+        }
         match change {
             RunChange::Save(output) => self.check_output(output, objects),
             RunChange::EndSink { sink, at, ending } => {

@@ -281,6 +281,7 @@ impl Checker<'_> {
     /// Floors of this run are in use. The live input that they read must still be there.
     fn note_use(&mut self, run: RunId, restored: &Floor) {
         let graph = self.graphs[&run];
+        self.input.has_used_floors = true;
         for (process, stand) in restored.iter().map(|(&id, stand)| (graph.process(id), stand)) {
             if let (Role::Live { token_bytes }, None) = (process.role, stand.ending) {
                 let (needed, freed) =

@@ -28,6 +28,8 @@ pub(super) struct Input {
     /// Until then, a fault may keep a thread's answer from the leader.
     pub disturbed_until: Time,
     is_unsurveyed: bool,
+    /// Some reader has started from a floor. It need not take again what no sink needs, and nobody knows of that.
+    pub has_used_floors: bool,
 }
 
 impl Input {
@@ -109,6 +111,10 @@ impl Checker<'_> {
             if must_be_freed && (!is_mended || view.channel.is_some_and(|id| self.input.opened.contains(&id)))
             {
                 self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
+            } else if let Some(taken) = self.input.taken.get_mut(&source.name)
+                && self.input.has_used_floors
+            {
+                taken[port] = bytes.min(taken[port]);
             }
         }
     }

@@ -89,6 +89,7 @@ pub struct Checker<'a> {
     outage: Outage,
     /// When it last ran or restored something, or had no need to.
     going_at: Time,
+    checkpointed_at: Time,
     input: Input,
     restores: Restores,
     floors: Floors,
@@ -130,6 +131,7 @@ impl<'a> Checker<'a> {
             found_stalls: BTreeMap::new(),
             outage: Outage::default(),
             going_at: 0,
+            checkpointed_at: 0,
             input: Input::default(),
             restores: Restores::default(),
             floors: Floors::default(),

@@ -164,6 +164,20 @@ pub(super) fn change_after_an_end(random: &mut Rng) -> Scenario {
     beside_spares(workload, &[death, upon(random, (Occasion::Ready, 1), change)])
 }
 
+/// A loop is stopped after two seconds, when its only sink has ended. Another sink goes on.
+fn death_after_a_pruning(random: &mut Rng) -> Scenario {
+    let mut draft = draft(None);
+    let (short, long) = (source(&mut draft, random, 20), source(&mut draft, random, 20));
+    let sum = draft.add("zip", json!({}), &[short]);
+    let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
+    draft.network.connect_named(format!("{fork}.0"), format!("{sum}.1")).initial([0]);
+    let first = draft.add("slice", json!({ "take": 45 }), &[format!("{fork}.1")]);
+    draft.add("sink", json!({}), &[first]);
+    let workload = draft.finish(&[long], 1, 20 * MICROSECOND, 3);
+    let death = upon(random, (Occasion::Over, 1), Fault::SeatCrash);
+    beside_spares(workload, &[Trap { delay: random.u64(..400 * MILLISECOND), ..death }])
+}
+
 pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow::Result<Tally> {
     OUTSIDE.take();
     guarded(|| Ok(simulate(seed, &drill(&mut Rng::with_seed(seed)))))
@@ -255,6 +269,33 @@ fn a_replaced_worker_runs_on_beside_its_successor() {
 fn a_worker_dies_during_a_set_or_a_stop() {
     let changed = ["settings that changed output", "stops that cut output short"];
     both_ways(death_in_a_change, &changed, &[&changed[..], &["lives"]].concat());
+}
+
+#[test]
+fn checkpoints_go_on_after_a_new_life_of_a_loop_that_had_been_stopped() {
+    let (seeds, tally) = repeat(death_after_a_pruning);
+    assert!(
+        2 * tally.count("lives") > seeds && tally.count("gaps of 10 s between checkpoints") == 0,
+        "{tally}"
+    );
+}
+
+/// Each life abandons a checkpoint, and only checkpoints free live input.
+#[test]
+fn checkpoints_go_on_while_a_worker_dies_every_second() {
+    let (seeds, tally) = repeat(|random| {
+        let mut draft = draft(None);
+        let source = source(&mut draft, random, 25);
+        let added = (0..4).fold(source, |stream, _| draft.add("add", json!({}), &[stream]));
+        let deaths =
+            [(); 20].map(|()| Trap { delay: random.u64(..SECOND / 4), ..after(1, Fault::SeatCrash, 1) });
+        let scenario = beside_spares(draft.finish(&[added], 1, 20 * MICROSECOND, 3), &deaths);
+        Scenario { store_time: 100 * MILLISECOND, ..scenario }
+    });
+    assert!(
+        tally.count("lives") > 5 * seeds && tally.count("gaps of 10 s between checkpoints") == 0,
+        "{tally}"
+    );
 }
 
 #[test]

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
-use kahn_protocol::directive::{Directive, Survey, Taken};
+use kahn_protocol::directive::{Behind, Directive, Survey, Taken};
 use kahn_protocol::ledger::{Job, RunChange};
 use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
@@ -32,8 +32,8 @@ pub(super) struct Frontier {
     survey: Option<Open>,
     /// What waits for the next.
     uncovered: Pending,
-    /// Some reader may be beyond the positions in the log, and beyond its writer.
-    is_behind: bool,
+    /// Unless it is nothing, some reader may be beyond the positions in the log.
+    behind: Behind,
     /// A replay may last minutes, and each survey costs every shard a message.
     backoff: Backoff<Time>,
     ask_again_at: Time,
@@ -55,7 +55,7 @@ impl Frontier {
 
     /// Some processes start again from floors. Any change that waits here may be beyond them, so it is dropped.
     pub fn go_back(&mut self) -> Vec<RunChange> {
-        self.is_behind = true;
+        self.behind = Behind::Writing;
         (self.backoff, self.ask_again_at) = Default::default();
         self.survey.iter_mut().for_each(|open| open.found = None);
         self.take_changes()
@@ -73,13 +73,18 @@ impl Frontier {
     }
 
     pub fn is_behind(&self) -> bool {
-        self.is_behind
+        self.behind > Behind::Nothing
+    }
+
+    /// Whether no writer is behind its reader, though some reader may have yet to end again.
+    pub fn has_replayed(&self) -> bool {
+        self.behind < Behind::Writing
     }
 
     /// Whether to ask now. With `is_polled`, something else waits for the run to get further.
     pub fn is_due(&self, now: Time, is_polled: bool) -> bool {
-        let is_wanted = !self.is_behind && !self.uncovered.is_empty();
-        self.is_free() && (is_wanted || (is_polled || self.is_behind) && now >= self.ask_again_at)
+        let is_wanted = !self.is_behind() && !self.uncovered.is_empty();
+        self.is_free() && (is_wanted || (is_polled || self.is_behind()) && now >= self.ask_again_at)
     }
 
     pub fn is_free(&self) -> bool {
@@ -94,8 +99,8 @@ impl Frontier {
     /// As in [`Directive::Survey`].
     pub fn ask(&mut self, scope: &mut Scope, roster: &Roster, holds: bool, watched: Vec<ProcessId>) {
         assert!(self.is_free(), "there is one survey at a time");
-        assert!(!holds || !self.is_behind, "no cut is chosen behind a reader");
-        let covered = if self.is_behind { vec![] } else { std::mem::take(&mut self.uncovered) };
+        assert!(!holds || !self.is_behind(), "no cut is chosen behind a reader");
+        let covered = if self.is_behind() { vec![] } else { std::mem::take(&mut self.uncovered) };
         let with_settings = !covered.is_empty();
         self.survey =
             Some(Open { unanswered: roster.shards_by_link(), found: Some(Survey::default()), covered });
@@ -120,8 +125,8 @@ impl Frontier {
         }
         let Open { found, covered, .. } = self.survey.take_if(|open| open.unanswered.is_empty())?;
         let found = found?;
-        self.is_behind &= found.is_behind;
-        if self.is_behind {
+        self.behind = self.behind.min(found.behind);
+        if self.is_behind() {
             self.ask_again_later(scope.io.now);
             return None;
         }

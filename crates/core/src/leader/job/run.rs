@@ -380,7 +380,7 @@ impl Run {
             }
         }
         let describe = Describer { graph, roster: &self.roster, store_waits: &self.store_waits };
-        if !self.frontier.is_behind() {
+        if self.frontier.has_replayed() {
             self.findings.prune(scope, &describe);
         }
         let crowded = self.findings.advance(scope, &describe, &self.endings)?;
