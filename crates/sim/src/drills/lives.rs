@@ -105,7 +105,12 @@ pub(super) fn one_death(random: &mut Rng) -> Scenario {
 
 /// The old life runs on until it hears of the new one, and some of its messages are late.
 pub(super) fn slow_drain(random: &mut Rng) -> Scenario {
-    beside_spares(stream(random), &[after(2, Fault::SlowMessages, 6), after(0, Fault::Drain, 6)])
+    let drains = [
+        &[after(2, Fault::SlowMessages, 6)][..],
+        &[after(0, Fault::Drain, 6)],
+        &[after(1, Fault::Drain, 1); 4],
+    ];
+    beside_spares(stream(random), &drains.concat())
 }
 
 pub(super) fn two_deaths(random: &mut Rng) -> Scenario {
@@ -136,7 +141,7 @@ pub(super) fn death_in_a_deadlock(random: &mut Rng) -> Scenario {
 
 /// The worker hears nothing of its successor, or of a change of settings, and still reaches its neighbours and its keeper.
 pub(super) fn unheard_worker(random: &mut Rng) -> Scenario {
-    let slow = Trap { skips: random.u64(8..12), ..after(0, Fault::SlowMessages, 2) };
+    let slow = Trap { skips: random.u64(2..12), ..after(0, Fault::SlowMessages, 2) };
     beside_spares(stream(random), &[after(1, Fault::Unheard, 7), slow, after(1, Fault::Set, 0)])
 }
 
