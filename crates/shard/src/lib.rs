@@ -358,6 +358,7 @@ impl Shard {
             slack_bytes: self.capacity.slack(),
             spilled_bytes: self.spills.all_stored(),
             spill_seconds_left: self.spills.seconds_left,
+            floors: self.floors.usage(&self.processes, &self.channels, self.capacity.budget()),
             ..usage::count(&self.processes, &self.channels, self.job_age())
         };
         self.count_lags(&mut usage);
@@ -463,7 +464,7 @@ impl Shard {
             is_replaying: self.replaying_sink().is_some()
                 || self.channels.is_input_replaying()
                 || self.processes.indexes().any(|index| self.processes.left_outside(index) > 0),
-            is_behind: self.channels.is_behind(),
+            behind: self.channels.behind(),
             standings: watched
                 .iter()
                 .filter_map(|&id| Some((id, self.standing(self.processes.find(id)?))))
