@@ -2,6 +2,7 @@
 again, before or after that, since each got its slack at once and kept it."""
 
 from _core import *
+
 from _harness.waits import until
 
 ANTENNAS = 6
