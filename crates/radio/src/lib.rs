@@ -20,6 +20,7 @@ mod antenna;
 mod band;
 mod channel;
 pub mod elements;
+mod given;
 mod observation;
 mod saturation;
 mod search;

@@ -68,6 +68,14 @@ impl Writer {
         self
     }
 
+    /// Has a VDIF file name its station, and mark the frames that are all gap as invalid.
+    pub fn of_station(mut self, station: u16) -> Self {
+        if let Format::Vdif(framer) = &mut self.format {
+            framer.of_station(station);
+        }
+        self
+    }
+
     /// Dates a VDIF file: its first sample is the one that is `sample` after a Unix second. Zeros fill that frame up to it.
     pub fn starting_at(mut self, second: u64, sample: u64) -> Result<Self> {
         let Format::Vdif(framer) = &mut self.format else { bail!("only VDIF files can be dated") };

@@ -19,6 +19,7 @@ pub struct Framer {
     header: FrameHeader,
     frames_per_second: u32,
     frame: Vec<u8>,
+    marks_gaps: bool,
 }
 
 impl Framer {
@@ -44,12 +45,22 @@ impl Framer {
             format: FrameFormat { frame_bytes, legacy: false, channels: 1, bits: 8, complex: true },
             extended: FrameHeader::stating_rate(sample_rate / 1000),
         };
-        Ok(Self { header, frames_per_second: sample_rate / samples, frame: Vec::with_capacity(frame_bytes) })
+        Ok(Self {
+            header,
+            frames_per_second: sample_rate / samples,
+            frame: Vec::with_capacity(frame_bytes),
+            marks_gaps: false,
+        })
     }
 
     /// Says in every header what made the samples.
     pub fn name(&mut self, maker: Maker) {
         self.header.extended[2..].copy_from_slice(&maker.name());
+    }
+
+    /// Says in every header whose samples they are, and marks a frame as invalid if it has only zeros.
+    pub fn of_station(&mut self, station: u16) {
+        (self.header.station, self.marks_gaps) = (station, true);
     }
 
     /// Makes the first sample the one that is `sample` after a Unix second. Zeros fill its frame up to it.
@@ -78,7 +89,7 @@ impl Framer {
             self.frame.extend(fitting.iter().map(|part| part ^ OFFSET_BINARY));
             parts = rest;
             if self.frame.len() == frame_bytes {
-                out.write_all(&self.frame)?;
+                self.write_frame(out)?;
                 self.frame.clear();
                 self.header.number = (self.header.number + 1) % self.frames_per_second;
                 self.header.second += u32::from(self.header.number == 0);
@@ -93,6 +104,15 @@ impl Framer {
             return Ok(());
         }
         self.frame.resize(self.header.format.frame_bytes, OFFSET_BINARY);
+        self.write_frame(out)
+    }
+
+    fn write_frame(&mut self, out: &mut impl Write) -> io::Result<()> {
+        if self.marks_gaps && self.frame[HEADER_BYTES..].iter().all(|&part| part == OFFSET_BINARY) {
+            self.frame.clear();
+            FrameHeader { invalid: true, ..self.header }.encode(&mut self.frame);
+            self.frame.resize(self.header.format.frame_bytes, OFFSET_BINARY);
+        }
         out.write_all(&self.frame)
     }
 }

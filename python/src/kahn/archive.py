@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from .binary import PathLike
+from .binary import Binary, PathLike
 from .errors import BadInput, KahnError
 from .status import Status
 
@@ -23,7 +23,8 @@ class Archive:
     What lies before a file's first byte counts as freed.
     """
 
-    def __init__(self, directory: PathLike) -> None:
+    def __init__(self, directory: PathLike, *, binary: PathLike | None = None) -> None:
+        self._binary = binary
         self._directory = Path(directory).expanduser()
         try:
             label = json.loads((self._directory / LABEL).read_bytes())
@@ -40,6 +41,10 @@ class Archive:
             )
         self._status = Status.from_json(status)
         self.name = self._status.name
+
+    @property
+    def binary(self) -> Binary:
+        return Binary(self._binary)
 
     def status(self) -> Status:
         return self._status

@@ -25,24 +25,24 @@ class Job:
     """
 
     def __init__(self, binary: Binary, store: str, name: str) -> None:
-        self._binary, self._store, self.name = binary, store, name
+        self.binary, self._store, self.name = binary, store, name
 
     def __repr__(self) -> str:
         return f"<Job {self.name}>"
 
     def _call(self, command: str, *operands: PathLike, **flags: Any) -> bytes:
-        return self._binary.call(command, self.name, *operands, store=self._store, **flags)
+        return self.binary.call(command, self.name, *operands, store=self._store, **flags)
 
     def status(self) -> Status:
         return Status.from_json(json.loads(self._call("status", json=True)))
 
     def events(self, *, follow: bool = False) -> Iterator[Event]:
         """The events so far and, with `follow`, those to come until the job stops."""
-        return self._binary.json_lines("events", self.name, store=self._store, follow=follow)
+        return self.binary.json_lines("events", self.name, store=self._store, follow=follow)
 
     def wait(self, timeout: float | None = None) -> Status:
         """Returns once the job has finished. Raises `JobStopped` if it stops otherwise, or `TimeoutError`."""
-        with self._binary.start("wait", self.name, store=self._store) as waiting, self.explaining_stop():
+        with self.binary.start("wait", self.name, store=self._store) as waiting, self.explaining_stop():
             try:
                 waiting.finish(timeout)
             except TimeoutError as error:
@@ -101,7 +101,7 @@ class Job:
         offset = 0 if offset is None else operator.index(offset)
         flags: dict[str, Any] = {"store": self._store, "offset": offset, "acks": True, "compared": True}
         # Were the command to end the stream with its input, this program's death would end it too.
-        command = self._binary.start("feed", self.name, source, keep_open=True, **flags)
+        command = self.binary.start("feed", self.name, source, keep_open=True, **flags)
         return Feeder(command, offset, end=None if keep_open else lambda: self._call("feed", source))
 
     def fed_bytes(self, source: str) -> int:
@@ -136,7 +136,7 @@ class Job:
         if not array.flags.c_contiguous or array.dtype.hasobject:
             raise BadInput("only a C-contiguous array of plain values can be filled")
         flags: dict[str, Any] = {"store": self._store, "offset": offset, "length": array.nbytes}
-        with self._binary.start("cat", self.name, sink, **flags) as command:
+        with self.binary.start("cat", self.name, sink, **flags) as command:
             filled = command.read_into(_bytes_of(array))
             command.finish()
         if filled < array.nbytes:
@@ -163,7 +163,7 @@ class Job:
             raise BadInput("a stream needs 0 <= start <= stop, and rows >= 1")
         length = None if stop is None else (stop - start) * row.itemsize
         flags: dict[str, Any] = {"offset": start * row.itemsize, "length": length, "follow": follow}
-        with self._binary.start("cat", self.name, sink, store=self._store, **flags) as command:
+        with self.binary.start("cat", self.name, sink, store=self._store, **flags) as command:
             while True:
                 chunk = np.empty(rows or max(1, CHUNK_BYTES // row.itemsize), row)
                 buffer = _bytes_of(chunk)

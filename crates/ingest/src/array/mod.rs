@@ -2,6 +2,7 @@
 //!
 //! The rules are in [`kahn_journal`]. This is their network, log and disk.
 
+mod bystander;
 mod delays;
 mod ending;
 mod gaps;
@@ -28,6 +29,7 @@ use kahn_store::Store;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+pub use self::bystander::{Bystander, Held};
 pub use self::links::HOLDER_GREETING;
 use self::links::Links;
 pub use self::map::{AntennaMap, Binding, Route};

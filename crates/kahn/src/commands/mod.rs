@@ -6,6 +6,8 @@ mod describe;
 mod drain;
 #[cfg(feature = "radio")]
 mod following;
+#[cfg(feature = "radio")]
+mod framing;
 mod http;
 mod inspect;
 mod journalled;
@@ -91,6 +93,13 @@ pub enum Command {
     Map(live::Map),
     /// Make gaps of the antennas' samples that a job waits for, if their disks are gone for good
     GiveUp(JobArgument),
+    /// Write a stretch of the antennas' samples from the workers' disks, as VDIF
+    #[cfg(feature = "radio")]
+    Dump(live::Dump),
+    /// For `kahn-products`: make VDIF of one of the search's dumps
+    #[cfg(feature = "radio")]
+    #[command(hide = true)]
+    FrameDump(framing::FrameDump),
     /// Send standard input, or a command's output, to a live source
     Feed(live::Feed),
     /// Journal antennas' VDIF packets for their live sources
@@ -155,6 +164,10 @@ impl Command {
             #[cfg(feature = "radio")]
             Self::Map(map) => block_on(map.run()),
             Self::GiveUp(job) => block_on(live::give_up(&job)),
+            #[cfg(feature = "radio")]
+            Self::Dump(dump) => block_on(dump.run()),
+            #[cfg(feature = "radio")]
+            Self::FrameDump(dump) => dump.run(),
             Self::Feed(feed) => block_on(feed.run()),
             #[cfg(feature = "radio")]
             Self::Capture(capture) => block_on(capture.run()),

@@ -1,11 +1,13 @@
 use bytemuck::Zeroable;
 use kahn_dsp::{NOISE_GAIN, SPECTRA};
 use kahn_process::prelude::*;
+use num_complex::Complex32;
 
 use super::phasing::Phasing;
 use crate::band::Band;
 use crate::channel::solution::Solution;
 use crate::elements::{Cf32, Factor};
+use crate::given::PackedGains;
 use crate::units::{CALIBRATED_DEVIATION, MOST_POWER, RAW_DEVIATION};
 use crate::{check_integration, takes_solution};
 
@@ -35,6 +37,9 @@ pub struct Weigher {
     /// Whether an operator has flagged the whole antenna.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub flagged: bool,
+    /// Each channel's gain, if any is known beforehand. The solutions are multiplied by it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<PackedGains>,
 }
 
 pub const LEVELS: In<f32> = In::new(0, "levels");
@@ -57,6 +62,10 @@ impl Kind for Weigher {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         check_integration(self.integration)?;
+        ensure!(
+            self.given.as_ref().is_none_or(|given| given.0.len() == self.band.channels),
+            "`given` needs a gain for each channel"
+        );
         let factor_bytes = self.band.channels * size_of::<Factor>();
         declare.input(LEVELS);
         declare.input(SOLUTIONS);
@@ -91,12 +100,13 @@ impl Kind for Weigher {
             (vec![Factor::zeroed(); self.band.channels], vec![0; self.band.channels]);
         for (channel, (solution, &level)) in state.solutions.iter().zip(levels.iter()).enumerate() {
             if level > 0.0 && !self.flagged {
-                let power = solution.gain.norm_sqr();
+                let given =
+                    self.given.as_ref().map(|given| given.0[channel]).filter(|&it| it != Complex32::ZERO);
+                let gain = given.map_or(solution.gain, |given| given * solution.gain);
+                let power = gain.norm_sqr();
                 let is_saturated = level > MOST_POWER * NOISE_LEVEL * power;
-                block[channel] = Factor {
-                    factor: Cf32(solution.gain.conj() * (SCALE / power)),
-                    saturated: is_saturated.into(),
-                };
+                block[channel] =
+                    Factor { factor: Cf32(gain.conj() * (SCALE / power)), saturated: is_saturated.into() };
                 weights[channel] = if is_saturated { 0 } else { solution.quality.weight as u8 };
             }
         }

@@ -20,9 +20,12 @@ pub struct WeightMask {
     pub integration: u64,
     /// How many antennas the station has.
     pub antennas: usize,
-    /// Whether there is a sky model. Without one, no gain is meant to be solved.
+    /// Whether there is a sky model, or gains are given. Otherwise no gain is meant to be solved.
     #[serde(default)]
     pub calibrates: bool,
+    /// Whether gains are given, so that the first integrations are calibrated too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_given: bool,
 }
 
 /// For each integration, a token for each antenna.
@@ -106,6 +109,7 @@ impl Kind for WeightMask {
                     Some(solved) => {
                         held.iter_mut().zip(solved.iter()).for_each(|(held, solved)| *held &= solved)
                     }
+                    None if self.has_given => {}
                     None => held.fill(0),
                 }
             }

@@ -84,8 +84,7 @@ impl Estimate {
 
     /// Its variance now, if the last `measured` seconds are those of a fit.
     fn variance_now(&self, measured: f32) -> f32 {
-        let steady = STEADY_DRIFT * (self.age - measured).max(0.0);
-        self.variance + (DRIFT * self.age + steady * steady) * self.gain.norm_sqr()
+        self.variance + unmeasured_drift(self.age, measured) * self.gain.norm_sqr()
     }
 
     /// The antenna's power after calibration, in which the sky has the model's strength.
@@ -140,6 +139,12 @@ impl Estimate {
         }
         (self.power, self.age) = (fit.power, 0.0);
     }
+}
+
+/// The relative variance that a gain has gained in `age` seconds, of which the last `measured` are those of a fit.
+pub fn unmeasured_drift(age: f32, measured: f32) -> f32 {
+    let steady = STEADY_DRIFT * (age - measured).max(0.0);
+    DRIFT * age + steady * steady
 }
 
 /// A gain that would make the antenna's noise saturate is of no use either.

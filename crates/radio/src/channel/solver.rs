@@ -11,7 +11,7 @@ use num_complex::Complex32;
 
 use super::calibration::{Calibration, Integration, RIPE};
 use super::cross_phase::{Cross, CrossPhase};
-use super::estimates::{Estimate, Estimates};
+use super::estimates::{Estimate, Estimates, unmeasured_drift};
 use super::least_squares;
 use super::presence::Presence;
 use super::sky_model::sky_model;
@@ -19,6 +19,7 @@ use super::solution::Solution;
 use crate::band::Band;
 use crate::check_integration;
 use crate::elements::Cf32;
+use crate::given::Given;
 use crate::sky::{Field, Layout, Source};
 use crate::units::SOLUTION_DELAY;
 
@@ -41,7 +42,13 @@ pub struct Solver {
     pub field: Field,
     /// Blocks in an integration.
     pub integration: u64,
+    /// Set if the inputs have been divided by gains that were known beforehand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<Given>,
 }
+
+/// The error that a given gain is taken to have at the start.
+const GIVEN_ERROR: f32 = 0.02;
 
 pub const MEASURED: In<Cf32> = In::new(0, "measured");
 pub const PRESENCE: In<u64> = In::new(1, "presence");
@@ -69,6 +76,27 @@ impl Solver {
         let terms = (SPECTRA * antennas) as f64 * self.integration as f64;
         let is_faint = |source: &Source| source.flux * source.flux * terms * f64::from(RIPE) < 16.0;
         antennas <= SMALL_ARRAY || self.field.catalogue().sources.iter().any(is_faint)
+    }
+
+    /// What to apply to an input, so many seconds into the night, given what has been `solved`. A given gain stands
+    /// while the fits have nothing better than 1 to put in its place.
+    fn choose(&self, input: usize, solved: Solution, seconds: f32) -> Solution {
+        let Some(given) = &self.given else { return solved.in_channel(self.channel) };
+        let mut chosen = solved;
+        if given.hold {
+            (chosen.gain, chosen.quality) = (Solution::NONE.gain, Solution::NONE.quality);
+        }
+        if chosen.gain == Solution::NONE.gain && chosen.quality.weight == 1 {
+            if given.lacking.binary_search(&input).is_err() {
+                let drift = if given.hold { 0.0 } else { unmeasured_drift(seconds, 0.0) };
+                chosen.quality.error = chosen.quality.error.min((GIVEN_ERROR * GIVEN_ERROR + drift).sqrt());
+            } else if chosen.quality.error.is_infinite()
+                && given.lacking.len() < self.layout.antennas() * self.band.polarisations
+            {
+                chosen.quality.beam_weight = 0;
+            }
+        }
+        chosen.in_channel(self.channel)
     }
 
     /// Each polarisation's solutions.
@@ -140,7 +168,9 @@ impl Kind for Solver {
             sky_model(self.band, self.channel, &self.field.catalogue(), &self.layout.positions(), blocks);
         let applied = match state.count >= SOLUTION_DELAY {
             true => state.latest.pop_front().context("the applied gains are lost")?,
-            false => Token::repeat_with(presence.len(), || Solution::NONE.in_channel(self.channel)),
+            false => Token::from_slice(&Vec::from_iter(
+                (0..presence.len()).map(|input| self.choose(input, Solution::NONE, 0.0)),
+            )),
         };
         let (count, seconds) =
             (self.band.polarisations, (self.integration as f64 * self.band.block_seconds()) as f32);
@@ -159,15 +189,23 @@ impl Kind for Solver {
         });
         let mut solved = self.solve(state, &Vec::from_iter(polarisations));
         drop(parts);
+        let elapsed = (state.count + 1) as f32 * seconds;
         let by_input = |solved: &[Vec<Solution>]| {
-            let all = (0..applied.len()).map(|input| solved[input % count][input / count]);
-            Token::from_slice(&Vec::from_iter(all.map(|solution| solution.in_channel(self.channel))))
+            let choose = |input| self.choose(input, solved[input % count][input / count], elapsed);
+            Token::from_slice(&Vec::from_iter((0..applied.len()).map(choose)))
         };
         state.latest.push_back(by_input(&solved));
         for (own, solutions) in state.calibrations.iter().zip(&mut solved) {
             own.estimates.withdraw_doubted(solutions);
         }
-        let solutions = by_input(&solved);
+        let mut solutions = by_input(&solved);
+        // The masks of the weights know of no solution for the first integrations, so they learn it here.
+        for &input in
+            self.given.iter().filter(|_| state.count < SOLUTION_DELAY).flat_map(|given| &given.lacking)
+        {
+            solutions.make_mut().get_mut(input).context("`lacking` names no input")?.was_wrong =
+                Solution::IN_DOUBT;
+        }
         for (input, (applied, solution)) in applied.iter().zip(solutions.iter()).enumerate() {
             if applied.quality.weight == 0 || solution.was_wrong == 1 {
                 zero_baselines(measured.make_mut(), input, solutions.len());

@@ -29,6 +29,9 @@ const COLUMNS: &[&[&str]] = &[
     &["delay_ns"],
     &["delay_x_ns"],
     &["delay_y_ns"],
+    &["flagged"],
+    &["flagged_x"],
+    &["flagged_y"],
     &["recording"],
     &["recording_x"],
     &["recording_y"],
@@ -243,6 +246,17 @@ impl<'a> Row<'a> {
         }
     }
 
+    /// An empty cell is no flag.
+    fn flags(&self) -> Result<Option<Value>> {
+        let flag = |column: &str| match self.cells.get(column).map(|cell| cell.to_lowercase()).as_deref() {
+            None | Some("0" | "false" | "no") => Ok(false),
+            Some("1" | "true" | "yes") => Ok(true),
+            Some(cell) => bail!("`{column}` is {cell:.40?}; write yes or no, true or false, or 1 or 0"),
+        };
+        let (both, x, y) = (flag("flagged")?, flag("flagged_x")?, flag("flagged_y")?);
+        Ok(Some(if both || !(x || y) { json!(both) } else { json!([x, y]) }))
+    }
+
     fn antenna(&self, directory: &Path) -> Result<Antenna> {
         let geodetic = || {
             anyhow::Ok((
@@ -267,6 +281,7 @@ impl<'a> Row<'a> {
             delay_ns: self.polarised(["delay_ns", "delay_x_ns", "delay_y_ns"], |column| {
                 Ok(self.number(column)?.into())
             })?,
+            flagged: self.flags()?,
             input: self.polarised(["recording", "recording_x", "recording_y"], recording)?,
             origin: None,
         };

@@ -57,8 +57,9 @@ pub struct Antenna {
     pub position: Option<Vec<f64>>,
     pub itrf: Option<Vec<f64>>,
     pub geodetic: Option<(Angle, Angle, f64)>,
-    /// This and `input` are one for all its polarisations, or a list.
+    /// This and the next two are one for all its polarisations, or a list.
     pub delay_ns: Option<Value>,
+    pub flagged: Option<Value>,
     pub input: Option<Value>,
     /// Its file and line, if it is from a table.
     #[serde(skip)]
@@ -112,6 +113,11 @@ impl Antenna {
         by_polarisation(band, "input", given)?.into_iter().enumerate().map(input).collect()
     }
 
+    fn flags(&self, band: Band) -> Result<Vec<bool>> {
+        let flags = by_polarisation(band, "flagged", self.flagged.as_ref().unwrap_or(&Value::Bool(false)))?;
+        flags.into_iter().map(|flag| flag.as_bool().context("`flagged` is true or false")).collect()
+    }
+
     /// In seconds.
     fn delays(&self, band: Band) -> Result<Vec<f64>> {
         let seconds = |delay: &Value| {
@@ -161,7 +167,9 @@ pub fn middle(antennas: &[Antenna]) -> Result<Place> {
 }
 
 pub fn labels(antennas: &[Antenna], band: Band) -> Result<Labels> {
-    let mut labels = Labels::default();
+    let flags = each(antennas, |antenna| antenna.flags(band))?.concat();
+    let mut labels =
+        Labels { flagged: (0..flags.len()).filter(|&input| flags[input]).collect(), ..Labels::default() };
     if antennas.iter().any(|antenna| antenna.delay_ns.is_some()) {
         labels.delays = each(antennas, |antenna| antenna.delays(band))?.concat();
     }

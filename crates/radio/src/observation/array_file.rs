@@ -10,6 +10,7 @@ use kahn_process::prelude::*;
 use super::angle::Angle;
 use super::antennas::{self, Antennas, FARTHEST};
 use super::changes::{Changes, Replacements, Tap};
+use super::gain_file::GainFile;
 use super::geodesy::Place;
 use super::inputs::Input;
 use super::{Instrument, Site, Tuning, antenna_table, usual_integration};
@@ -46,6 +47,7 @@ pub struct ArrayFile {
     search: SearchRequest,
     #[serde(default)]
     flagging: Flagging,
+    gains: Option<GainFile>,
     antennas: Antennas,
     /// That of every antenna that names none.
     input: Option<serde_json::Value>,
@@ -153,7 +155,7 @@ impl ArrayFile {
         let place = Place { latitude: site.latitude, longitude: site.longitude, height: site.height };
         let positions = antennas::each(&self.antennas.listed, |antenna| antenna.position(place))?;
         self.flagging.check(band).context("in `flagging`")?;
-        Ok(Instrument {
+        let instrument = Instrument {
             band,
             integration: integration.unwrap_or(steady_blocks(band, &positions).min(usual_integration(band))),
             layout: Layout::Listed(positions),
@@ -162,7 +164,10 @@ impl ArrayFile {
             flagging: self.flagging.clone(),
             site: Some(site),
             labels: antennas::labels(&self.antennas.listed, band)?,
-        })
+            given: None,
+        };
+        let given = self.gains.as_ref().map(|file| file.read(&self.directory, &instrument)).transpose()?;
+        Ok(Instrument { given, ..instrument })
     }
 
     fn site(&self, start: Timestamp) -> Result<Site> {

@@ -8,6 +8,7 @@ use super::Site;
 use crate::antenna::phasing::Phasing;
 use crate::band::{Band, Sideband, is};
 use crate::elements::Quality;
+use crate::given::GivenGains;
 use crate::sky::{Catalogue, Field, Layout, Position};
 use crate::units::{ALIASED_CHANNEL, BLOCK_FLUX, STATION_ANTENNAS};
 use crate::{Flagging, Search};
@@ -57,6 +58,9 @@ pub struct Manifest {
     /// What the array file says of them besides.
     #[serde(flatten)]
     pub labels: Labels,
+    /// The gains that the inputs were divided by first. The sink `gains` has what was left.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<GivenGains>,
 }
 
 fn one() -> usize {
@@ -76,12 +80,27 @@ pub struct Labels {
     /// Each input's cable delay, in seconds.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub delays: Vec<f64>,
+    /// The inputs that are flagged from the start.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub flagged: Vec<usize>,
 }
 
 impl Labels {
     fn is_empty(&self) -> bool {
         *self == Self::default()
     }
+
+    fn longest_delay(&self) -> f64 {
+        self.delays.iter().copied().reduce(f64::max).unwrap_or(0.0)
+    }
+}
+
+/// By how many whole samples an input is delayed, and by how many seconds it is then late.
+pub(super) fn shift_of(labels: &Labels, input: usize, sample_rate: f64, is_wideband: bool) -> (usize, f64) {
+    let delay = labels.delays.get(input).copied().unwrap_or(0.0);
+    let early = if is_wideband { labels.longest_delay() - delay } else { 0.0 };
+    let shift = (early * sample_rate).round();
+    (shift as usize, shift / sample_rate - early)
 }
 
 impl Manifest {
@@ -107,7 +126,9 @@ impl Manifest {
     /// its blocks. That is empty if no gain was applied yet.
     pub fn describe_gains(&self, table: &[Quality], had_weight: &[bool]) -> String {
         const MOST_NAMED: usize = 10;
-        if self.catalogue.sources.is_empty() {
+        if self.given.as_ref().is_some_and(|given| given.hold) {
+            return "gains: those of the array file were held".into();
+        } else if self.catalogue.sources.is_empty() {
             return "gains: none are solved, as the sky model has no source".into();
         }
         let wanted = self.wanted_channels();
@@ -131,6 +152,7 @@ impl Manifest {
         };
         let kept = had_weight.chunks(self.channels).map(|row| wanted.iter().filter(|&&c| row[c]).count());
         let weights = match kept.sum::<usize>() {
+            _ if had_weight.is_empty() && self.given.is_some() => return format!("gains: {gains}"),
             _ if had_weight.is_empty() => {
                 "no visibility has any, since gains are applied only from the third integration on".into()
             }
@@ -168,6 +190,9 @@ pub struct Instrument {
     /// The antennas' names, numbers and cables.
     #[serde(default, skip_serializing_if = "Labels::is_empty")]
     pub labels: Labels,
+    /// The gains that are known beforehand.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub given: Option<GivenGains>,
 }
 
 pub const TEXT: Out = Out::new(0, "manifest");
@@ -195,12 +220,13 @@ impl Instrument {
             catalogue: self.field.catalogue(),
             positions: self.layout.positions(),
             labels: self.labels.clone(),
+            given: self.given.clone(),
         })
     }
 
     /// The cable delay, in seconds, that every input is brought to.
     pub(super) fn longest_delay(&self) -> f64 {
-        self.labels.delays.iter().copied().reduce(f64::max).unwrap_or(0.0)
+        self.labels.longest_delay()
     }
 
     /// By how many whole samples an input is delayed, and what its phases then are, if it needs any.
@@ -210,10 +236,8 @@ impl Instrument {
         if delay.is_none() && sky.phase_centre.is_none() {
             return (0, None);
         }
-        let (delay, rate) = (delay.unwrap_or(0.0), self.band.sample_rate);
-        let early = if sky.wideband { self.longest_delay() - delay } else { 0.0 };
-        let shift = (early * rate).round();
-        (shift as usize, Some(Phasing { position, delay, lateness: shift / rate - early, sky }))
+        let (shift, lateness) = shift_of(&self.labels, input, self.band.sample_rate, sky.wideband);
+        (shift, Some(Phasing { position, delay: delay.unwrap_or(0.0), lateness, sky }))
     }
 
     fn line(&self) -> Result<String> {

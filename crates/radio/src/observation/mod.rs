@@ -5,7 +5,10 @@ mod antenna_table;
 mod antennas;
 mod array_file;
 mod changes;
+mod dated;
+mod fits;
 mod freeing;
+mod gain_file;
 mod geodesy;
 mod inputs;
 mod live;
@@ -427,6 +430,7 @@ impl Observation {
             flagging: Flagging::default(),
             site: None,
             labels: Labels::default(),
+            given: None,
         })
     }
 }

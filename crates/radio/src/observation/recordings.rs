@@ -5,10 +5,10 @@ use std::path::Path;
 
 use jiff::{SignedDuration, Timestamp};
 use kahn_process::prelude::*;
-use kahn_recordings::{Description, Maker, Recording, Writer};
+use kahn_recordings::{Description, Maker, Recording};
 
 use super::inputs::Input;
-use super::{Instrument, Tuning, rulings};
+use super::{Tuning, rulings};
 use crate::band::Band;
 
 /// When simulated recordings start, in Unix seconds: the first minute of 2000, or of 2032, when VDIF's epochs
@@ -195,19 +195,4 @@ fn has_no_date(found: &Description) -> bool {
 /// Earlier versions wrote real antennas' samples just as they did generators'.
 fn is_of_unknown_origin(found: &Description) -> bool {
     found.maker == Some(Maker::Unnamed) && has_no_date(found)
-}
-
-impl Instrument {
-    /// A new VDIF file for an input's samples from this one on, which is played as this observation heard them.
-    pub fn vdif_writer(&self, path: &Path, first_sample: u64) -> Result<Writer> {
-        let maker = if self.field.catalogue().wideband { Maker::Antenna } else { Maker::Generator };
-        let writer = Writer::create(path, self.band.sample_rate as u32)?.made_by(maker);
-        let Some(site) = self.site else { return Ok(writer) };
-        // An `f64` keeps a date only to a quarter of a microsecond.
-        let microseconds = (site.start.fract() * 1e6).round();
-        writer.starting_at(
-            site.start as u64,
-            (microseconds * self.band.sample_rate / 1e6).round() as u64 + first_sample,
-        )
-    }
 }

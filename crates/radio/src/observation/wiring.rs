@@ -112,8 +112,9 @@ impl Wiring<'_> {
 
         let (all, Instrument { band, integration, .. }) = (self.plan.inputs.len(), &self.plan.instrument);
         let antennas = STATION_ANTENNAS.min(all - number * STATION_ANTENNAS);
-        let calibrates = !self.plan.instrument.field.catalogue().sources.is_empty();
-        let mask = WeightMask { band: *band, integration: *integration, antennas, calibrates };
+        let has_given = self.plan.instrument.given.is_some();
+        let calibrates = has_given || !self.plan.instrument.field.catalogue().sources.is_empty();
+        let mask = WeightMask { band: *band, integration: *integration, antennas, calibrates, has_given };
         let mask = network.add(format!("weight_mask_{number}"), mask);
         network.connect(solutions(1), mask.input(weight_mask::SOLUTIONS));
         network.connect(station.weights.output(Gather::OUT), mask.input(weight_mask::UNMASKED));
@@ -142,9 +143,11 @@ impl Wiring<'_> {
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
         let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band });
+        let flagged = self.plan.instrument.labels.flagged.contains(&number);
+        let given = self.plan.instrument.given.as_ref().map(|given| given.of_input(number, band.channels));
         let weigher = self
             .network
-            .add(format!("weigher_{number}"), Weigher { band, integration, phasing, flagged: false });
+            .add(format!("weigher_{number}"), Weigher { band, integration, phasing, flagged, given });
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
@@ -170,10 +173,13 @@ impl Wiring<'_> {
     }
 
     fn channel(&mut self, channel: usize) {
-        let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
+        let Instrument { band, ref layout, ref field, integration, ref given, .. } = self.plan.instrument;
+        let (layout, field) = (layout.clone(), field.clone());
+        let given = given.as_ref().map(|given| given.of_channel(channel, band.channels));
         let network = &mut self.network;
         let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration };
-        let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
+        let solver =
+            Solver { band, channel, layout: layout.clone(), field: field.clone(), integration, given };
         let beamformer = Beamformer {
             band,
             channel,

@@ -25,7 +25,7 @@ impl Weights {
     pub fn read(manifest: &Manifest, saved: &mut dyn Saved) -> Result<Self> {
         let (inputs, members, channels) = (manifest.inputs(), manifest.station_antennas, manifest.channels);
         let calibrates = !manifest.catalogue.sources.is_empty();
-        if calibrates && manifest.positions.len() < LEAST_ANTENNAS {
+        if calibrates && manifest.given.is_none() && manifest.positions.len() < LEAST_ANTENNAS {
             return Ok(Self::Uncalibrated("none: calibration takes three antennas"));
         }
         let stations = Vec::from_iter((0..inputs.div_ceil(members)).map(|station| {
@@ -35,7 +35,11 @@ impl Weights {
         for (sink, row) in &stations {
             (kept, end) = (kept.max(saved.freed(sink)?.div_ceil(*row)), end.min(saved.length(sink)? / row));
         }
-        let applied = if calibrates { SOLUTION_DELAY * manifest.integration_blocks } else { 0 };
+        let applied = if calibrates && manifest.given.is_none() {
+            SOLUTION_DELAY * manifest.integration_blocks
+        } else {
+            0
+        };
         let blocks = (FULL_INTEGRATION * CHANNELS as u64).div_ceil(channels.max(CHANNELS) as u64);
         let first = end.saturating_sub(blocks).max(applied).max(kept);
         match end {

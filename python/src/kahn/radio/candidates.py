@@ -18,7 +18,7 @@ from ..job import Job
 from . import astrometry
 from .files import replacing
 from .imaging import DISPERSION
-from .manifest import CANDIDATE, DOUBTFUL, GOOD_ERROR, INTERFERENCE, SOLUTION_DELAY
+from .manifest import CANDIDATE, DOUBTFUL, INTERFERENCE, SOLUTION_DELAY, is_solved
 from .observation import Observation
 
 
@@ -91,10 +91,9 @@ def _had_solved_gains(observation: Observation, integration: int) -> bool | None
     """The weights would tell better, but only once the integration is over."""
     solved = integration - SOLUTION_DELAY
     if solved < 0:
-        return False
+        return observation.manifest.given_gains is not None
     try:
         qualities = observation.gain_qualities(solved, solved + 1)
     except BadInput:
         return None
-    is_solved = (qualities["error"] <= GOOD_ERROR) & (qualities["weight"] == 1)
-    return observation.manifest.calibrates_beams(is_solved[0]) if len(qualities) else None
+    return observation.manifest.calibrates_beams(is_solved(qualities[0])) if len(qualities) else None

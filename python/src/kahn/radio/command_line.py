@@ -19,9 +19,9 @@ from ..status import Status
 from . import freed
 from .candidates import alerts
 from .dawn import end_night, write_all
+from .dumps import write_dumps
 from .filterbank import write_filterbanks
 from .follow import follow
-from .manifest import SOLUTION_DELAY
 from .observation import Observation, first_observation
 from .uvh5 import write_uvh5
 
@@ -56,10 +56,21 @@ def _saved(arguments: argparse.Namespace) -> Observation:
 def _write(arguments: argparse.Namespace) -> int:
     is_dawn = arguments.write is _everything
     observation = end_night(_job(arguments), arguments.output) if is_dawn else _saved(arguments)
-    _report_freed(observation)
+    if arguments.write is not _gains:
+        _report_freed(observation)
     arguments.write(observation, arguments)
     _report_gaps(observation)
     return _report_unfinished(observation.status) and is_dawn
+
+
+def _dumps(arguments: argparse.Namespace) -> int:
+    observation = _saved(arguments)
+    for _, path in write_dumps(observation, arguments.output):
+        print(path, flush=True)
+    if observation.status.sinks["dump_0"].freed_bytes:
+        print("note: dumps that have been freed are left out; give their archive as the JOB", file=sys.stderr)
+    _report_unfinished(observation.status)
+    return 0
 
 
 def _follow(arguments: argparse.Namespace) -> int:
@@ -108,7 +119,14 @@ def _parser() -> argparse.ArgumentParser:
     filterbank.add_argument("--beam", type=int, action="append", metavar="N", help="only this; repeatable")
     filterbank.add_argument("--stokes", action="store_true", help="I, Q, U and V, and not only I")
     filterbank.set_defaults(write=_filterbank)
-    for timed in (uvh5, filterbank):
+    gains = command(
+        "gains",
+        "write the solved gains as calfits, for UVCal or an array file",
+        "FILE",
+        "such as scan.calfits",
+    )
+    gains.set_defaults(write=_gains)
+    for timed in (uvh5, filterbank, gains):
         timed.add_argument(
             "--start",
             type=_seconds,
@@ -120,6 +138,8 @@ def _parser() -> argparse.ArgumentParser:
     plot.add_argument("--integration", type=int, metavar="N", help="default: the last whole one")
     plot.add_argument("--candidate", type=int, metavar="N", help="default: the strongest confirmed pulse")
     plot.set_defaults(write=_plot)
+    dumps = command("dumps", "write the search's dumps as dated VDIF", "DIR", "gets a folder for each")
+    dumps.set_defaults(run=_dumps)
     dawn = command("dawn", "stop the observation, and write all of its products", "DIR", "gets them")
     dawn.set_defaults(write=_everything)
     following = command("follow", "write the products span by span, while the night runs", "DIR", "gets them")
@@ -130,7 +150,7 @@ def _parser() -> argparse.ArgumentParser:
         "--free", action="store_true", help="free each span in the store once it is synced"
     )
     following.set_defaults(run=_follow)
-    for named in (uvh5, following):
+    for named in (uvh5, gains, following):
         named.add_argument("--telescope", default="kahn", metavar="NAME", help="its name in the files")
     alerting = command("alerts", "print a line of JSON for each pulse")
     alerting.add_argument("--follow", action="store_true", help="go on until the job stops")
@@ -179,6 +199,19 @@ def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
     _report_calibration(observation, range(start, start + count))
 
 
+def _gains(observation: Observation, arguments: argparse.Namespace) -> None:
+    # Astropy takes longer to import than a small export takes to run.
+    from .calfits import write_calfits
+
+    start, stop = _overlapping(arguments, observation.manifest.integration_seconds)
+    integrations, solved = write_calfits(
+        observation, arguments.output, start, stop, telescope=arguments.telescope
+    )
+    print(
+        f"{arguments.output}: integrations {integrations[0]} to {integrations[-1]}; {solved:.1%} of the last one's gains are solved"
+    )
+
+
 def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None:
     manifest = observation.manifest
     start, stop = _overlapping(arguments, manifest.value_seconds)
@@ -216,13 +249,13 @@ def _report_gaps(observation: Observation) -> None:
 
 def _report_calibration(observation: Observation, integrations: range) -> None:
     manifest = observation.manifest
-    if not len(manifest.sources):
+    if not manifest.calibrates:
         print("note: there is no sky model, so nothing is calibrated", file=sys.stderr)
         return
-    if integrations.start < SOLUTION_DELAY:
-        seconds = SOLUTION_DELAY * manifest.integration_seconds
+    if integrations.start < manifest.first_calibrated:
+        seconds = manifest.first_calibrated * manifest.integration_seconds
         print(f"note: the observation's first {seconds:.1f} s are uncalibrated", file=sys.stderr)
-    later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
+    later = integrations[max(manifest.first_calibrated - integrations.start, 0) :]
     if unknown := later[: max(observation.first_unfreed_integration() - later.start, 0)]:
         print(
             f"note: whether integrations {unknown[0]} to {unknown[-1]} were calibrated is not known, since their "
@@ -238,8 +271,9 @@ def _report_calibration(observation: Observation, integrations: range) -> None:
         )
         unsolved += is_wrong.mean(axis=2).sum(axis=0) / len(later)
     if unsolved.max() >= 0.001:
+        when = " after the first two integrations" if manifest.first_calibrated else ""
         print(
-            f"warning: {unsolved.mean():.1%} of the antennas' channels have no weight after the first two integrations, "
+            f"warning: {unsolved.mean():.1%} of the antennas' channels have no weight{when}, "
             "as their data was flagged or missing, or their gains were unsolved or did not hold; "
             f"{manifest.input_name(int(unsolved.argmax()))} has the most, with {unsolved.max():.1%}",
             file=sys.stderr,

@@ -16,10 +16,11 @@ from ..errors import BadInput, KahnError
 from ..job import Job
 from ..status import Status
 from .candidates import write_candidates
+from .dumps import fits_vdif, write_dumps
 from .files import replacing
 from .filterbank import write_filterbanks
 from .freed import first_integration, first_value, stranded_sinks
-from .manifest import Manifest
+from .manifest import SAMPLE_BYTES, Manifest
 from .observation import VISIBILITY, Observation
 from .uvh5 import room_for_uvh5, write_uvh5
 
@@ -33,8 +34,6 @@ UNSAVED_INTEGRATIONS = 2
 """The one that is being summed, and the one before, which may be on its way to the store."""
 
 BEAM_VALUE_BYTES = 4
-
-SAMPLE_BYTES = 2
 
 GAIN_BYTES = 16
 """With its quality."""
@@ -79,7 +78,7 @@ def _check_sinks(status: Status, manifest: Manifest | None) -> None:
 
 def _check_folder(folder: Path, status: Status, manifest: Manifest | None) -> None:
     folder.mkdir(parents=True, exist_ok=True)
-    for part in filter(Path.exists, (folder, folder / "raw", folder / "beams")):
+    for part in filter(Path.exists, (folder, folder / "raw", folder / "beams", folder / "dumps")):
         with tempfile.TemporaryFile(dir=part):
             pass
     if (folder / "raw/kahn-export.json").exists():
@@ -129,6 +128,9 @@ def _room(status: Status, manifest: Manifest) -> int:
     # Weights and gains, for each input and channel.
     rest = unsaved * (2 * manifest.integration_blocks + GAIN_BYTES) * manifest.inputs * manifest.channels
     uvh5 = room_for_uvh5(manifest, integrations + unsaved)
+    # As VDIF too, with its headers. The scratch files for that are gone before the UVH5 files come.
+    dumps = sum(left.get(f"dump_{number}", 0) for number in range(manifest.inputs))
+    rest += dumps + dumps // 100 + max(dumps - uvh5, 0)
     return sum(left.values()) + beams + rest + uvh5 + SMALL_FILES_BYTES
 
 
@@ -173,6 +175,9 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
             yield path
     with failures.noting(path := folder / "raw"):
         yield _write_other_sinks(observation, path)
+    if fits_vdif(observation.manifest):
+        with failures.noting(folder / "dumps"):
+            yield from (path for _, path in write_dumps(observation, folder / "dumps"))
     if beams := _beams_left(observation):
         with failures.noting(path := folder / "beams"):
             yield _write_beams(observation, path, beams)

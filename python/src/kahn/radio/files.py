@@ -34,11 +34,12 @@ def replacing(path: PathLike) -> Iterator[Path]:
 
 @contextmanager
 def new_folder(whole: Path) -> Iterator[Path]:
-    """Gives a folder in which to use `replacing`. It gets its name only if the block succeeds."""
-    partial = whole.with_name(f".{whole.name}{PARTIAL}")
+    """Gives a folder for files that the block syncs. It gets its name only if the block succeeds."""
+    partial = whole.with_name(f".{whole.name}.{secrets.token_hex(6)}{PARTIAL}")
     partial.mkdir()
     try:
         yield partial
+        sync(partial)
         partial.rename(whole)
         sync(whole.parent)
     finally:

@@ -18,11 +18,13 @@ from pathlib import Path
 import h5py
 import numpy as np
 
+from ..archive import Archive
 from ..binary import PathLike
 from ..errors import BadInput, KahnError
 from ..job import Job
 from . import freed
 from .candidates import write_candidates
+from .dumps import fits_vdif, write_dumps
 from .files import clear_partial, new_folder, replacing, sync
 from .filterbank import write_filterbanks
 from .observation import Observation, first_observation
@@ -90,6 +92,8 @@ class _Follower:
         self._next = freed.first_integration(observation.status, observation.manifest)
         job.export_beside_products(folder / "raw", 0, free=False)
         clear_partial(folder)
+        clear_partial(folder / "dumps")
+        self._undumped = 0
         # The last follower may have been killed between naming a span and syncing that name.
         sync(folder)
         found = filter(None, (SPAN.fullmatch(path.name) for path in folder.iterdir()))
@@ -151,6 +155,10 @@ class _Follower:
         marks = [self._calibrated[integration] for integration in own[is_known].tolist()]
         write_candidates(self._folder / "candidates.csv", candidates[is_known], marks)
         self._job.export_beside_products(self._folder / "raw", integrations, free=self._free)
+        if fits_vdif(observation.manifest):
+            archived = Observation(Archive(self._folder / "raw", binary=self._job.binary.path))
+            for blocks, _ in write_dumps(archived, self._folder / "dumps", self._undumped):
+                self._undumped = blocks.stop
 
 
 def _saved_integrations(observation: Observation) -> int:

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from .manifest import GAIN_QUALITY, GOOD_ERROR, SOLUTION_DELAY, Manifest
+from .manifest import GAIN_QUALITY, SOLUTION_DELAY, Manifest, is_solved
 
 GAIN_JUMP = 0.2
 """An applied gain was wrong if the integration's own solution differs from it by this share, and by five errors."""
@@ -67,5 +67,5 @@ def _held(
             1j * np.angle((both * change / (0.01 + abs(change - turn) ** 2)).sum(axis=1, keepdims=True))
         )
     error = np.hypot(qualities["error"][applied], own_errors)
-    is_good = (qualities["weight"][applied] == 1) & (qualities["error"][applied] <= GOOD_ERROR)
+    is_good = is_solved(qualities[applied])
     return np.asarray(both & is_good & (abs(change - turn) <= np.maximum(GAIN_JUMP, 5 * error)))

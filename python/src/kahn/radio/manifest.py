@@ -1,5 +1,6 @@
 """The layout of an observation's sinks: what its manifest says, and what the manifest's version implies."""
 
+import base64
 from collections.abc import Mapping
 from dataclasses import dataclass, fields
 from typing import Any, Self
@@ -13,6 +14,8 @@ VERSION = 2
 
 SOLUTION_DELAY = 2
 """The gains solved from integration `n` are applied to integration `n + SOLUTION_DELAY`."""
+
+SAMPLE_BYTES = 2
 
 GOOD_ERROR = np.float32(0.1)
 """A gain with a greater error does not calibrate."""
@@ -93,6 +96,8 @@ class Manifest:
     beams: NDArray[np.float64]
     sources: NDArray[np.float64]
     fluxes: NDArray[np.float64]
+    given_gains: NDArray[np.complex64] | None
+    """`[input][channel]`: those of the array file, with 1 where it had none. The sink `gains` has what they left."""
 
     @classmethod
     def from_json(cls, json: Mapping[str, Any]) -> Self:
@@ -101,7 +106,13 @@ class Manifest:
                 f"the manifest has version {json.get('version')}; this package reads up to {VERSION}"
             )
         site, antennas = json.get("site"), range(len(json["positions"]))
+        given = None
+        if "given" in json:
+            given = np.frombuffer(base64.b64decode(json["given"]["gains"]), "<c8").reshape(
+                -1, json["channels"]
+            )
         converted: dict[str, Any] = {
+            "given_gains": None if given is None else np.where(given == 0, 1, given),
             "sideband": "upper",
             "polarisations": 1,
             **json,
@@ -123,6 +134,15 @@ class Manifest:
     @property
     def antennas(self) -> int:
         return len(self.positions)
+
+    @property
+    def calibrates(self) -> bool:
+        return len(self.sources) > 0 or self.given_gains is not None
+
+    @property
+    def first_calibrated(self) -> int:
+        """The first integration to which gains are applied."""
+        return SOLUTION_DELAY if self.given_gains is None else 0
 
     @property
     def inputs(self) -> int:
@@ -203,3 +223,8 @@ def pair_index(one: NDArray[np.intp], other: NDArray[np.intp]) -> NDArray[np.int
     """Where the sum of two inputs is saved. It is that of `q conj(q)` with the higher input first."""
     higher = np.maximum(one, other)
     return np.asarray(higher * (higher + 1) // 2 + np.minimum(one, other))
+
+
+def is_solved(qualities: NDArray[np.void]) -> NDArray[np.bool_]:
+    """Whether each gain is known well enough to calibrate."""
+    return np.asarray((qualities["error"] <= GOOD_ERROR) & (qualities["weight"] == 1))

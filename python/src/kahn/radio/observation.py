@@ -78,7 +78,8 @@ class Observation:
             raise BadInput(f"job `{job.name}` is not an observation: it has no sink `manifest`")
         if not sinks["manifest"].saved_bytes:
             raise KahnError(f"job `{job.name}` is {self.status.state}, and has not saved its manifest yet")
-        self.manifest = manifest = Manifest.from_json(json.loads(self._read("manifest", np.uint8).tobytes()))
+        self.manifest_text = self._read("manifest", np.uint8).tobytes()
+        self.manifest = manifest = Manifest.from_json(json.loads(self.manifest_text))
         self._gains_row = np.dtype(("<c8", (manifest.inputs, manifest.channels)))
         self.beam_row = np.dtype(("<f4", manifest.channels))
         """The type of one value of a beam, for `Job.stream`."""
@@ -148,7 +149,7 @@ class Observation:
         """A temporary file of `[integration][pair of inputs]` for each channel, under `scratch` or `$TMPDIR`."""
         sinks = [f"visibilities_{channel}" for channel in channels]
         row_bytes = self.manifest.input_pairs * VISIBILITY.itemsize
-        with self._files(sinks, integrations, row_bytes, scratch) as paths:
+        with self.files(sinks, integrations, row_bytes, scratch) as paths:
             yield paths
 
     def weights(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
@@ -167,7 +168,7 @@ class Observation:
             stations = {
                 f"{stage}_{n}": members for n, members in enumerate(self._stations) if len(members) == size
             }
-            with self._files(list(stations), blocks, size * channels) as paths:
+            with self.files(list(stations), blocks, size * channels) as paths:
                 for path, members in zip(paths, stations.values(), strict=True):
                     part = np.fromfile(path, np.uint8).reshape(len(blocks), size, channels)
                     result[:, members.start : members.stop] = part
@@ -175,7 +176,8 @@ class Observation:
 
     def solved_gains(self, start: int = 0, stop: int | None = None) -> NDArray[np.complex64]:
         """`[integration][input][channel]`: the gains that were solved from each integration."""
-        return self._read("gains", self._gains_row, start, stop)
+        gains, given = self._read("gains", self._gains_row, start, stop), self.manifest.given_gains
+        return gains if given is None else gains * given
 
     def applied_gains(self, start: int = 0, stop: int | None = None) -> NDArray[np.complex64]:
         """`[integration][input][channel]`: the gains that each integration's samples were divided by."""
@@ -183,6 +185,8 @@ class Observation:
         first, last = (max(end - SOLUTION_DELAY, 0) for end in (integrations.start, integrations.stop))
         solved = self.solved_gains(first, last)
         unsolved = np.ones((len(integrations) - len(solved), *solved.shape[1:]), np.complex64)
+        if self.manifest.given_gains is not None:
+            unsolved[:] = self.manifest.given_gains
         return np.concatenate([unsolved, solved])
 
     def gain_qualities(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
@@ -200,11 +204,11 @@ class Observation:
         return self._read("gain_bounds", ("<f4", shape), integrations.start, integrations.stop)
 
     def calibrated(self, start: int = 0, stop: int | None = None) -> NDArray[np.bool_]:
-        """`[integration][input][channel]`: whether it has weight in any block. With no sky model, nothing is."""
+        """`[integration][input][channel]`: whether it has weight in any block. With no gains at all, nothing is."""
         integrations, length = range(self.integrations)[start:stop], self.manifest.integration_blocks
         result = np.zeros((len(integrations), *self._gains_row.shape), bool)
-        later = integrations[max(SOLUTION_DELAY - integrations.start, 0) :]
-        if later and len(self.manifest.sources):
+        later = integrations[max(self.manifest.first_calibrated - integrations.start, 0) :]
+        if later and self.manifest.calibrates:
             own, step = result[-len(later) :], max(1, WEIGHT_BYTES // (length * result[0].size))
             for first in range(0, len(later), step):
                 part = later[first : first + step]
@@ -332,10 +336,11 @@ class Observation:
             raise BadInput(f"job `{self.job.name}` was removed and run again; make a new `Observation`")
 
     @contextmanager
-    def _files(
+    def files(
         self, sinks: list[str], rows: range, row_bytes: int, scratch: PathLike | None = None
     ) -> Iterator[list[Path]]:
-        """One `export` passes over the log and the stored objects once, where each `cat` would again."""
+        """A temporary file of these rows for each sink, all in one folder under `scratch` or `$TMPDIR`."""
+        # One `export` passes over the log and the stored objects once, where each `cat` would again.
         with tempfile.TemporaryDirectory(prefix="kahn-", dir=scratch) as directory:
             if sinks:
                 self.job.export(

@@ -153,8 +153,8 @@ class _Writer:
         scales = np.float32(1 / manifest.block_flux) / np.maximum(counts, 1)
         means = np.multiply(batch.sums(range(first, first + len(counts))).T, scales, order="C")
         flags = counts == 0
-        # Without a sky model nothing is calibrated, and nothing is meant to be.
-        if len(manifest.sources):
+        # Otherwise nothing is calibrated, and nothing is meant to be.
+        if manifest.calibrates:
             is_wrong = ~batch.calibrated[integration - batch.integrations.start]
             flags |= np.concatenate([is_wrong[: i + 1] | is_wrong[i] for i in inputs])
 

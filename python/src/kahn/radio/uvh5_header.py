@@ -21,7 +21,9 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
     history = f"Integrations {integrations[0]} to {integrations[-1]} of the kahn job {observation.job.name}."
     if manifest.is_seeded:
         history += " The array is simulated: its site and start are nominal, and its sky does not turn."
-    if len(manifest.sources):
+    if manifest.given_gains is not None:
+        history += " Gains were given from the start. Uncalibrated data is flagged."
+    elif manifest.calibrates:
         history += " Uncalibrated data is flagged, which includes the job's integrations 0 and 1."
     else:
         history += " There is no sky model, so nothing is calibrated."

@@ -7,6 +7,8 @@ mod binding;
 mod capture;
 #[cfg(feature = "radio")]
 mod domains;
+#[cfg(feature = "radio")]
+mod dump;
 mod feed;
 mod give_up;
 #[cfg(feature = "radio")]
@@ -32,6 +34,8 @@ pub use self::antenna_sim::AntennaSim;
 pub use self::binding::Sources;
 #[cfg(feature = "radio")]
 pub use self::capture::Capture;
+#[cfg(feature = "radio")]
+pub use self::dump::Dump;
 pub use self::feed::Feed;
 pub use self::give_up::give_up;
 #[cfg(feature = "radio")]

@@ -37,7 +37,7 @@ pub fn parse_seconds(text: &str) -> Result<Duration> {
 }
 
 /// Each station, with what stands for it in names.
-fn parse_stations(text: &str) -> Result<BTreeMap<u16, String>> {
+pub fn parse_stations(text: &str) -> Result<BTreeMap<u16, String>> {
     let mut stations = BTreeMap::new();
     for item in text.split(',').map(str::trim) {
         if let Some((station, label)) = item.split_once('=') {

@@ -1,0 +1,97 @@
+//! An array file's `gains`: a calfits file, as pyuvdata's `UVCal` has it.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use kahn_process::prelude::*;
+use num_complex::Complex32;
+
+use super::Instrument;
+use super::fits::Unit;
+use crate::given::{GivenGains, PackedGains};
+
+/// Outside these amplitudes, an input's samples would be all rounding or all saturation.
+const AMPLITUDES: std::ops::RangeInclusive<f32> = 1.0 / 64.0..=16.0;
+/// The codes of X and Y.
+const JONES: [f64; 2] = [-5.0, -6.0];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a table such as { path = \"scan.calfits\", hold = false }")]
+pub struct GainFile {
+    path: PathBuf,
+    #[serde(default)]
+    hold: bool,
+}
+
+impl GainFile {
+    /// The gains of the file's last time, for an instrument's inputs and channels.
+    pub fn read(&self, directory: &Path, instrument: &Instrument) -> Result<GivenGains> {
+        let gains = read(&directory.join(&self.path), instrument);
+        Ok(GivenGains {
+            gains: PackedGains(gains.with_context(|| format!("the gains in {}", self.path.display()))?),
+            hold: self.hold || instrument.field.catalogue().sources.is_empty(),
+        })
+    }
+}
+
+fn read(path: &Path, instrument: &Instrument) -> Result<Vec<Complex32>> {
+    ensure!(path.metadata()?.is_file(), "it is not a regular file");
+    let (file, band) = (File::open(path)?, instrument.band);
+    let image = Unit::first(&file)?;
+    ensure!(image.text("CALTYPE").is_ok_and(|it| it == "gain"), "it is no calfits file of the type `gain`");
+    let [parts @ 3..=5, jones @ 1..=4, times @ 1..=u64::MAX, channels, 1, antennas] = image.shape()?[..]
+    else {
+        bail!("its image does not have the axes of calfits")
+    };
+    ensure!(
+        channels == band.channels as u64,
+        "it has {channels} channels, and the band has {}",
+        band.channels
+    );
+    let numbers = image.next()?.column("ANTARR")?;
+
+    for channel in [0, band.channels - 1] {
+        let (stated, own) = (image.coordinate(4, channel as u64)?, band.channel_frequency(channel));
+        ensure!(
+            (stated - own).abs() < band.sample_rate / band.channels as f64 / 10.0,
+            "it has {stated} Hz for channel {channel}, which is at {own} Hz"
+        );
+    }
+    let multiplies = match image.text("GNCONVEN")? {
+        "divide" => false,
+        "multiply" => true,
+        other => bail!("its convention is {other:?}, and not `divide` or `multiply`"),
+    };
+
+    let mut gains = Vec::new();
+    for input in 0..instrument.layout.antennas() * band.polarisations {
+        let (antenna, polarisation) = (input / band.polarisations, input % band.polarisations);
+        let number = instrument.labels.numbers.get(antenna).copied().unwrap_or(antenna as u32);
+        let column =
+            (0..jones).find(|&place| image.coordinate(2, place).is_ok_and(|it| it == JONES[polarisation]));
+        let column = column.with_context(|| format!("it has no gains of {}", ["X", "Y"][polarisation]))?;
+        let row = (0..antennas).zip(&numbers).find(|&(_, &it)| it == f64::from(number));
+        let row = row.map(|(row, _)| row);
+        for channel in 0..band.channels {
+            let cell = row.map(|row| ((row * channels + channel as u64 + 1) * times - 1) * jones + column);
+            let values = cell.map(|cell| image.values(cell * parts, 3)).transpose()?;
+            let Some(&[re, im, 0.0]) = values.as_deref() else {
+                gains.push(Complex32::ZERO);
+                continue;
+            };
+            // UVCal's visibilities have the first antenna's gain times the conjugate of the second's.
+            let gain = Complex32::new(re as f32, -im as f32);
+            let gain = if multiplies { gain.inv() } else { gain };
+            ensure!(
+                AMPLITUDES.contains(&gain.norm_sqr().sqrt()),
+                "antenna {number} has the gain {gain} in channel {channel}; flag it, or scale all so that 1 is for samples with a deviation of 16"
+            );
+            gains.push(gain);
+        }
+    }
+    ensure!(
+        gains.iter().any(|&gain| gain != Complex32::ZERO),
+        "at its last time it has none for these antennas that is not flagged"
+    );
+    Ok(gains)
+}

@@ -1,0 +1,123 @@
+"""Solved gains as a calfits file, which pyuvdata's `UVCal` and an array file's `gains` read."""
+
+import erfa
+import numpy as np
+from astropy.io import fits
+
+from ..binary import PathLike
+from ..errors import BadInput
+from . import astrometry
+from .files import replacing
+from .manifest import GAIN_QUALITY, Manifest, is_solved
+from .observation import Observation
+from .uvh5_header import PRODUCTS
+
+MOST_BYTES = 2 << 30
+"""The file is made in memory, and pyuvdata reads all of it."""
+
+PARTS = 4
+"""Real, imaginary, flag and quality."""
+
+WGS84 = 1
+
+
+def write_calfits(
+    observation: Observation,
+    path: PathLike,
+    start: int | None = None,
+    stop: int | None = None,
+    *,
+    telescope: str = "kahn",
+) -> tuple[range, float]:
+    """Writes the gains as known after integrations `start:stop`, by default all that are not freed.
+
+    Returns those integrations, and the share of the last one's gains that are solved.
+    """
+    manifest, sinks = observation.manifest, [observation.status.sinks[it] for it in ("gains", "gain_quality")]
+    if not manifest.calibrates:
+        raise BadInput("there is no sky model, so no gains are solved")
+    if not (telescope.isascii() and telescope.isprintable()):
+        raise BadInput("a FITS file has only ASCII in a telescope's name")
+    cells = manifest.inputs * manifest.channels
+    row_bytes = cells * GAIN_QUALITY.itemsize
+    saved = range(min(sink.saved_bytes for sink in sinks) // row_bytes)
+    kept = -(-max(sink.freed_bytes for sink in sinks) // row_bytes)
+    if not (integrations := saved[kept if start is None else start : stop]):
+        raise BadInput(
+            f"there are no gains in that range: {len(saved)} integrations are saved, and {kept} of them freed"
+        )
+    if len(integrations) > (most := max(1, MOST_BYTES // (cells * PARTS * 4))):
+        seconds = most * manifest.integration_seconds
+        raise BadInput(
+            f"that is too large for one file; choose up to {seconds:.0f} s with --start and --stop"
+        )
+
+    # UVCal has the first antenna's gain times the conjugate of the second's, where the visibilities have the reverse.
+    gains = observation.solved_gains(integrations.start, integrations.stop).conj()
+    qualities = observation.gain_qualities(integrations.start, integrations.stop)
+    solved = is_solved(qualities)
+    image = np.empty(
+        (manifest.antennas, 1, manifest.channels, len(integrations), manifest.polarisations, PARTS), ">f4"
+    )
+    for part, values in enumerate([gains.real, gains.imag, ~solved, qualities["error"]]):
+        by_antenna = values.reshape(len(integrations), manifest.antennas, manifest.polarisations, -1)
+        image[:, 0, ..., part] = by_antenna.transpose(1, 3, 0, 2)
+    units = fits.HDUList(
+        [fits.PrimaryHDU(image, _header(observation, integrations, telescope)), _antennas(manifest)]
+    )
+    with replacing(path) as partial:
+        units.writeto(partial)
+    return integrations, float(np.delete(solved[-1], manifest.masked, axis=1).mean())
+
+
+def _header(observation: Observation, integrations: range, telescope: str) -> fits.Header:
+    manifest, site = observation.manifest, observation.manifest.site
+    middle = (integrations.start + 0.5) * manifest.integration_seconds - manifest.filter_delay
+    place = erfa.gd2gc(WGS84, *np.radians([site.longitude, site.latitude]), site.height)
+    header = fits.Header(
+        {
+            "TELESCOP": telescope,
+            "INSTRUME": "kahn",
+            **dict(zip(("ARRAYX", "ARRAYY", "ARRAYZ"), place, strict=True)),
+            "GNCONVEN": "divide",
+            "CALTYPE": "gain",
+            "CALSTYLE": "sky",
+            "CATALOG": "the array file's sources",
+            "REFANT": "none",
+            "INTTIME": manifest.integration_seconds,
+            "CHWIDTH": manifest.channel_width,
+            "HASQLTY": True,
+        }
+    )
+    axes = {
+        "Narrays": (1, 1),
+        "JONES": (PRODUCTS[0], -1),
+        "TIME": (astrometry.julian_date(site, middle), manifest.integration_seconds / erfa.DAYSEC),
+        "FREQS": (manifest.frequencies[0], manifest.channel_width),
+        "IF": (1, 1),
+        "ANTAXIS": (1, -1),
+    }
+    for axis, (name, (first, step)) in enumerate(axes.items(), 1):
+        header.update({f"CTYPE{axis}": name, f"CRPIX{axis}": 1, f"CRVAL{axis}": first, f"CDELT{axis}": step})
+    header.add_history(
+        f"Gains as known after integrations {integrations[0]} to {integrations[-1]} of the kahn job {observation.job.name}."
+        " The quality is a gain's relative error. X is taken to point east."
+    )
+    return header
+
+
+def _antennas(manifest: Manifest) -> fits.BinTableHDU:
+    names = [name.encode("ascii", "replace") for name in manifest.names]
+    feeds, count = "XY"[: manifest.polarisations], manifest.antennas
+    columns = {
+        "ANTNAME": (f"{max(map(len, names))}A", names),
+        "ANTINDEX": ("D", manifest.numbers),
+        "ANTARR": ("D", manifest.numbers),
+        "ANTXYZ": ("3D", manifest.positions @ astrometry.earth_axes(manifest.site)),
+        "POLTYA": ("1A", [feeds[0]] * count),
+        "POLAA": ("1E", [90.0] * count),
+        "POLTYB": ("1A", [feeds[1:]] * count),
+        "POLAB": ("1E", [0.0] * count),
+    }
+    described = [fits.Column(name, form, array=np.array(values)) for name, (form, values) in columns.items()]
+    return fits.BinTableHDU.from_columns(described, name="ANTENNAS")
