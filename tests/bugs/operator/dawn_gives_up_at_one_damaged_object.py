@@ -23,8 +23,9 @@ with Site() as site:
     assert code == 0 and {"beams/beam_1.fil", "visibilities_000000.uvh5"} <= whole, whole
     sinks = site.status(store, "night")["sinks"]
     dump = next(name for name, sink in sinks.items() if name.startswith("dump") and sink["saved_bytes"])
+    (vdif,) = (name for name in whole if name.endswith(f"/{dump.replace('dump', 'antenna')}.vdif"))
     for sink, spoiled in [
-        (dump, {f"raw/{dump}.bin", "sky.png"}),
+        (dump, {f"raw/{dump}.bin", vdif, "sky.png"}),
         ("beam_0", {"beams/beam_0.fil", "sky.png"}),
     ]:
         output = site.kahn(store, "cat", "night", sink).stdout
@@ -37,6 +38,6 @@ with Site() as site:
         if (missing := whole - written - spoiled) or code != 1:
             wrong.append(f"with `{sink}` damaged, dawn exits {code} and leaves out {sorted(missing)}")
         for name in written & whole - spoiled:
-            if name.endswith((".fil", ".bin")):
+            if name.endswith((".fil", ".bin", ".vdif")):
                 assert filecmp.cmp(site.dir / "whole" / name, site.dir / sink / name, shallow=False), name
 verdict("; ".join(wrong), "the damage cost only the products that need it")

@@ -11,10 +11,8 @@ use kahn_radio::elements::Sample;
 
 #[derive(Args)]
 pub struct FrameDump {
-    /// A directory with manifest.bin, and in each dump_N.bin the same run of whole blocks
-    from: PathBuf,
-    /// Where to write and sync each antenna_N.vdif
-    to: PathBuf,
+    /// It has manifest.bin, and the same run of whole blocks in any dump_N.bin. An antenna_N.vdif takes the place of each
+    directory: PathBuf,
     /// The number of the first block
     #[arg(long, value_name = "N")]
     block: u32,
@@ -22,18 +20,22 @@ pub struct FrameDump {
 
 impl FrameDump {
     pub fn run(self) -> Result<()> {
-        let manifest: Manifest = serde_json::from_slice(&fs::read(self.from.join("manifest.bin"))?)?;
+        let manifest: Manifest = serde_json::from_slice(&fs::read(self.directory.join("manifest.bin"))?)?;
         let mut block = vec![Sample::default(); manifest.block_spectra * manifest.channels];
         for input in 0..manifest.inputs() {
-            let path = self.from.join(format!("dump_{input}.bin"));
-            let mut raw = File::open(&path).with_context(|| path.display().to_string())?;
-            let path = self.to.join(format!("antenna_{input}.vdif"));
+            let raw_path = self.directory.join(format!("dump_{input}.bin"));
+            if !raw_path.try_exists()? {
+                continue;
+            }
+            let mut raw = File::open(&raw_path).with_context(|| raw_path.display().to_string())?;
+            let path = self.directory.join(format!("antenna_{input}.vdif"));
             let mut writer = manifest.dump_writer(&path, input, self.block.into())?;
             for _ in 0..raw.metadata()?.len() / size_of_val(&block[..]) as u64 {
                 raw.read_exact(bytemuck::cast_slice_mut(&mut block))?;
                 writer.write(&block)?;
             }
             writer.finish()?;
+            fs::remove_file(raw_path)?;
         }
         Ok(())
     }

@@ -128,9 +128,9 @@ def _room(status: Status, manifest: Manifest) -> int:
     # Weights and gains, for each input and channel.
     rest = unsaved * (2 * manifest.integration_blocks + GAIN_BYTES) * manifest.inputs * manifest.channels
     uvh5 = room_for_uvh5(manifest, integrations + unsaved)
-    # As VDIF too, with its headers. The scratch files for that are gone before the UVH5 files come.
+    # As VDIF too, with its headers. Each takes the place of its scratch file.
     dumps = sum(left.get(f"dump_{number}", 0) for number in range(manifest.inputs))
-    rest += dumps + dumps // 100 + max(dumps - uvh5, 0)
+    rest += dumps + dumps // 100 + dumps // manifest.inputs
     return sum(left.values()) + beams + rest + uvh5 + SMALL_FILES_BYTES
 
 

@@ -1,5 +1,6 @@
 """The search's dumps as dated VDIF, a folder for each run of dumped blocks."""
 
+import tempfile
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from pathlib import Path
@@ -7,8 +8,8 @@ from pathlib import Path
 import numpy as np
 
 from ..binary import PathLike
-from ..errors import BadInput
-from .files import new_folder
+from ..errors import BadInput, KahnError
+from .files import PARTIAL, sync
 from .manifest import SAMPLE_BYTES, Manifest
 from .observation import Observation
 
@@ -21,26 +22,56 @@ def fits_vdif(manifest: Manifest) -> bool:
 def write_dumps(observation: Observation, folder: PathLike, start: int = 0) -> Iterator[tuple[range, Path]]:
     """Gives the blocks and the folder of each dump from block `start` on that is wholly saved, and not freed.
 
-    A folder that is there already is left as it is.
+    A file that is there already is left as it is. One that cannot be made holds up no other: the error comes last.
     """
     manifest, folder = observation.manifest, Path(folder).expanduser()
     if not fits_vdif(manifest):
         raise BadInput(f"VDIF cannot state a rate of {manifest.sample_rate} samples a second")
-    names = [f"dump_{number}" for number in range(manifest.inputs)]
-    sinks = [observation.status.sinks[name] for name in names]
+    sinks = [observation.status.sinks[f"dump_{number}"] for number in range(manifest.inputs)]
     block_bytes = manifest.block_spectra * manifest.channels * SAMPLE_BYTES
     first_kept = -(-max(sink.freed_bytes for sink in sinks) // block_bytes)
     saved = min(sink.saved_bytes for sink in sinks) // block_bytes
+    failure: KahnError | None = None
     for blocks, rows in _runs(observation):
         if blocks.start < start or rows.start < first_kept or rows.stop > saved:
             continue
         time = datetime.fromtimestamp(manifest.site.start + blocks.start * manifest.block_seconds, UTC)
-        if not (path := folder / f"{time:%Y%m%dT%H%M%S.%fZ}").exists():
-            folder.mkdir(parents=True, exist_ok=True)
-            with new_folder(path) as partial, observation.files(names, rows, block_bytes, partial) as files:
-                (files[0].parent / "manifest.bin").write_bytes(observation.manifest_text)
-                observation.job.binary.call("frame-dump", files[0].parent, partial, block=blocks.start)
-        yield blocks, path
+        path = folder / f"{time:%Y%m%dT%H%M%S.%fZ}"
+        try:
+            _write_missing(observation, path, blocks.start, rows.start * block_bytes, len(rows) * block_bytes)
+        except KahnError as error:
+            failure = failure or error
+        if not failure:
+            yield blocks, path
+    if failure:
+        raise failure
+
+
+def _write_missing(observation: Observation, path: Path, block: int, offset: int, length: int) -> None:
+    inputs = range(observation.manifest.inputs)
+    if not (sinks := [f"dump_{n}" for n in inputs if not (path / f"antenna_{n}.vdif").exists()]):
+        return
+    path.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(PARTIAL, ".", path.parent) as scratch:
+        failure = None
+        try:
+            observation.job.export(scratch, sinks, offset=offset, length=length, sync=False)
+        except KahnError as error:
+            # A damaged sink costs only its own file.
+            failure = error
+        observation.check_job()
+        for file in Path(scratch).glob("*.bin"):
+            if file.stat().st_size != length:
+                file.unlink()
+                failure = failure or KahnError(f"`{file.stem}` has less than it had")
+        Path(scratch, "manifest.bin").write_bytes(observation.manifest_text)
+        observation.job.binary.call("frame-dump", scratch, block=block)
+        for file in Path(scratch).glob("*.vdif"):
+            file.replace(path / file.name)
+    for folder in path, path.parent, path.parent.parent:
+        sync(folder)
+    if failure:
+        raise failure
 
 
 def _runs(observation: Observation) -> Iterator[tuple[range, range]]:

@@ -149,7 +149,7 @@ class Observation:
         """A temporary file of `[integration][pair of inputs]` for each channel, under `scratch` or `$TMPDIR`."""
         sinks = [f"visibilities_{channel}" for channel in channels]
         row_bytes = self.manifest.input_pairs * VISIBILITY.itemsize
-        with self.files(sinks, integrations, row_bytes, scratch) as paths:
+        with self._files(sinks, integrations, row_bytes, scratch) as paths:
             yield paths
 
     def weights(self, start: int = 0, stop: int | None = None) -> NDArray[np.uint8]:
@@ -168,7 +168,7 @@ class Observation:
             stations = {
                 f"{stage}_{n}": members for n, members in enumerate(self._stations) if len(members) == size
             }
-            with self.files(list(stations), blocks, size * channels) as paths:
+            with self._files(list(stations), blocks, size * channels) as paths:
                 for path, members in zip(paths, stations.values(), strict=True):
                     part = np.fromfile(path, np.uint8).reshape(len(blocks), size, channels)
                     result[:, members.start : members.stop] = part
@@ -336,7 +336,7 @@ class Observation:
             raise BadInput(f"job `{self.job.name}` was removed and run again; make a new `Observation`")
 
     @contextmanager
-    def files(
+    def _files(
         self, sinks: list[str], rows: range, row_bytes: int, scratch: PathLike | None = None
     ) -> Iterator[list[Path]]:
         """A temporary file of these rows for each sink, all in one folder under `scratch` or `$TMPDIR`."""
