@@ -41,6 +41,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Checkpoints](decisions/checkpoints.md): they hold no input back, and wait for a backlog to drain before they write it.
 - [Light checkpoints](decisions/light-checkpoints.md): a second series, outside the store, shortens the replay after a failure.
 - [Failure domains](decisions/failure-domains.md): one measure of shared risk, for listeners, keepers and the standby.
+- [A status without S3](decisions/status-without-s3.md): clients keep the descriptor, sealed.
 - [Keepers, and restarts from floors](decisions/keepers.md)
 - [Kept tokens](decisions/kept-tokens.md): a writer keeps each message until its reader releases it, and a close releases nothing.
 - [Floors](decisions/floors.md): each shard picks the newest snapshots that owe their readers little, with no markers.
@@ -49,6 +50,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The leader](decisions/leader.md): workers keep what they were told, so runs outlive a leader.
 - [The leader's parts](decisions/leaders-parts.md): one frontier, one planner, and causes that code need not read.
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
+- [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
 
