@@ -45,11 +45,14 @@ class Cluster:
         self.store = str(folder / "store")
         self.workers: list[subprocess.Popen[bytes]] = []
 
-    def start_worker(self, core: int | None = None) -> None:
+    def start_worker(self, core: int | None = None, is_apart: bool = False) -> None:
+        """One that is apart has a session of its own, and so as much of a busy machine as all the others together."""
         pin = [] if core is None else ["taskset", "-c", str(core)]
         size = ["--threads", str(self.threads), "--memory", self.memory]
         self.workers.append(
-            subprocess.Popen([*pin, KAHN, "worker", "--store", self.store, *size, *self.flags])
+            subprocess.Popen(
+                [*pin, KAHN, "worker", "--store", self.store, *size, *self.flags], start_new_session=is_apart
+            )
         )
 
     def kill_worker(self, index: int) -> None:

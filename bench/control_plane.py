@@ -67,9 +67,10 @@ def main() -> None:
     parser.add_argument("--spares", type=int, default=4)
     parser.add_argument("--processes", type=int, default=60_000)
     options = parser.parse_args()
-    with cluster(1, memory="1GiB") as workers:
+    with cluster(0, memory="768MiB") as workers:
+        workers.start_worker(is_apart=True)
         time.sleep(2)
-        leader, workers.memory = workers.workers[0].pid, "256MiB"
+        leader = workers.workers[0].pid
         for _ in range(options.workers + options.spares - 1):
             workers.start_worker()
         while workers.call("workers").count("\n") <= options.workers + options.spares:

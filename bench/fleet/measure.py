@@ -94,6 +94,7 @@ def sample(job: str) -> tuple[Json, Json]:
         "journalled": min((it["durable"] for it in live if it["durable"] is not None), default=None),
         "gap_bytes": sum(source["gap_bytes"] for source in live),
         "disks_last": status.get("disks", {}).get("seconds_left"),
+        "hops": status.get("hops"),
     }
 
 
@@ -109,7 +110,7 @@ def follow(job: str, options: argparse.Namespace) -> tuple[Json, list[Json]]:
             try:
                 status, kept = sample(job)
                 samples.append(kept)
-                print(*kept.values(), file=progress)
+                print(*(value for key, value in kept.items() if key != "hops"), file=progress)
                 if status["stopped_at"] is not None:
                     return status, samples
                 if time.time() > deadline:

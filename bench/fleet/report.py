@@ -20,6 +20,7 @@ SILENCE = 3
 # Faults this many seconds apart count as one, which also explains what the log shows for so long after it.
 TOGETHER, EXPLAINS = 2, 10
 SPAN = 5
+SETTLING = 5
 LOADS = ("cpu", "machine_cpu", "stolen_cpu", "segments", "resent", "bytes_in", "bytes_out")
 
 
@@ -111,6 +112,31 @@ def report_faults(run: Json, faults: list[tuple[float, str]], usual: float | Non
     )
 
 
+def report_hops(run: Json, until: float) -> None:
+    """Medians over the looks at the job from its first samples until a time."""
+    start = first_sample(run["status"]) + SETTLING
+    looks = [it["hops"] for it in run["samples"] if it["hops"] and start <= it["time"] < until]
+    delays = defaultdict(list)
+    for stage in (stage for look in looks for stage in look["stages"]):
+        for hop in stage.keys() - {"stage"}:
+            delays[stage["stage"], hop].append(stage[hop])
+    print("lag by hop, before any fault: the mean process, and the slowest" * bool(delays))
+    medians = {
+        key: [statistics.median(it[f"{figure}_seconds"] for it in seen) for figure in ("mean", "slowest")]
+        for key, seen in delays.items()
+    }
+    for (stage, hop), (mean, slowest) in sorted(
+        medians.items(), key=lambda it: (it[0][1] != "written", it[1])
+    ):
+        if hop == "written" or stage == "beam_*":
+            print(f"  {stage} {hop}: {mean:.3f} s, {slowest:.3f}")
+    awaited = Counter(look["waits_for"]["worker"] for look in looks if look["waits_for"])
+    print(
+        f"  the others waited for, in so many of {len(looks)} looks: {dict(awaited.most_common(5))}"
+        * bool(awaited)
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run", type=Path, help="NAME.json")
@@ -128,7 +154,9 @@ def main() -> None:
     run = json.loads(options.run.read_text())
     summarize(run)
     listings = [*options.machines.glob("*/faults"), *filter(None, [options.faults])]
-    report_faults(run, all_faults(run, listings), options.usual)
+    faults = all_faults(run, listings)
+    report_faults(run, faults, options.usual)
+    report_hops(run, min((at for at, _ in faults), default=math.inf))
     roles = defaultdict(list)
     for file in sorted(options.machines.glob("*/*.csv")):
         if program := usage(file, run["status"]["origin"] + options.since, run["status"]["stopped_at"]):
