@@ -90,8 +90,8 @@ impl Roster {
 
     /// A worker that waits for this run to let it go.
     pub fn leaver(&self, scope: &Scope) -> Option<Contact> {
-        let members = self.links.keys().filter_map(|&link| scope.members.get(link));
-        members.filter(|member| member.status.is_leaving).map(|member| member.contact()).next()
+        let mut leaving = scope.members.iter().filter(|(_, member)| member.status.is_leaving);
+        leaving.find(|(link, _)| self.links.contains_key(link)).map(|(_, member)| member.contact())
     }
 
     /// A worker's seat, if that has processes.
