@@ -19,6 +19,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Credit](decisions/credit.md): a reader issues credit for each channel, so a full queue never blocks a connection.
 - [The detector](decisions/detector.md): only a process at which a cycle could turn starts a search, with a message of fixed size.
 - [Growth](decisions/growth-policy.md): the smallest branch grows fourfold, in the queue where a byte buys most.
+- [Loans](decisions/loans.md): like branches that can be written again get their slack at once, and a retry takes it back.
 - [Starvation](decisions/starvation.md): behind a reader that may be only slow, each growth waits the full time.
 - [Slack](decisions/slack.md): a queue on a cycle widens if it is full while its reader waits for another input.
 - [Capacity before a user's sink](decisions/stated-capacity-before-a-users-sink.md): a stated one holds, at a cost in rate. Replaces [the intake](bugs/regression/regression-own-sink-is-slow.md).
@@ -50,6 +51,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The leader](decisions/leader.md): workers keep what they were told, so runs outlive a leader.
 - [The leader's parts](decisions/leaders-parts.md): one frontier, one planner, and causes that code need not read.
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
+- [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
 
@@ -113,6 +115,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### The observation
 
 - [Its network](decisions/observation-graph.md): it is cut so that few large tokens are copied, and few small ones cross between workers.
+- [Packets](decisions/packet-size.md): three to nine inputs, by the size of the array.
 - [The array file](decisions/array-file.md): it is read once into parameters, and stages only turn directions about the pole.
 - [The band](decisions/band.md): it is a parameter of every stage, which recordings supply.
 - [Real arrays](decisions/real-arrays.md): a block is always 1,024 spectra, and two polarisations are twice the antennas.
@@ -130,6 +133,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [What later products need](decisions/freeing-and-stated-positions.md): freeing stops at a whole integration, positions come back as stated, and a band may begin at 0 Hz.
 - [Products as they come](decisions/products-as-they-come.md): a span is a folder, and is freed only while that folder is there.
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
+- [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
+- [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.
 
 ### Watching

@@ -29,7 +29,7 @@ use crate::search::filter::{self, BoxcarFilter};
 use crate::search::sifter::{self, Sifter};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
 use crate::search::verifier::{self, Verifier};
-use crate::units::{CHANNELS, PACKET_ANTENNAS, STATION_ANTENNAS};
+use crate::units::{CHANNELS, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -67,7 +67,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
         subbands: (0..band.channels / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
-        packers: (0..antennas.div_ceil(PACKET_ANTENNAS))
+        packers: (0..antennas.div_ceil(plan.packet_inputs.get()))
             .map(|n| network.add(format!("packer_{n}"), Packer { band }))
             .collect(),
         network,
@@ -112,8 +112,9 @@ impl Wiring<'_> {
 
         let (all, Instrument { band, integration, .. }) = (self.plan.inputs.len(), &self.plan.instrument);
         let antennas = STATION_ANTENNAS.min(all - number * STATION_ANTENNAS);
-        let calibrates = !self.plan.instrument.field.catalogue().sources.is_empty();
-        let mask = WeightMask { band: *band, integration: *integration, antennas, calibrates };
+        let has_given = self.plan.instrument.given.is_some();
+        let calibrates = has_given || !self.plan.instrument.field.catalogue().sources.is_empty();
+        let mask = WeightMask { band: *band, integration: *integration, antennas, calibrates, has_given };
         let mask = network.add(format!("weight_mask_{number}"), mask);
         network.connect(solutions(1), mask.input(weight_mask::SOLUTIONS));
         network.connect(station.weights.output(Gather::OUT), mask.input(weight_mask::UNMASKED));
@@ -142,13 +143,15 @@ impl Wiring<'_> {
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
         let calibrator = self.network.add(format!("calibrator_{number}"), Calibrator { band });
+        let flagged = self.plan.instrument.labels.flagged.contains(&number);
+        let given = self.plan.instrument.given.as_ref().map(|given| given.of_input(number, band.channels));
         let weigher = self
             .network
-            .add(format!("weigher_{number}"), Weigher { band, integration, phasing, flagged: false });
+            .add(format!("weigher_{number}"), Weigher { band, integration, phasing, flagged, given });
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
-        let network = &mut self.network;
+        let (network, packed) = (&mut self.network, self.plan.packet_inputs.get());
         network.connect(raw(0), channelizer.input(channelizer::RAW));
         network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
         network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
@@ -157,7 +160,7 @@ impl Wiring<'_> {
         network.connect(station.gains.output(Deal::OUT.nth(member)), weigher.input(weigher::SOLUTIONS));
         network.connect(
             calibrator.output(calibrator::CALIBRATED),
-            self.packers[number / PACKET_ANTENNAS].input(packer::ANTENNAS.nth(number % PACKET_ANTENNAS)),
+            self.packers[number / packed].input(packer::ANTENNAS.nth(number % packed)),
         );
 
         network.connect(weigher.output(weigher::WEIGHTS), station.weights.input(Gather::IN.nth(member)));
@@ -170,16 +173,20 @@ impl Wiring<'_> {
     }
 
     fn channel(&mut self, channel: usize) {
-        let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
-        let network = &mut self.network;
-        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration };
-        let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
+        let Instrument { band, ref layout, ref field, integration, ref given, .. } = self.plan.instrument;
+        let (layout, field) = (layout.clone(), field.clone());
+        let given = given.as_ref().map(|given| given.of_channel(channel, band.channels));
+        let (network, packet_inputs) = (&mut self.network, self.plan.packet_inputs);
+        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration, packet_inputs };
+        let solver =
+            Solver { band, channel, layout: layout.clone(), field: field.clone(), integration, given };
         let beamformer = Beamformer {
             band,
             channel,
             layout,
             field,
             integration,
+            packet_inputs,
             pointings: Default::default(),
             steered: None,
         };

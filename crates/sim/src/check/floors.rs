@@ -13,7 +13,7 @@ use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{Piece, Snapshot};
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
-use kahn_protocol::plan::ShardPlan;
+use kahn_protocol::plan::{Contact, ShardPlan};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::Rise;
 
@@ -69,8 +69,12 @@ struct Tenancy {
     floors: BTreeMap<u64, Floor>,
     /// The least number from which it may still start again.
     lowest: u64,
+    /// Who led when it last released its input.
+    leader: Option<Contact>,
     /// The highest number that another worker has held.
     copied: u64,
+    /// It began from an old copy: a former keeper's, which greeted a new leader first. Attaching shows whether that will do.
+    is_stale: bool,
 }
 
 impl Tenancy {
@@ -91,6 +95,10 @@ impl Floors {
 
     pub fn has_successor(&self, id: FloorId) -> bool {
         self.of_run(id.run).any(|(other, _)| other.slot == id.slot && other.life > id.life)
+    }
+
+    fn is_stale(&self, run: RunId) -> bool {
+        self.of_run(run).any(|(_, tenancy)| tenancy.is_stale)
     }
 
     fn of(&mut self, id: FloorId) -> &mut Tenancy {
@@ -132,7 +140,9 @@ impl Checker<'_> {
             let others =
                 self.floors.of_run(id.run).filter(|&(&other, _)| other != id && self.is_current(other));
             let others = Vec::from_iter(others.flat_map(|(_, tenancy)| tenancy.usable()).chain([&floor]));
-            assert_fits(self.graphs[&id.run], &floor, &others);
+            if !self.floors.is_stale(id.run) {
+                assert_fits(self.graphs[&id.run], &floor, &others);
+            }
             let mut sinks = rise.processes.iter().filter(|risen| risen.snapshot.written.bytes > 0);
             let is_ahead =
                 sinks.any(|it| it.snapshot.written.bytes > self.job().sink(it.process).position.bytes);
@@ -189,7 +199,7 @@ impl Checker<'_> {
 
     /// A reader has asked this shard for tokens that it no longer keeps.
     pub fn note_tokens_gone(&mut self, id: FloorId, channel: ChannelId) {
-        let is_excused = self.least_memory < crate::scenario::AMPLE_MEMORY;
+        let is_excused = self.floors.is_stale(id.run) || self.least_memory < crate::scenario::AMPLE_MEMORY;
         assert!(is_excused || !self.is_current(id), "kept tokens of channel {channel} are gone for nothing");
         self.tally.add("lives that found kept tokens gone", 1);
     }
@@ -202,8 +212,8 @@ impl Checker<'_> {
 
     /// A shard is told that it may release its input up to this floor.
     pub fn note_kept(&mut self, id: FloorId, number: u64) {
-        let lowest = &mut self.floors.of(id).lowest;
-        *lowest = number.max(*lowest);
+        let tenancy = self.floors.of(id);
+        (tenancy.lowest, tenancy.leader) = (number.max(tenancy.lowest), self.ledger.leader);
     }
 
     /// Its worker decides to tell it so.
@@ -266,13 +276,17 @@ impl Checker<'_> {
     /// A later life of a shard is about to go.
     pub(super) fn check_life(&mut self, id: FloorId) {
         let restored = self.floors.0[&id].restored.clone();
-        let mut earlier =
+        let earlier =
             self.floors.of_run(id.run).filter(|(other, _)| other.slot == id.slot && other.life < id.life);
-        assert!(
-            earlier.any(|(_, tenancy)| tenancy.floors.values().any(|floor| *floor == restored)),
-            "{id:?} has restored other bytes than a floor of its seat"
-        );
-        drop(earlier);
+        let is_stale = |(_, tenancy): (_, &Tenancy)| {
+            let (&number, _) = tenancy.floors.iter().rfind(|(_, floor)| **floor == restored)?;
+            Some(number < tenancy.lowest && tenancy.leader != self.ledger.leader)
+        };
+        let is_stale = earlier.filter_map(is_stale).last();
+        let is_stale =
+            is_stale.unwrap_or_else(|| panic!("{id:?} has restored other bytes than a floor of its seat"));
+        self.floors.of(id).is_stale = is_stale;
+        self.tally.add("lives from a former keeper's copy", is_stale.into());
         if self.is_current(id) {
             self.note_use(id.run, &restored);
         }
@@ -281,6 +295,7 @@ impl Checker<'_> {
     /// Floors of this run are in use. The live input that they read must still be there.
     fn note_use(&mut self, run: RunId, restored: &Floor) {
         let graph = self.graphs[&run];
+        self.input.has_used_floors = true;
         for (process, stand) in restored.iter().map(|(&id, stand)| (graph.process(id), stand)) {
             if let (Role::Live { token_bytes }, None) = (process.role, stand.ending) {
                 let (needed, freed) =
