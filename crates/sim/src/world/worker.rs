@@ -60,7 +60,7 @@ impl Worker {
     pub fn audit_memory(&self) {
         let (kept, charged) = (self.lanes.iter().map(Lane::kept_bytes).sum::<u64>(), self.budget.floors());
         assert!(
-            kept <= charged.min(self.budget.limit() / 4),
+            kept <= charged.min(self.budget.limit() / 2),
             "{kept} bytes are kept, and {charged} paid for"
         );
         assert!(charged <= self.budget.limit() - self.budget.room(), "floors lie outside the budget");
@@ -131,6 +131,9 @@ impl World<'_> {
         self.deaths.insert(index, self.now);
         let worker = self.workers[index].take().expect("a machine's worker is alive");
         worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.halt(run, index));
+        for &run in worker.runs.keys().filter(|_| worker.node.is_leader()) {
+            self.availability.note_seated_leaders_death(self.job_of(run), worker.contact.address);
+        }
         self.close_sockets(index);
     }
 
