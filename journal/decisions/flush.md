@@ -1,5 +1,7 @@
 # When messages leave
 
+Idle shards [no longer wait](own-waits.md).
+
 ## The problem
 
 On 400 machines a write costs about 150 µs whatever its size, and a bare program was 1.5 times as fast with five blocks in a write as with one.
