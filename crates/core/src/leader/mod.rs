@@ -163,8 +163,8 @@ impl Leader {
                     self.jobs.values().filter_map(|job| unsaved.remove_entry(&job.run())).collect();
             }
             Control::News(run, number, news) if is_member => {
-                if matches!(news, News::Output(Some(_), _)) {
-                    self.output_gap.note_output();
+                if let News::Output(Some(output), _) = &news {
+                    self.output_gap.note_output(io.now, link, output.start);
                 }
                 self.with_run(io, run, |job, scope| job.take_news(scope, link, number, news));
             }
