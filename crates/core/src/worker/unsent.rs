@@ -37,6 +37,10 @@ impl<Bundle: Default> Unsent<Bundle> {
         self.bundles.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &Bundle> {
+        self.bundles.iter().map(|(_, bundle)| bundle)
+    }
+
     /// The bundle that takes so much more. An object is full when `full` bytes are charged for it.
     pub fn grow(&mut self, size: Size, full: u64) -> &mut Bundle {
         if self

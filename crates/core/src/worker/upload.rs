@@ -1,7 +1,8 @@
 //! Putting a run's output and checkpoint pieces in the store.
 //!
-//! They go oldest first, as the [`Window`] has room. The leader hears of output in order, so it never sees a gap in a
-//! sink's, and of a part of a checkpoint after all that was sent before it. Output never waits for a checkpoint's bytes.
+//! They go oldest first, as the [`Window`] has room. The leader hears of each sink's output in order, so it never sees a
+//! gap, and of a part of a checkpoint after all that was sent before it. Output never waits for a checkpoint's bytes, nor
+//! small output for other sinks' large objects that are on their way.
 //! While one fails, no later one is put: it could not be saved, and might take the last room in the store.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,6 +44,7 @@ pub(super) struct Sent {
 struct Upload {
     number: u64,
     is_durable: bool,
+    is_large: bool,
     /// Until it is durable, this has no place in the store.
     news: Option<News>,
 }
@@ -50,6 +52,13 @@ struct Upload {
 impl Upload {
     fn is_output(&self) -> bool {
         matches!(self.news, Some(News::Output(..)))
+    }
+
+    /// The sinks whose bytes or endings it has.
+    fn sinks(&self) -> impl Iterator<Item = ProcessId> {
+        let ended = if let Some(News::Output(_, ended)) = &self.news { &ended[..] } else { &[] };
+        let written = self.news.iter().flat_map(segments).map(|segment| segment.sink);
+        written.chain(ended.iter().map(|&(sink, ..)| sink))
     }
 }
 
@@ -276,17 +285,23 @@ impl Uploads {
 
     /// What the leader may now be told.
     pub fn take_news(&mut self, now: Time) -> impl Iterator<Item = News> {
-        let (in_order, kept, delays) = (&mut self.in_order, &mut self.kept, &mut self.delays);
-        let durable = std::iter::from_fn(|| {
-            let first_output = in_order.iter().position(Upload::is_output);
-            let is_durable = |&index: &usize| in_order.get(index).is_some_and(|upload| upload.is_durable);
-            let index = [0].into_iter().chain(first_output).find(is_durable)?;
-            in_order.remove(index)
-        });
-        durable.filter_map(|upload| upload.news).inspect(move |news| {
-            segments(news).iter().for_each(|segment| delays.note_passed(now, Hop::Stored, segment));
+        let (mut durable, mut held_sinks) = (vec![], BTreeSet::new());
+        let last = self.in_order.iter().rposition(|upload| upload.is_durable);
+        let later = self.in_order.split_off(last.map_or(0, |last| last + 1));
+        for upload in std::mem::take(&mut self.in_order) {
+            let may_pass = || upload.is_output() && !upload.sinks().any(|sink| held_sinks.contains(&sink));
+            if upload.is_durable && (self.in_order.is_empty() || may_pass()) {
+                durable.extend(upload.news);
+            } else {
+                held_sinks.extend(upload.sinks());
+                self.in_order.push_back(upload);
+            }
+        }
+        self.in_order.extend(later);
+        durable.into_iter().inspect(move |news| {
+            segments(news).iter().for_each(|segment| self.delays.note_passed(now, Hop::Stored, segment));
             if let News::Part(part) = news {
-                kept.note_finished(part.number, &part.pieces);
+                self.kept.note_finished(part.number, &part.pieces);
             }
         })
     }
@@ -312,8 +327,12 @@ impl Uploads {
         }
         loop {
             let in_flight = || self.in_order.iter().filter(|upload| !upload.is_durable);
-            let (outputs, in_flight) =
-                (in_flight().filter(|upload| upload.is_output()).count(), in_flight().count());
+            let has_much = self.output.charged > LARGEST_GATHERED;
+            let is_unsent = |sink| self.output.iter().any(|written| written.sinks.contains_key(&sink));
+            let is_ahead = |upload: &&Upload| {
+                upload.is_output() && (has_much || !upload.is_large || upload.sinks().any(is_unsent))
+            };
+            let (outputs, in_flight) = (in_flight().filter(is_ahead).count(), in_flight().count());
             let room = self.window.room(io.now);
             let limit = Size { bytes: room.unwrap_or(window::LEAST_BYTES), charged: self.object_bytes };
             let is_full = |charged: u64| charged >= limit.charged || (is_pressed && in_flight == 0);
@@ -372,12 +391,31 @@ impl Uploads {
             let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering: None };
             self.put(io, run, requests, pack, request, Some(News::Output(Some(output), vec![])));
         }
-        let (segments, packs): (Vec<_>, Vec<_>) = sinks.into_values().unzip();
-        let (mut pack, copies) = (Pack::default(), Copies::of(&segments, |place| packs[place].to_vec()));
-        packs.into_iter().for_each(|bytes| pack.append(bytes));
         if self.output.is_empty() {
             self.pacing.note_sent(io);
         }
+        let (mut large, mut small): (Vec<_>, Vec<_>) =
+            sinks.into_values().partition(|(_, pack)| pack.len > LARGEST_GATHERED);
+        if !large.is_empty() && (1..=LARGEST_GATHERED).contains(&small.iter().map(|(_, pack)| pack.len).sum())
+        {
+            self.put_output(io, run, requests, std::mem::take(&mut small), vec![]);
+        }
+        large.append(&mut small);
+        large.sort_by_key(|(segment, _)| segment.sink);
+        self.put_output(io, run, requests, large, ended);
+    }
+
+    fn put_output(
+        &mut self,
+        io: &mut Io,
+        run: RunId,
+        requests: &mut RunRequests,
+        sinks: Vec<(Segment, Pack)>,
+        ended: Vec<(ProcessId, SinkPosition, Ending)>,
+    ) {
+        let (segments, packs): (Vec<_>, Vec<_>) = sinks.into_iter().unzip();
+        let (mut pack, copies) = (Pack::default(), Copies::of(&segments, |place| packs[place].to_vec()));
+        packs.into_iter().for_each(|bytes| pack.append(bytes));
         let output =
             (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments, copies });
         let news = News::Output(output, ended);
@@ -447,7 +485,12 @@ impl Uploads {
     ) {
         let (number, bytes, (chunks, charges)) = (io.number(), pack.len, pack.finish());
         news.iter().flat_map(segments).for_each(|it| self.delays.note_passed(io.now, Hop::Held, it));
-        self.in_order.push_back(Upload { number, is_durable: chunks.is_empty(), news });
+        self.in_order.push_back(Upload {
+            number,
+            is_durable: chunks.is_empty(),
+            is_large: bytes > LARGEST_GATHERED,
+            news,
+        });
         if !chunks.is_empty() {
             let sent = Sent { number, place: self.window.enter(io.now, bytes), _charges: charges };
             requests.ask(io, request(chunks), (run, Purpose::Upload(sent)));
