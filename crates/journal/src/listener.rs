@@ -130,6 +130,7 @@ impl Listener {
             .doubted_since(since)
             .for_each(|(station, end)| tell(station, Heard::Refused(rate.block(end))));
         for station in Vec::from_iter(self.assembler.stations()) {
+            let overdue = self.assembler.overdue_of(station).unwrap_or(overdue);
             let held = self.assembler.stream_mut(station);
             held.senders.choice().into_iter().for_each(|choice| tell(station, Heard::Chose(choice)));
             let over = draft_blocks(held, rate, overdue, |(block, content)| {
@@ -177,4 +178,81 @@ fn draft_blocks(held: &mut Held, rate: Rate, overdue: u64, mut draft: impl FnMut
         }
     }
     over
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// A frame lasts 10 ms, and a block has ten.
+    const RATE: Rate = Rate(3200);
+    const FRAME: u64 = 64;
+    const DUSK: u64 = 180_000_000_000;
+
+    fn span(frames: u64) -> Duration {
+        Duration::from_millis(10 * frames)
+    }
+
+    /// Three stations send for 10 s, and each frame of the first is `late` by so many. A hole may wait for 0.1 s, and a
+    /// silence for 2 s. Returns that station's lost frames, the most frames by which a block was over late, and the reports.
+    fn listen(late: impl Fn(u64) -> Option<u64>) -> (Vec<u64>, u64, Vec<Dropped>) {
+        let mut listener = Listener::new(RATE, span(200), 1 << 20);
+        listener.assembler.set_overtaking(span(10));
+        listener.listen_to(&[0, 1, 2], |_, _| {});
+        let (first, sender) = (RATE.block(DUSK * FRAME), SocketAddr::from(([10, 0, 0, 1], 1)));
+        let (mut drafts, mut over, mut longest, mut dropped) = (BTreeMap::new(), first, 0, vec![]);
+        for now in 0..1000 {
+            let due =
+                (0..=now).filter(|&number| late(number) == Some(now - number)).map(|number| (0, number));
+            for (station, number) in due.chain([(1, now), (2, now)]) {
+                let samples = (number + 1).to_le_bytes().repeat(8).into();
+                let frame = Frame { station, position: (DUSK + number) * FRAME, samples };
+                dropped.extend(listener.assembler.hear(frame, sender, span(now + 1)).err());
+            }
+            let moment = Moment { now: span(now + 1), date: span(DUSK + now + 1) };
+            dropped.extend(listener.tick(moment, |station, heard| match (station, heard) {
+                (0, Heard::Draft(block, content)) if block >= over => {
+                    _ = drafts.insert(block - first, content.digest.gaps)
+                }
+                (0, Heard::Over(block)) => over = block,
+                _ => {}
+            }));
+            if now > 300 {
+                longest = longest.max((now + 1).saturating_sub(10 * (over - first + 1)));
+            }
+        }
+        let is_lost = |number: &u64| {
+            let offset = (number % 10 * FRAME) as u32;
+            drafts.get(&(number / 10)).is_none_or(|gaps| gaps.iter().any(|gap| gap.contains(&offset)))
+        };
+        ((0..700).filter(is_lost).collect(), longest, dropped)
+    }
+
+    #[test]
+    fn a_hole_is_over_once_later_frames_have_passed_it() {
+        for hole in [409..410, 403..408] {
+            let (lost, longest, _) = listen(|number| (!hole.contains(&number)).then_some(0));
+            assert!(lost == Vec::from_iter(hole) && longest <= 10, "{lost:?}, {longest}");
+        }
+    }
+
+    #[test]
+    fn an_overtaken_frame_is_kept_within_its_time_and_reported_after_it() {
+        for by in 1..=10 {
+            assert_eq!(listen(|number| Some(if number == 409 { by } else { 0 })).0, [], "{by}");
+        }
+        let (lost, _, dropped) = listen(|number| Some(if number == 409 { 30 } else { 0 }));
+        assert_eq!((lost, dropped), (vec![409], vec![Dropped::Late(0)]));
+    }
+
+    #[test]
+    fn a_sender_that_stalls_is_waited_for_as_a_silence() {
+        let stalled = |number| if (400..550).contains(&number) { 550 - number } else { 0 };
+        assert_eq!(listen(|number| Some(stalled(number))).0, []);
+        assert_eq!(listen(|number| (number != 420).then_some(stalled(number))).0, [420]);
+        let (lost, longest, _) = listen(|number| (number < 400).then_some(0));
+        assert!(lost == Vec::from_iter(400..700) && (190..=210).contains(&longest), "{longest}");
+    }
 }

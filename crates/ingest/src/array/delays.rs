@@ -18,10 +18,10 @@ impl Array {
         for (station, &delay) in delays {
             if !map.routes.contains_key(station) {
                 bail!(Refused(format!("the map has no station {station}")));
-            } else if delay > Some(map.lateness) {
-                let lateness = map.lateness;
+            } else if delay > Some(map.longest_wait()) {
+                let lateness = map.longest_wait();
                 bail!(Refused(format!(
-                    "the delay of station {station} is over the map's `--lateness` of {lateness:?}"
+                    "the delay of station {station} is over the map's `--lateness` or `--silence` of {lateness:?}"
                 )));
             }
         }

@@ -268,9 +268,9 @@ mod tests {
         let (array, address) = (Array::new(store.clone()), SocketAddr::from(([127, 0, 0, 1], 1)));
         let routes = [(7, Route { listeners: vec![address], group: None, senders: vec![] })].into();
         let (sideband, lateness) = (Sideband::Upper, Duration::ZERO);
-        let map = AntennaMap { sample_rate: 500, sideband, lateness, routes, spares: vec![] };
+        let map = AntennaMap { sample_rate: 500, sideband, lateness, silence: None, routes, spares: vec![] };
         let log = array.log().await.unwrap();
-        log.change(|_| Ok(Some(Change::Map(map.clone())))).await.unwrap();
+        log.change(|_| Ok(Some(Change::MapAt(map.clone(), 0)))).await.unwrap();
         let stations = [("a".into(), 7)].into();
         let binding = Binding { start: 10, sample_rate: 500, length: None, token_bytes: 100, stations };
         array.bind("night", binding).await.unwrap();

@@ -35,6 +35,8 @@ pub struct AntennaMap {
     pub sideband: Sideband,
     /// How long after its neighbours in time a frame may arrive.
     pub lateness: Duration,
+    /// How long a station that has sent nothing later is waited for, if that is longer.
+    pub silence: Option<Duration>,
     /// By VDIF station.
     pub routes: BTreeMap<Station, Route>,
     /// Workers with a disk that listen to nothing, and may stand in for a holder. So may every listener.
@@ -60,7 +62,7 @@ impl AntennaMap {
             rates.contains(&self.sample_rate),
             Refused("workers take from 10 Hz to 40 MHz of each antenna".into())
         );
-        ensure!(self.lateness <= LONGEST_LATENESS, Refused("packets may be at most 2 s late".into()));
+        ensure!(self.longest_wait() <= LONGEST_LATENESS, Refused("packets may be at most 2 s late".into()));
         for (station, Route { listeners, group, senders }) in &self.routes {
             let refuse = |cause: &str| Refused(format!("station {station} {cause}"));
             ensure!((1..=3).contains(&listeners.len()), refuse("needs one to three listeners"));
@@ -79,6 +81,11 @@ impl AntennaMap {
         Ok(())
     }
 
+    /// How late frames may be, if they come in order.
+    pub fn longest_wait(&self) -> Duration {
+        self.lateness.max(self.silence.unwrap_or_default())
+    }
+
     /// What it asks of one worker.
     pub fn listening(&self, worker: SocketAddr) -> Listening {
         let rank = |route: &Route| route.listeners.iter().position(|&listener| listener == worker);
@@ -89,7 +96,8 @@ impl AntennaMap {
 
     /// The memory that a worker needs for the samples that it listens to.
     pub fn memory_of(&self, worker: SocketAddr) -> u64 {
-        self.listening(worker).stations.len() as u64 * Rate(self.sample_rate).bytes(self.lateness + IN_MEMORY)
+        self.listening(worker).stations.len() as u64
+            * Rate(self.sample_rate).bytes(self.longest_wait() + IN_MEMORY)
     }
 
     /// Every worker that it names.
@@ -212,10 +220,20 @@ pub struct Array {
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
 type Dropped = BTreeMap<Station, BTreeMap<SocketAddr, Block>>;
 
+/// A map of format 1.
+#[derive(Serialize, Deserialize)]
+pub struct FirstMap(u32, Sideband, Duration, BTreeMap<Station, Route>, Vec<SocketAddr>);
+
+impl From<FirstMap> for AntennaMap {
+    fn from(FirstMap(sample_rate, sideband, lateness, routes, spares): FirstMap) -> Self {
+        Self { sample_rate, sideband, lateness, silence: None, routes, spares }
+    }
+}
+
 /// The beginning of a snapshot of format 1, which may end after `jobs`.
 #[derive(Deserialize)]
 struct FirstFormat {
-    map: Option<Arc<AntennaMap>>,
+    map: Option<FirstMap>,
     jobs: BTreeMap<String, Bound>,
     #[serde(deserialize_with = "unless_absent")]
     cuts: Cuts,
@@ -227,8 +245,8 @@ struct FirstFormat {
 
 #[derive(Serialize, Deserialize)]
 pub enum Change {
-    /// Earlier builds' [`Change::MapAt`].
-    Map(AntennaMap),
+    /// Only in format 1.
+    UndatedMap(FirstMap),
     Bind(String, Binding),
     Need(String, Option<u64>),
     End(String, u64),
@@ -238,13 +256,15 @@ pub enum Change {
     Cut(String, BTreeMap<Station, Cut>),
     /// The job needs no more samples, but its gaps are still logged.
     Release(String),
-    /// With its date.
-    MapAt(AntennaMap, Block),
+    /// Only in format 1.
+    FirstMapAt(FirstMap, Block),
     /// Only in format 1, and ignored.
     Withhold(String, BTreeMap<String, Range<u64>>),
     Expendable(String, bool),
     State(BTreeMap<Station, Statement>),
     Domains(Domains),
+    /// With its date.
+    MapAt(AntennaMap, Block),
 }
 
 impl State for Array {
@@ -254,7 +274,7 @@ impl State for Array {
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else { return decode_as(Self::FORMAT, bytes) };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
-        Ok(Self { map, jobs, cuts, dropped, ..Self::default() })
+        Ok(Self { map: map.map(|map| Arc::new(map.into())), jobs, cuts, dropped, ..Self::default() })
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
@@ -263,10 +283,11 @@ impl State for Array {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::Map(map) => self.map = Some(map.into()),
+            Change::UndatedMap(map) => self.map = Some(Arc::new(map.into())),
+            Change::FirstMapAt(map, date) => self.apply(Change::MapAt(map.into(), date)),
             Change::MapAt(map, date) => {
                 self.note_dropped(&map, date);
-                self.apply(Change::Map(map));
+                self.map = Some(map.into());
             }
             Change::Bind(folder, binding) => {
                 self.jobs.insert(

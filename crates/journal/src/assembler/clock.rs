@@ -117,6 +117,8 @@ pub struct Clock {
     /// The most bytes of frames that rivals keep.
     memory: u64,
     pub lateness: Duration,
+    /// A frame that its station's later ones have overtaken may be only this late, if that is less.
+    pub overtaking: Duration,
     /// Whether it only drafts, so that other listeners' clocks check it, and a wrong time can be taken back.
     pub is_one_of_many: bool,
     believed: Option<Timeline>,
@@ -138,6 +140,7 @@ impl Clock {
             rate,
             memory: 0,
             lateness,
+            overtaking: Duration::MAX,
             routes: BTreeMap::new(),
             terms: None,
             judged: Judged::default(),
@@ -211,6 +214,13 @@ impl Clock {
             }
             self.advance(before);
         }
+    }
+
+    /// A station's frames below this position are overdue. A hole need not be waited for as long as a silence.
+    pub fn overdue_of(&self, station: Station) -> Option<u64> {
+        let (overdue, wait) = (self.overdue?, self.rate.bytes(self.overtaking.min(self.lateness)));
+        let passed = self.routes.get(&station).map_or(0, |route| route.passed(wait));
+        Some(passed.clamp(overdue, overdue + self.rate.bytes(self.lateness) - wait))
     }
 
     /// Measures a station's delay again, if a sender that is not the antenna has had a part in it.

@@ -167,6 +167,11 @@ impl Assembler {
         self.streams.values_mut().for_each(|held| held.capacity = held.capacity.max(memory));
     }
 
+    /// Has a hole in a station's frames be overdue already when they, and the time, are this much further on.
+    pub fn set_overtaking(&mut self, overtaking: Duration) {
+        self.clock.overtaking = overtaking;
+    }
+
     /// Changes the stations. Those that stay keep their frames.
     pub fn listen_to(&mut self, stations: impl IntoIterator<Item = Station>) {
         let (mut old, jitter) = (std::mem::take(&mut self.streams), self.rate.bytes(JITTER));
@@ -229,7 +234,10 @@ impl Assembler {
         // Another listener may have journalled a frame that is in good time here.
         let is_late = end <= closed
             && closed < u64::MAX
-            && end <= self.overdue().unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
+            && end
+                <= self
+                    .overdue_of(station)
+                    .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         if is_late { Err(Dropped::Late(station)) } else { outcome }
     }
 
@@ -286,6 +294,11 @@ impl Assembler {
     /// Frames below this position should have come by the last tick. It is unknown until the antennas' time is.
     pub fn overdue(&self) -> Option<u64> {
         self.clock.overdue
+    }
+
+    /// The same for one station, whose holes may be [overdue sooner](Assembler::set_overtaking).
+    pub(crate) fn overdue_of(&self, station: Station) -> Option<u64> {
+        self.clock.overdue_of(station)
     }
 
     /// The position that the antennas have reached.

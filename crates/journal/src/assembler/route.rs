@@ -382,6 +382,13 @@ impl Route {
         runs.into_values().flat_map(Run::into_frames).chain(overtaken)
     }
 
+    /// The position before which its kept frames have passed every hole by so many bytes, and no frame waits.
+    pub fn passed(&self, by: u64) -> u64 {
+        let waiting = self.runs.values().filter_map(Run::first).chain(&self.overtaken);
+        let passed = self.pace().map_or(0, |it| it.last.0.saturating_sub(by));
+        waiting.map(|it| it.frame.position).fold(passed, u64::min)
+    }
+
     /// Whether frames wait that have yet to show their delay.
     pub fn is_open(&self) -> bool {
         self.runs.values().any(|it| it.is_open)

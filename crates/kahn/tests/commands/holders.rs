@@ -66,6 +66,7 @@ impl Night {
             sample_rate: RATE,
             sideband: Default::default(),
             lateness: Duration::from_secs(1),
+            silence: None,
             routes: (0..STATIONS).map(|station| (station, route.clone())).collect(),
             spares: spares.into(),
         };

@@ -155,17 +155,18 @@ impl Listening {
             nap = nap.min(socket.patience(bytes_per_second) / 8);
         }
         let (stations, memory) =
-            (Vec::from_iter(routes().map(|(&it, _)| it)), rate.bytes(map.lateness + FRAMES_WAIT));
+            (Vec::from_iter(routes().map(|(&it, _)| it)), rate.bytes(map.longest_wait() + FRAMES_WAIT));
         let tell = |station, heard| self.holder.hear(station, heard);
         let overruns = self.tuning.as_mut().map(|old| std::mem::take(&mut old.overruns)).unwrap_or_default();
         let (mut listener, room) = match self.tuning.take() {
             Some(old) if old.map.sample_rate == map.sample_rate => (old.listener, old.room),
             old => {
                 old.into_iter().for_each(|mut old| old.listener.listen_to(&[], tell));
-                (Listener::new(rate, map.lateness, memory), packets::Room::default())
+                (Listener::new(rate, map.longest_wait(), memory), packets::Room::default())
             }
         };
-        listener.assembler.set_lateness(map.lateness, memory);
+        listener.assembler.set_lateness(map.longest_wait(), memory);
+        listener.assembler.set_overtaking(map.lateness);
         listener.listen_to(&stations, tell);
         listener.recall(&self.holder);
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();

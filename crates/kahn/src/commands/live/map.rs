@@ -52,6 +52,9 @@ pub struct Map {
     /// How late a frame may come, up to 2 s [default: as before, or 0.3]
     #[arg(long, value_name = "S", value_parser = parse_seconds, requires = "what")]
     lateness: Option<Duration>,
+    /// How long to wait for an antenna that has sent nothing later, as when its sender stalls, up to 2 s [default: as before, or the lateness]
+    #[arg(long, value_name = "S", value_parser = parse_seconds, requires = "what")]
+    silence: Option<Duration>,
     /// Choose again for antennas that the cluster's map has already; they must then be set up again
     #[arg(long, requires = "what")]
     afresh: bool,
@@ -124,6 +127,7 @@ impl Map {
         }
         let mut map = stated(&antennas, band)?;
         map.lateness = self.lateness.or(present.map(|map| map.lateness)).unwrap_or(map.lateness);
+        map.silence = self.silence.or(present.and_then(|map| map.silence));
         for (index, (station, route)) in map.routes.iter_mut().enumerate() {
             route
                 .senders
@@ -212,6 +216,7 @@ pub(super) fn stated(antennas: &[HeardAntenna], band: Band) -> Result<AntennaMap
         sample_rate: band.sample_rate as u32,
         sideband: band.sideband,
         lateness: USUAL_LATENESS,
+        silence: None,
         routes: antennas.iter().map(route).collect::<Result<_>>()?,
         spares: Vec::new(),
     })
@@ -340,8 +345,10 @@ fn describe(map: &AntennaMap) -> String {
         [station_name(station), list(senders), to]
     });
     let listeners = BTreeSet::from_iter(map.routes.values().flat_map(|route| &route.listeners));
+    let silence = map.silence.filter(|&it| it > map.lateness);
+    let silence = silence.map_or(String::new(), |it| format!(", or {it:?} if no later one has come"));
     format!(
-        "{}\n{} at {} MS/s, sending over UDP to {}, with {} more that can hold samples; a frame may be {:?} late",
+        "{}\n{} at {} MS/s, sending over UDP to {}, with {} more that can hold samples; a frame may be {:?} late{silence}",
         table(["STATION", "FROM", "SENDS TO"], rows),
         counted(map.routes.len() as u64, "antenna"),
         f64::from(map.sample_rate) / 1e6,
