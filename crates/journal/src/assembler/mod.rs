@@ -221,6 +221,13 @@ impl Assembler {
             self.clock.disown(station, sender);
             return Err(Dropped::SecondSender { station, kept, dropped: sender });
         }
+        // Another listener may have journalled a frame that is in good time here.
+        let is_late = end <= closed
+            && closed < u64::MAX
+            && end
+                <= self
+                    .overdue_of(station)
+                    .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         let skew = self.clock.skew(&arrival);
         let offset = self.clock.hear(arrival);
         let outcome = match (self.keep(skew).pop(), offset) {
@@ -231,13 +238,6 @@ impl Assembler {
             }
             (None, None) => Ok(()),
         };
-        // Another listener may have journalled a frame that is in good time here.
-        let is_late = end <= closed
-            && closed < u64::MAX
-            && end
-                <= self
-                    .overdue_of(station)
-                    .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         if is_late { Err(Dropped::Late(station)) } else { outcome }
     }
 
