@@ -1,12 +1,14 @@
 //! How long workers hold output that doesn't fill an object.
 //!
 //! Each object is a call to the store, and each worker's share of one is a line in the log, which all jobs share. So the
-//! leader measures the rate at which they come, and lengthens the gap until that rate is bearable.
+//! leader measures the rate at which they come, and lengthens the gap until that rate is bearable. Each object must also be
+//! deleted one day, so long unpaced jobs get a longer gap too.
 //!
-//! The design is explained in `journal/decisions/own-waits.md`.
+//! The design is explained in `journal/decisions/own-waits.md` and `what-rm-costs.md`.
 
 use std::collections::BTreeMap;
 
+use kahn_protocol::ledger::{Job, Ledger};
 use kahn_protocol::limits::{LONGEST_OUTPUT_GAP, SHORTEST_OUTPUT_GAP};
 use kahn_protocol::time::{SECOND, Time};
 
@@ -17,9 +19,14 @@ const LINES_PER_SECOND: u64 = 500;
 const OBJECT_LINES: u64 = 5;
 /// A measurement ends after a second's worth of lines, or after this long.
 const LONGEST_MEASUREMENT: Time = 2 * SECOND;
+/// A job's output may wait for a thousandth of its age, within so many doublings of the shortest gap.
+const AGE_PER_GAP: f64 = 1000.0;
+const MOST_DOUBLINGS: u32 = 3;
 
 pub(super) struct OutputGap {
     gap: Time,
+    /// What every job can wait for.
+    least: Time,
     /// When the present measurement began, and the lines since.
     since: Time,
     lines: u64,
@@ -29,11 +36,25 @@ pub(super) struct OutputGap {
 
 impl OutputGap {
     pub fn new(now: Time) -> Self {
-        Self { gap: SHORTEST_OUTPUT_GAP, since: now, lines: 0, sent_at: BTreeMap::new() }
+        Self {
+            gap: SHORTEST_OUTPUT_GAP,
+            least: SHORTEST_OUTPUT_GAP,
+            since: now,
+            lines: 0,
+            sent_at: BTreeMap::new(),
+        }
     }
 
     pub fn get(&self) -> Time {
-        self.gap
+        self.gap.max(self.least)
+    }
+
+    /// The output of a job that follows a clock is awaited, however old that is.
+    pub fn allow_for(&mut self, ledger: &Ledger, unix: f64) {
+        let age =
+            |job: &Job| job.origin.filter(|_| !job.may_follow_clock()).map_or(0.0, |origin| unix - origin);
+        let jobs = ledger.jobs.values().filter(|job| !job.state.has_stopped());
+        self.least = jobs.map(|job| gap_at(age(job))).min().unwrap_or(SHORTEST_OUTPUT_GAP);
     }
 
     /// Takes output that lies at `start` in its object. A worker's rare output doesn't count, as no gap would make it rarer.
@@ -59,6 +80,12 @@ impl OutputGap {
     }
 }
 
+/// It grows only by doublings, so that the workers stay in step.
+fn gap_at(seconds: f64) -> Time {
+    let gaps = (seconds / AGE_PER_GAP * SECOND as f64) as Time / SHORTEST_OUTPUT_GAP;
+    SHORTEST_OUTPUT_GAP << gaps.max(1).ilog2().min(MOST_DOUBLINGS)
+}
+
 #[cfg(test)]
 mod tests {
     use kahn_protocol::time::MILLISECOND;
@@ -78,6 +105,12 @@ mod tests {
             outputs
         };
         seconds.map(in_second).collect()
+    }
+
+    #[test]
+    fn the_gap_doubles_three_times_with_age() {
+        let gaps = [-5.0, 39.0, 41.0, 100.0, 161.0, 43_200.0].map(|age| gap_at(age) / MILLISECOND);
+        assert_eq!(gaps, [20, 20, 40, 80, 160, 160]);
     }
 
     #[test]

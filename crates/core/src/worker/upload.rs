@@ -409,7 +409,7 @@ impl Uploads {
     fn put_output(
         &mut self,
         io: &mut Io,
-        run: RunId,
+        run: Tenure,
         requests: &mut RunRequests,
         sinks: Vec<(Segment, Pack)>,
         ended: Vec<(ProcessId, SinkPosition, Ending)>,

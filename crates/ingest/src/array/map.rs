@@ -215,6 +215,8 @@ pub struct Array {
     statements: BTreeMap<Station, Statement>,
     /// As the workers named them when a map was last made.
     pub domains: Arc<Domains>,
+    /// The most workers that any map has named.
+    pub most_machines: u32,
 }
 
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
@@ -274,7 +276,9 @@ impl State for Array {
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else { return decode_as(Self::FORMAT, bytes) };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
-        Ok(Self { map: map.map(|map| Arc::new(map.into())), jobs, cuts, dropped, ..Self::default() })
+        let map = map.map(|map| Arc::new(AntennaMap::from(map)));
+        let most_machines = map.as_ref().map_or(0, |map| map.machines().len() as u32);
+        Ok(Self { map, jobs, cuts, dropped, most_machines, ..Self::default() })
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
@@ -283,11 +287,11 @@ impl State for Array {
 
     fn apply(&mut self, change: Change) {
         match change {
-            Change::UndatedMap(map) => self.map = Some(Arc::new(map.into())),
+            Change::UndatedMap(map) => self.follow(map.into()),
             Change::FirstMapAt(map, date) => self.apply(Change::MapAt(map.into(), date)),
             Change::MapAt(map, date) => {
                 self.note_dropped(&map, date);
-                self.map = Some(map.into());
+                self.follow(map);
             }
             Change::Bind(folder, binding) => {
                 self.jobs.insert(
@@ -324,6 +328,11 @@ impl State for Array {
 impl Array {
     pub fn cut(&self, folder: &str, station: Station) -> Option<Cut> {
         self.cuts.get(folder)?.get(&station).copied()
+    }
+
+    fn follow(&mut self, map: AntennaMap) {
+        self.most_machines = self.most_machines.max(map.machines().len() as u32);
+        self.map = Some(map.into());
     }
 
     fn note_dropped(&mut self, next: &AntennaMap, date: Block) {

@@ -2,14 +2,16 @@
 //!
 //! The design is explained in `journal/decisions/held-up-by-the-store.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
-use kahn_protocol::control::StoreWait;
-use kahn_protocol::ledger::{JobChange, JournalTrouble};
+use kahn_protocol::control::{Control, Read, StoreWait};
+use kahn_protocol::ledger::{Cause, JobChange, JournalTrouble, Reason};
+use kahn_protocol::limits::STORE_CUT_OFF;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
+use super::candidates::candidates;
 use crate::io::Link;
 use crate::leader::scope::Scope;
 
@@ -20,12 +22,21 @@ const CALM: Time = 7 * SECOND;
 /// A journal's writer that has not repeated its trouble for this long has died.
 const JOURNAL_TROUBLE_LIFE: Time = 8 * SECOND;
 
+struct FailingRead {
+    read: Read,
+    /// Under which others are asked to make it, and how many have been.
+    number: Option<u64>,
+    asked: usize,
+    /// When one of them was seen to succeed.
+    worked_at: Option<Time>,
+}
+
 #[derive(Default)]
 pub(super) struct StoreWaits {
-    /// Those that last: the processes that wait, and the cause in words.
-    open: BTreeMap<Link, (Vec<ProcessId>, String)>,
-    /// The workers that say that they [cannot read](StoreWait::cannot_read).
-    pub unable: BTreeSet<Link>,
+    /// Those that last: the processes that wait, and the cause.
+    open: BTreeMap<Link, (Vec<ProcessId>, Cause)>,
+    /// The workers that say that they [cannot read](StoreWait::failing_read).
+    unable: BTreeMap<Link, FailingRead>,
     reported_at: BTreeMap<Link, Time>,
     moving_until: Time,
     /// The date of the journal's trouble that was last seen in the log, and when it lapses.
@@ -34,11 +45,38 @@ pub(super) struct StoreWaits {
 
 impl StoreWaits {
     pub fn cause_for(&self, process: ProcessId) -> Option<&str> {
-        self.open.values().find(|(processes, _)| processes.contains(&process)).map(|(_, cause)| &**cause)
+        self.open.values().find(|(processes, _)| processes.contains(&process)).map(|(_, cause)| &*cause.words)
     }
 
     pub fn cause_on(&self, link: Link) -> Option<&str> {
-        self.open.get(&link).map(|(_, cause)| &**cause)
+        self.open.get(&link).map(|(_, cause)| &*cause.words)
+    }
+
+    pub fn is_unable(&self, link: Link) -> bool {
+        self.unable.contains_key(&link)
+    }
+
+    /// Has the other workers, one at a time, make each read that keeps failing. Returns those whose reads still fail well
+    /// after that has worked. Any other may be failing for all, and then a move would only roll the job back.
+    pub fn unable_alone(&mut self, scope: &mut Scope) -> Vec<Link> {
+        if self.unable.is_empty() {
+            return vec![];
+        }
+        let others = candidates(scope, false).into_iter().filter(|(link, _)| !self.is_unable(*link));
+        let others = Vec::from_iter(others.map(|(link, member)| (link, member.status.store.has_read)));
+        let (now, mut alone) = (scope.io.now, vec![]);
+        for (&link, failing) in &mut self.unable {
+            let number = *failing.number.get_or_insert_with(|| scope.io.number());
+            if let Some(worked_at) = failing.worked_at {
+                alone.extend((now >= worked_at + STORE_CUT_OFF).then_some(link));
+            } else if others.iter().any(|&(_, has_read)| has_read == Some(number)) {
+                failing.worked_at = Some(now);
+            } else if let Some(turn) = failing.asked.checked_rem(others.len()) {
+                failing.asked += 1;
+                scope.io.send(others[turn].0, Control::TryRead(number, failing.read.clone()));
+            }
+        }
+        alone
     }
 
     pub fn note_output(&mut self, now: Time) {
@@ -54,20 +92,26 @@ impl StoreWaits {
         wait: Option<StoreWait>,
     ) -> Option<(Option<ProcessId>, String)> {
         self.open.remove(&link);
-        self.unable.remove(&link);
-        let StoreWait { processes, task, error, cannot_read } = wait?;
-        self.unable.extend(cannot_read.then_some(link));
+        let known = self.unable.remove(&link);
+        let StoreWait { processes, task, error, failing_read } = wait?;
+        if let Some(read) = failing_read {
+            let known = known.filter(|known| known.read == read);
+            self.unable
+                .insert(link, known.unwrap_or(FailingRead { read, number: None, asked: 0, worked_at: None }));
+        }
+        let reason = if error.is_none() { Reason::StoreSlow } else { Reason::Other };
         let error = error.map(|error| format!(": {error}")).unwrap_or_default();
         let stall =
             (processes.first().copied(), format!("worker {} waits for {task}{error}", worker.address));
-        self.open.insert(link, (processes, stall.1.clone()));
+        self.open.insert(link, (processes, reason.saying(&stall.1)));
         self.reported_at.insert(link, now).is_none_or(|last| now >= last + CALM).then_some(stall)
     }
 
     /// Why the job saves nothing, if the store is the reason.
-    pub fn pause_cause(&mut self, scope: &mut Scope) -> Option<String> {
-        let unwritten = self.journal_trouble(scope);
-        let cause = self.open.values().next().map(|(_, cause)| cause.clone()).or(unwritten);
+    pub fn pause_cause(&mut self, scope: &mut Scope) -> Option<Cause> {
+        let unwritten = self.journal_trouble(scope).map(Cause::from);
+        let causes = self.open.values().map(|(_, cause)| cause);
+        let cause = causes.min_by_key(|cause| cause.reason == Reason::StoreSlow).cloned().or(unwritten);
         cause.filter(|_| scope.io.now >= self.moving_until)
     }
 
