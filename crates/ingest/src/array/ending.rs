@@ -184,13 +184,17 @@ mod tests {
     fn the_lease_grows_with_the_map_and_never_shrinks() {
         let mut array = map::Array::default();
         let leases = [3, 400, 3].map(|machines| {
-            array.apply(Change::Map(AntennaMap {
-                sample_rate: 500,
-                sideband: Default::default(),
-                lateness: Duration::ZERO,
-                routes: BTreeMap::new(),
-                spares: (0..machines).map(|port| ([10, 0, 0, 1], port).into()).collect(),
-            }));
+            array.apply(Change::MapAt(
+                AntennaMap {
+                    silence: None,
+                    sample_rate: 500,
+                    sideband: Default::default(),
+                    lateness: Duration::ZERO,
+                    routes: BTreeMap::new(),
+                    spares: (0..machines).map(|port| ([10, 0, 0, 1], port).into()).collect(),
+                },
+                0,
+            ));
             lease(&array).as_secs()
         });
         assert_eq!(leases, [2, 4, 4]);
