@@ -51,6 +51,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The leader](decisions/leader.md): workers keep what they were told, so runs outlive a leader.
 - [The leader's parts](decisions/leaders-parts.md): one frontier, one planner, and causes that code need not read.
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
+- [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
 
@@ -131,6 +132,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [What later products need](decisions/freeing-and-stated-positions.md): freeing stops at a whole integration, positions come back as stated, and a band may begin at 0 Hz.
 - [Products as they come](decisions/products-as-they-come.md): a span is a folder, and is freed only while that folder is there.
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
+- [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
+- [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.
 
 ### Watching

@@ -40,7 +40,7 @@ enum Vacancy {
 pub(super) struct Seats {
     vacant: BTreeMap<Seat, Vacancy>,
     /// How many lives are on their way into the log.
-    unlogged: usize,
+    pub unlogged: usize,
     /// How many new lives each has been sent since the last checkpoint.
     recent_lives: BTreeMap<Seat, u32>,
     /// When workers lost their seats. What was wrong with one may not be over.
@@ -181,7 +181,7 @@ impl Seats {
 }
 
 /// A worker that has lost its seat is one again as soon as it has been told to end that life.
-fn spares<'a>(scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
+pub(super) fn spares<'a>(scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
     let (mut spares, own) = (candidates(scope, false), BTreeSet::from_iter(&roster.layout.workers));
     spares.retain(|(_, it)| !own.contains(&it.contact()) && !it.runs.contains_key(&scope.run));
     spares
