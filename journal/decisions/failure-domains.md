@@ -30,3 +30,17 @@ They were the leader and the highest addresses, which is one rack. The standby w
 a domain of k with j spares in it loses k − j seats and j spares, so k spares are enough either way.
 
 Their default number stays one in 26, and `kahn map` says when that is fewer than a domain. Raising it to the largest domain would leave half of a cluster of two racks idle, to spare a restart from floors, which loses nothing.
+
+## What a lost domain costs
+
+`live/lost_rack_takes_two_listeners_or_restarts_the_night`, with four domains, a quarter of the workers spare, and a lateness of 2 s. These are single runs on four shared cores. None lost a frame or restarted another worker.
+
+| a domain's workers; antennas | lost | paused, by the `recovery` event | until the sky of 1 to 2 s after the loss was saved |
+| --- | --- | --- | --- |
+| 4; 36 | killed | 26 and 64 ms | 1.8 s |
+| 4; 36 | killed, with the leader | 3.5 s | 3.7 s |
+| 4; 36 | frozen, with the leader | 6.1 s | 6.4 s |
+| 20; 60 | killed, with the leader | 4.3 s | 5.5 s |
+| 20; 60 | frozen | 0.4 s, once noticed | 6.4 s |
+
+A new leader does not know that the others are dead, and waits for them to join. That is probably most of its 3.5 s.

@@ -15,3 +15,8 @@ The copy is used only when the bucket's own cannot be had, and etcd refuses it o
 Whether etcd has been restored cannot be told without the bucket's marks, so such a status is never `confirmed`.
 
 A job that has stopped has its list of sinks in the bucket, so its status still waits for that.
+
+## Ten minutes without S3
+
+`known/status_needs_s3 600`, once, with three antennas of 100 kB/s on four workers: MinIO was frozen, and then killed. `status` took 2.0 s while it was frozen and 0.1 s after that, and counted the disks down from 1,317 s to 663.
+All 602 s of sky were saved, frame for frame, 3.7 s after MinIO was back.
