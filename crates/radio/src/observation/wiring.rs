@@ -29,7 +29,7 @@ use crate::search::filter::{self, BoxcarFilter};
 use crate::search::sifter::{self, Sifter};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
 use crate::search::verifier::{self, Verifier};
-use crate::units::{CHANNELS, PACKET_ANTENNAS, STATION_ANTENNAS};
+use crate::units::{CHANNELS, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -67,7 +67,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
         subbands: (0..band.channels / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
-        packers: (0..antennas.div_ceil(PACKET_ANTENNAS))
+        packers: (0..antennas.div_ceil(plan.packet_inputs.get()))
             .map(|n| network.add(format!("packer_{n}"), Packer { band }))
             .collect(),
         network,
@@ -151,7 +151,7 @@ impl Wiring<'_> {
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
-        let network = &mut self.network;
+        let (network, packed) = (&mut self.network, self.plan.packet_inputs.get());
         network.connect(raw(0), channelizer.input(channelizer::RAW));
         network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
         network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
@@ -160,7 +160,7 @@ impl Wiring<'_> {
         network.connect(station.gains.output(Deal::OUT.nth(member)), weigher.input(weigher::SOLUTIONS));
         network.connect(
             calibrator.output(calibrator::CALIBRATED),
-            self.packers[number / PACKET_ANTENNAS].input(packer::ANTENNAS.nth(number % PACKET_ANTENNAS)),
+            self.packers[number / packed].input(packer::ANTENNAS.nth(number % packed)),
         );
 
         network.connect(weigher.output(weigher::WEIGHTS), station.weights.input(Gather::IN.nth(member)));
@@ -176,8 +176,8 @@ impl Wiring<'_> {
         let Instrument { band, ref layout, ref field, integration, ref given, .. } = self.plan.instrument;
         let (layout, field) = (layout.clone(), field.clone());
         let given = given.as_ref().map(|given| given.of_channel(channel, band.channels));
-        let network = &mut self.network;
-        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration };
+        let (network, packet_inputs) = (&mut self.network, self.plan.packet_inputs);
+        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration, packet_inputs };
         let solver =
             Solver { band, channel, layout: layout.clone(), field: field.clone(), integration, given };
         let beamformer = Beamformer {
@@ -186,6 +186,7 @@ impl Wiring<'_> {
             layout,
             field,
             integration,
+            packet_inputs,
             pointings: Default::default(),
             steered: None,
         };

@@ -79,6 +79,7 @@ impl<'a> Rehearsal<'a> {
             &antennas,
             addresses.iter().map(|&at| (at, 1)).collect(),
             Default::default(),
+            Default::default(),
             COPIES,
         );
         let listening = map.machines();
