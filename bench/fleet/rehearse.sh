@@ -86,7 +86,7 @@ live=()
 if ((senders)); then
     live=(--live) sending=$(seq $((last + 1)) $((last + senders)))
     on 0 "$KAHN" map $(grep -oP -- '--(antennas|polarisations)[ =]\S+' <<<"$*") --senders "$(addresses $sending)" \
-        --listeners "${LISTENERS:-3}" --spares "$spares" --lateness 2 >"$report/m0/map"
+        --listeners "${LISTENERS:-3}" --spares "$spares" --lateness 0.1 --silence 2 >"$report/m0/map"
     for machine in $sending; do
         keep "$machine" sender setsid "$KAHN" observe --live --name run --send "$(address "$machine")" "$@"
     done
