@@ -18,6 +18,10 @@ const LATER_STAGES: f64 = 1.0;
 /// The corner turn's writes to or from one other worker, however little they carry. A worker's packers share theirs,
 /// and so do its channels.
 const PEER: f64 = 0.0086;
+/// Room is left for so many lone processes that reach every antenna, such as the table of gains, if there are this many
+/// antennas. Each takes half as much again as its writes.
+const HUBS: usize = 4;
+const FEWEST_FOR_HUBS: usize = 40;
 
 /// An array whose antennas need listeners, and the workers that could listen.
 pub struct Proposal {
@@ -100,13 +104,17 @@ impl Proposal {
             load
         };
         let mut loads = Vec::from_iter(workers.iter().map(load_of));
-        let work = LATER_STAGES * teams.iter().flatten().count() as f64 / later_pieces as f64;
+        let antennas = teams.iter().flatten().count();
+        let work = LATER_STAGES * antennas as f64 / later_pieces as f64;
         teams.iter_mut().for_each(|team| team.retain(|station| !listeners.contains_key(station)));
         for team in teams.iter().filter(|team| !team.is_empty()) {
             let owner = deal(&mut loads, owning(team.len() as u64), &[]);
             listeners.extend(team.iter().map(|&station| (station, vec![owner])));
         }
         (0..later_pieces).for_each(|_| _ = deal(&mut loads, Piece { work, antennas: 0, end: taking }, &[]));
+        for _ in 0..if antennas >= FEWEST_FOR_HUBS { HUBS } else { 0 } {
+            deal(&mut loads, Piece { work: 1.5 * writes(antennas), antennas: 0, end: None }, &[]);
+        }
         for station in (1..copies).flat_map(|_| teams.iter().flatten()) {
             let chosen = listeners.get_mut(station).expect("it has an owner");
             let others = Vec::from_iter(chosen.iter().map(|&it| (it, Whereabouts::among(it, &domains))));

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::fit::DoesNotFit;
 pub use self::holders::{Listening, is_on_holders, station_of};
-use self::spread::{Link, Task, clusters_for, improve, spread};
+use self::spread::{LEAST_GAIN, Link, Task, clusters_for, improve, spread};
 use crate::{ChannelId, Graph, GraphChannel, GraphProcess};
 
 /// What a worker offers.
@@ -109,17 +109,7 @@ const MEMORY_WEIGHT: f64 = 0.02;
 /// Slots every process. `memory` has the bytes reserved for each; the largest `scratch_bytes` on each
 /// thread also counts against its host.
 pub fn place(graph: &Graph, memory: &[u64], hosts: &[Host]) -> Result<Vec<Slot>, DoesNotFit> {
-    place_around(graph, memory, hosts, &[])
-}
-
-/// Does as [`place`] does, but leaves each process that `kept` has a worker for on that one, if it fits.
-pub fn place_around(
-    graph: &Graph,
-    memory: &[u64],
-    hosts: &[Host],
-    kept: &[Option<usize>],
-) -> Result<Vec<Slot>, DoesNotFit> {
-    place_from(graph, memory, hosts, kept, &[], false)
+    place_from(graph, memory, hosts, &[], &[], false)
 }
 
 /// Does as [`place`] does, but puts each process that `bound` has a worker for on that one, with its group, or fails.
@@ -132,8 +122,8 @@ pub fn place_bound(
     place_from(graph, memory, hosts, &[], bound, false)
 }
 
-/// Does as [`place_around`] does, and then moves as little as relieves the busiest workers. Nothing that is kept
-/// moves for a gain of a few percent.
+/// Does as [`place`] does, but leaves each process that `kept` has a worker for on that one, if it fits. It then moves as
+/// little as relieves the busiest workers: nothing for a gain of a few percent.
 pub fn rebalance(
     graph: &Graph,
     memory: &[u64],
@@ -189,7 +179,9 @@ fn place_from(
     let links: Vec<_> = links.collect();
     let mut workers = spread(&staying, &links, &speeds);
     if may_move || has_antennas {
-        workers = improve(&tasks, &links, &speeds, &clusters_for(&tasks, &links, hosts.len()), workers).0;
+        let (clusters, slack) =
+            (clusters_for(&tasks, &links, hosts.len()), if may_move { LEAST_GAIN } else { 0.0 });
+        workers = improve(&tasks, &links, &speeds, &clusters, workers, slack).0;
     }
     workers.truncate(graph.processes.len());
     let wishes = choose_threads(graph, &tasks, &waking, &workers, hosts);

@@ -42,15 +42,18 @@ struct Search<'a> {
     wide: Vec<BTreeMap<usize, usize>>,
     speeds: &'a [f64],
     effort: usize,
+    /// For each: the busiest bin's time before it, and where the units were that it moved.
+    steps: Vec<(f64, Vec<(usize, usize)>)>,
 }
 
-/// Returns the time of the busiest bin, before and after.
+/// Returns the time of the busiest bin, before and after. It leaves out last steps that together save under `slack` of that.
 pub(super) fn refine(
     tasks: &[Task],
     links: &[Link],
     speeds: &[f64],
     clusters: &[Cluster],
     bin_of: &mut [usize],
+    slack: f64,
 ) -> (f64, f64) {
     let mut cluster_of = vec![None; tasks.len()];
     for (index, cluster) in clusters.iter().enumerate() {
@@ -80,8 +83,14 @@ pub(super) fn refine(
     let mut search = Search::new(units, speeds);
     let before = search.time(search.busiest());
     while search.effort < EFFORT && search.relieve(search.busiest()) {}
+    let mut after = search.time(search.busiest());
+    let enough = after * (1.0 + slack);
+    while let Some((time, moved)) = search.steps.pop_if(|(time, _)| *time < enough) {
+        moved.into_iter().for_each(|(unit, bin)| search.units[unit].bin = bin);
+        after = time;
+    }
     bin_of.iter_mut().zip(unit_of).for_each(|(bin, unit)| *bin = search.units[unit].bin);
-    (before, search.time(search.busiest()))
+    (before, after)
 }
 
 impl<'a> Search<'a> {
@@ -89,7 +98,7 @@ impl<'a> Search<'a> {
         let mut members = vec![vec![]; speeds.len()];
         units.iter().enumerate().for_each(|(index, unit)| members[unit.bin].push(index));
         let (loads, wide) = (vec![0.0; speeds.len()], vec![BTreeMap::new(); speeds.len()]);
-        let mut search = Self { units, members, loads, wide, speeds, effort: 0 };
+        let mut search = Self { units, members, loads, wide, speeds, effort: 0, steps: vec![] };
         (0..speeds.len()).for_each(|bin| search.weigh(bin));
         search
     }
@@ -185,6 +194,8 @@ impl<'a> Search<'a> {
             Step::Swap(unit, other) => (self.units[other].bin, vec![unit], vec![other]),
             Step::SwapBins(to) => (to, self.members[from].clone(), self.members[to].clone()),
         };
+        let moved = going.iter().chain(&coming).map(|&unit| (unit, self.units[unit].bin));
+        self.steps.push((self.time(from), moved.collect()));
         for (units, old, new) in [(going, from, to), (coming, to, from)] {
             units.iter().for_each(|&unit| self.units[unit].bin = new);
             self.members[old].retain(|&member| self.units[member].bin == old);

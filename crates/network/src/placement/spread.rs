@@ -13,7 +13,7 @@ use super::cluster::{Cluster, cluster};
 use super::refine::refine;
 
 /// Costs are not known better than this.
-const LEAST_GAIN: f64 = 0.03;
+pub(super) const LEAST_GAIN: f64 = 0.03;
 
 /// A process, as placement sees it.
 #[derive(Clone, Copy)]
@@ -68,22 +68,23 @@ pub(super) fn spread(tasks: &[Task], links: &[Link], speeds: &[f64]) -> Vec<usiz
     let [sliced, whole] = [0, usize::MAX].map(|fewest| {
         let dealt = deal(bins.clone(), sliced.clone(), &lone, share, fewest).bin_of.into_iter();
         let dealt = dealt.map(|bin| bin.expect("every task is pinned or in a cluster")).collect();
-        improve(tasks, links, speeds, &clusters, dealt)
+        improve(tasks, links, speeds, &clusters, dealt, 0.0)
     });
     if whole.1 <= sliced.1 { whole.0 } else { sliced.0 }
 }
 
 /// Relieves the busiest bins of a placement, if that gains enough to be worth any move. Also returns the time of
-/// the busiest.
+/// the busiest. `slack` is as for [`refine`].
 pub(super) fn improve(
     tasks: &[Task],
     links: &[Link],
     speeds: &[f64],
     clusters: &[Cluster],
     bin_of: Vec<usize>,
+    slack: f64,
 ) -> (Vec<usize>, f64) {
     let mut refined = bin_of.clone();
-    let (before, after) = refine(tasks, links, speeds, clusters, &mut refined);
+    let (before, after) = refine(tasks, links, speeds, clusters, &mut refined, slack);
     if after < before * (1.0 - LEAST_GAIN) { (refined, after) } else { (bin_of, before) }
 }
 

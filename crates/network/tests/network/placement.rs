@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use kahn_kinds::{Add, ByteSize, Count, Sink, Zip};
 use kahn_network::Graph;
-use kahn_network::placement::{DoesNotFit, Host, Slot, bottleneck, place, place_around};
+use kahn_network::placement::{DoesNotFit, Host, Slot, bottleneck, place, rebalance};
 
 use crate::shapes::{Sketch, StandIn, cut_channels, hosts, imbalance, observation, shares};
 
@@ -172,36 +172,25 @@ fn hot_chains_are_cut_only_if_they_outgrow_a_thread() {
     }
 }
 
-/// By how much the busiest of 100 workers is slowed, for each of twelve that may be lost.
-fn slowings() -> Vec<f64> {
+#[test]
+fn the_loss_of_one_worker_in_100_costs_under_5_percent_and_moves_few_of_the_others_processes() {
     let graph = observation(1.0).graph();
     let before = place_small(&graph, &hosts(100, 1));
-    let losing = |lost: u32| {
+    for lost in (0..100).step_by(9) {
         let heir = |slot: &Slot| {
             (slot.worker != lost).then(|| (slot.worker - u32::from(slot.worker > lost)) as usize)
         };
         let kept: Vec<_> = before.iter().map(heir).collect();
-        let after = place_around(&graph, &vec![4096; kept.len()], &hosts(99, 1), &kept).unwrap();
-        assert!(
-            kept.iter().zip(&after).all(|(kept, after)| kept.is_none_or(|it| it == after.worker as usize))
-        );
-        bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1))
-    };
-    (0..100).step_by(9).map(losing).collect()
-}
-
-#[test]
-fn survivors_keep_their_processes_and_share_those_of_the_lost() {
-    let slowings = slowings();
-    assert!(slowings.iter().sum::<f64>() / 12.0 < 1.15, "{slowings:?}");
-    assert!(slowings.iter().all(|&slowing| slowing < 1.16), "{slowings:?}");
-}
-
-#[test]
-#[should_panic(expected = "a loss costs too much")]
-fn no_lost_worker_costs_over_15_percent() {
-    let slowings = slowings();
-    assert!(slowings.iter().all(|&slowing| slowing < 1.15), "a loss costs too much: {slowings:?}");
+        let after = rebalance(&graph, &vec![4096; kept.len()], &hosts(99, 1), &kept).unwrap();
+        let moved = kept
+            .iter()
+            .zip(&after)
+            .filter(|(kept, after)| kept.is_some_and(|it| it != after.worker as usize));
+        let slowing = bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1));
+        let moved = moved.count();
+        println!("RES {slowing} {moved}");
+        assert!(slowing < 1.05 && moved < kept.len() / 10, "without {lost}: {slowing}, and {moved} moved");
+    }
 }
 
 #[test]

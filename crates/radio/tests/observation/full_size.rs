@@ -59,18 +59,6 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
 
 #[test]
 fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relieved() {
-    let moved = part_moved_for_a_slow_machine();
-    assert!(moved < 1.0 / 30.0, "{moved} of the processes moved");
-}
-
-#[test]
-#[should_panic(expected = "of the processes moved")]
-fn a_slow_machine_moves_under_a_fiftieth_of_the_processes() {
-    let moved = part_moved_for_a_slow_machine();
-    assert!(moved < 1.0 / 50.0, "{moved} of the processes moved");
-}
-
-fn part_moved_for_a_slow_machine() -> f64 {
     let graph = in_small_pieces();
     let memory = vec![1 << 16; graph.processes.len()];
     let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
@@ -86,19 +74,15 @@ fn part_moved_for_a_slow_machine() -> f64 {
     let relieved = rebalance(&graph, &memory, &hosts, &kept).unwrap();
     assert!(bottleneck(&graph, &relieved, &hosts) < 1.05 * usual);
     let moved = slots.iter().zip(&relieved).filter(|(before, after)| before != after).count();
-    moved as f64 / slots.len() as f64
+    assert!(moved < slots.len() / 40, "{moved} processes moved");
 }
 
 #[test]
 fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
-    let busiest = busiest_in_live_nights();
-    assert!(busiest.iter().all(|&busiest| busiest < 1.3), "{busiest:?} times the mean");
-}
-
-#[test]
-#[should_panic(expected = "times the mean")]
-fn the_busiest_machine_of_a_live_night_is_within_15_percent_of_the_mean() {
-    let busiest = busiest_in_live_nights();
+    // With the packets that the manual advises.
+    let sizes = [(400, None), (500, 6.try_into().ok()), (600, 6.try_into().ok())];
+    let busiest = sizes.map(|(machines, packets)| busiest_in_live_night(machines, 1, packets));
+    println!("RES {busiest:?}");
     assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
 }
 
@@ -106,13 +90,6 @@ fn the_busiest_machine_of_a_live_night_is_within_15_percent_of_the_mean() {
 fn the_busiest_of_400_machines_is_within_15_percent_of_the_mean_with_one_polarisation_or_two() {
     let busiest = [1, 2].map(|polarisations| busiest_in_live_night(400, polarisations, None));
     assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
-}
-
-/// For three sizes of cluster, with the packets that the manual advises.
-fn busiest_in_live_nights() -> [f64; 3] {
-    let six = 6.try_into().ok();
-    [(400, None), (500, six), (600, six)]
-        .map(|(machines, packets)| busiest_in_live_night(machines, 1, packets))
 }
 
 /// The busiest machine's load over the mean.
