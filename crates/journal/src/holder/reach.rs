@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,10 +12,12 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Holder;
 use super::alibi::is_refusal;
 use crate::message::Hello;
-use crate::world::{SILENCE, announce, ask};
+use crate::world::{announce, ask};
 use crate::{Epoch, Reply, Request, Station, World};
 
-const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
+const GREETING_PATIENCE: Duration = Duration::from_millis(1200);
+/// Longer than a round, so that most calls need no greeting.
+const GREET_AFTER: Duration = Duration::from_millis(500);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A silent machine is no longer probed once nobody has asked after it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
@@ -68,16 +70,31 @@ impl<W: World> Holder<W> {
     /// The time for which this machine itself stands still is not the other's silence.
     pub(super) async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply> {
         let asked = Instant::now();
-        let mut reply = ask(&self.world, to, request.clone()).await;
+        let mut reply = self.ask_while_it_runs(to, request.clone()).await;
         if reply.is_err() && self.lock().was_held_up_since(asked) {
-            reply = ask(&self.world, to, request).await;
+            reply = self.ask_while_it_runs(to, request).await;
         }
-        if reply.is_err() && asked.elapsed() >= SILENCE {
+        if reply.is_err() && asked.elapsed() >= GREETING_PATIENCE {
             self.lock().silent.insert(to, Instant::now());
         } else if is_refusal(&reply) {
             self.note_refusal(to);
         }
         reply
+    }
+
+    /// An answer may wait for samples or for a disk, but a greeting waits for nothing. So it tells sooner that a machine is gone.
+    async fn ask_while_it_runs(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        let standstill = async {
+            sleep(GREET_AFTER).await;
+            while timeout(GREETING_PATIENCE, self.world.call(to, Request::Hello)).await.is_ok() {
+                sleep(GREET_AFTER).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = ask(&self.world, to, request) => reply,
+            () = standstill => bail!("{to} doesn't answer"),
+        }
     }
 
     pub(super) async fn greet(&self, to: SocketAddr) -> Option<Hello> {
