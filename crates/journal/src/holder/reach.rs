@@ -12,12 +12,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Holder;
 use super::alibi::is_refusal;
 use crate::message::Hello;
-use crate::world::{announce, ask};
-use crate::{Epoch, Reply, Request, Station, World};
+use crate::world::{PATIENCE, announce, ask};
+use crate::{BLOCK_TIME, Epoch, Reply, Request, Station, World};
 
-const GREETING_PATIENCE: Duration = Duration::from_millis(1200);
-/// Longer than a round, so that most calls need no greeting.
-const GREET_AFTER: Duration = Duration::from_millis(500);
+const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A silent machine is no longer probed once nobody has asked after it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
@@ -74,7 +72,7 @@ impl<W: World> Holder<W> {
         if reply.is_err() && self.lock().was_held_up_since(asked) {
             reply = self.ask_while_it_runs(to, request).await;
         }
-        if reply.is_err() && asked.elapsed() >= GREETING_PATIENCE {
+        if reply.is_err() && asked.elapsed() >= 2 * PATIENCE {
             self.lock().silent.insert(to, Instant::now());
         } else if is_refusal(&reply) {
             self.note_refusal(to);
@@ -82,12 +80,12 @@ impl<W: World> Holder<W> {
         reply
     }
 
-    /// An answer may wait for samples or for a disk, but a greeting waits for nothing. So it tells sooner that a machine is gone.
+    /// An answer that is overdue may wait for a disk, but a greeting waits for nothing. So it tells sooner that a machine is gone.
     async fn ask_while_it_runs(&self, to: SocketAddr, request: Request) -> Result<Reply> {
         let standstill = async {
-            sleep(GREET_AFTER).await;
-            while timeout(GREETING_PATIENCE, self.world.call(to, Request::Hello)).await.is_ok() {
-                sleep(GREET_AFTER).await;
+            sleep(PATIENCE + BLOCK_TIME).await;
+            if timeout(PATIENCE, self.world.call(to, Request::Hello)).await.is_ok() {
+                std::future::pending().await
             }
         };
         tokio::select! {
