@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import argparse
+import json
 import multiprocessing
 import os
 import re
@@ -30,7 +31,14 @@ def arguments() -> argparse.Namespace:
     parser.add_argument(
         "--if-leads", action="store_true", help="do nothing, unless this worker is the leader"
     )
+    parser.add_argument(
+        "--if-owns", metavar="STATION", help="likewise, unless the map makes it that station's owner now"
+    )
     return parser.parse_args()
+
+
+def address(report: Path) -> str:
+    return str(re.findall(r"listens on (\S+)", (report / "worker.log").read_text())[0])
 
 
 def steal(core: int, share: float, seconds: float) -> None:
@@ -46,6 +54,10 @@ def steal(core: int, share: float, seconds: float) -> None:
 
 def main() -> None:
     options = arguments()
+    if options.if_owns:
+        route = json.loads(kahn("map", "--json"))["routes"][options.if_owns]
+        if route["listeners"][0] != address(options.report):
+            return
     time.sleep(max(0, options.at - time.time()))
     stem = options.report / options.role
     # The log of the program's present start.
@@ -72,7 +84,7 @@ def main() -> None:
         for core in os.sched_getaffinity(pid):
             multiprocessing.Process(target=steal, args=(core, options.share, options.seconds)).start()
     else:
-        print(kahn("drain", re.findall(r"listens on (\S+)", log)[0]), end="")
+        print(kahn("drain", address(options.report)), end="")
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 #
 #   rehearse.sh REPORT WORKERS FAULTS [flags of fleet.measure]
 #
-# FAULTS is `none`, or some of kill,destroy,two,freeze,leader,drain,slow,store,ten,partition,starve, which come GAP seconds
+# FAULTS is `none`, or some of kill,owner,destroy,two,freeze,leader,drain,slow,store,ten,partition,starve, which come GAP seconds
 # apart (default 25). There are SPARES more workers (default 2). With SENDERS=N the run is live: N more machines play the
 # antennas, each worker has a disk of DISK_SIZE (default 3GB), and the generators' bytes are compared at the end. Give
 # --antennas, and only such flags as `kahn observe` takes too.
@@ -101,13 +101,14 @@ for fault in ${faults//,/ }; do
     echo "$(date +%s.%2N) $fault:" $victims
     case $fault in
     kill | leader | ten) for victim in $victims; do strike "$victim" kill & done ;;
+    owner) for machine in $(seq 8 $last); do strike "$machine" kill --if-owns 0 --at $((EPOCHSECONDS + 3)) & done ;;
     destroy | two) strike 0 other --role "$fault" && links add $victims && signal STOP $victims ;;
     freeze | drain) strike "$victims" "$fault" & ;;
     slow)
         taskset --all-tasks --cpu-list --pid "$(taskset --cpu-list --pid $$ | grep -oP '\d+$')" "$(<"$report/m$victims/worker.pid")" >/dev/null
         strike "$victims" slow &
         ;;
-    store) strike 5 freeze --role s3 & ;;
+    store) strike 0 other --role store && links add 5 && (sleep 15 && links delete 5) & ;;
     starve) while signal STOP $victims && sleep 1.2 && signal CONT $victims; do sleep 0.3; done & ;;
     partition) cut=$(seq 8 $((8 + workers / 10))) && links add $cut && sleep 30 && links delete $cut ;;
     *) echo "there is no fault \`$fault\`" >&2 && exit 2 ;;

@@ -128,7 +128,7 @@ def report_hops(run: Json, until: float) -> None:
     for (stage, hop), (mean, slowest) in sorted(
         medians.items(), key=lambda it: (it[0][1] != "written", it[1])
     ):
-        if hop == "written" or stage == "beam_*":
+        if hop == "written" or stage in ("beam_0", "beam_*"):
             print(f"  {stage} {hop}: {mean:.3f} s, {slowest:.3f}")
     awaited = Counter(look["waits_for"]["worker"] for look in looks if look["waits_for"])
     print(
