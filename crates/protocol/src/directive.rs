@@ -29,8 +29,6 @@ pub enum Directive {
     },
     /// A move waits for this checkpoint, so spend no time on a backlog that is cheap to save.
     Urge(u64),
-    /// This checkpoint is overdue from now on.
-    Overdue(u64),
     /// Give up this checkpoint.
     Abandon(u64),
     /// This worker keeps the seat's floors from now on, unless no other is up.

@@ -264,7 +264,6 @@ impl Shard {
             Directive::Lives(lives) => self.take_lives(lives),
             Directive::Checkpoint { number, committed, spread, is_overdue } => self
                 .with_snapshots(|snapshots, cx| snapshots.begin(cx, number, committed, spread, is_overdue)),
-            Directive::Overdue(number) => self.with_snapshots(|snapshots, _| snapshots.make_overdue(number)),
             Directive::Urge(number) => self.with_snapshots(|snapshots, cx| snapshots.urge(cx, number)),
             Directive::Abandon(number) => {
                 self.with_snapshots(|snapshots, cx| snapshots.abandon(cx.now, number))

@@ -188,7 +188,6 @@ fn the_loss_of_one_worker_in_100_costs_under_5_percent_and_moves_few_of_the_othe
             .filter(|(kept, after)| kept.is_some_and(|it| it != after.worker as usize));
         let slowing = bottleneck(&graph, &after, &hosts(99, 1)) / bottleneck(&graph, &before, &hosts(100, 1));
         let moved = moved.count();
-        println!("RES {slowing} {moved}");
         assert!(slowing < 1.05 && moved < kept.len() / 10, "without {lost}: {slowing}, and {moved} moved");
     }
 }

@@ -82,7 +82,6 @@ fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
     // With the packets that the manual advises.
     let sizes = [(400, None), (500, 6.try_into().ok()), (600, 6.try_into().ok())];
     let busiest = sizes.map(|(machines, packets)| busiest_in_live_night(machines, 1, packets));
-    println!("RES {busiest:?}");
     assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
 }
 

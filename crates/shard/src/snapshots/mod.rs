@@ -166,13 +166,6 @@ impl Snapshots {
         number == self.checkpoint.number && self.checkpoint.is_active
     }
 
-    pub fn make_overdue(&mut self, number: u64) {
-        if self.checkpoint.is_active && self.checkpoint.number == number {
-            self.checkpoint.is_overdue = true;
-            self.consider_all();
-        }
-    }
-
     /// From now on, checkpoints save everything as it is.
     pub fn wait_for_nothing(&mut self, cx: &mut Context) {
         self.is_frozen = true;

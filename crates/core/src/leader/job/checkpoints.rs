@@ -76,9 +76,6 @@ pub(super) struct Checkpoints {
     seen_at: Time,
     /// Since when a move has waited for a checkpoint.
     pub urged_at: Option<Time>,
-    /// Whether that move has no floors to go by, and the last that was told to wait for no cheap states because of it.
-    pub is_awaited: bool,
-    pressed: u64,
     has_output: bool,
     /// A new life has cost it one since the last was committed.
     is_overdue: bool,
@@ -112,8 +109,6 @@ impl Checkpoints {
             committed_at: NEVER,
             seen_at: 0,
             urged_at: None,
-            is_awaited: false,
-            pressed: 0,
             has_output: false,
             is_overdue: false,
             refusal: None,
@@ -189,10 +184,6 @@ impl Checkpoints {
                 self.urged = self.number;
                 Some(Directive::Urge(self.number))
             }
-            State::Gathering(_) if self.is_awaited && self.pressed < self.number => {
-                self.pressed = self.number;
-                Some(Directive::Overdue(self.number))
-            }
             State::Resting(due)
                 if now >= due && (self.urged_at.is_some() || now >= self.began + least_period(jobs)) =>
             {
@@ -238,7 +229,7 @@ impl Checkpoints {
             panic!("only a complete checkpoint is committed")
         };
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
-        (self.committed_at, self.is_overdue, self.is_awaited) = (now, false, false);
+        (self.committed_at, self.is_overdue) = (now, false);
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
         self.rest =
             self.least_rest.max(idle_rest).max(for_bytes).max((2 * store_time).min(LONGEST_REST_FOR_STORE));

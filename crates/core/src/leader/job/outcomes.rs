@@ -135,11 +135,10 @@ impl Job {
                 let (Some(balance), Some(pieces)) = (&mut run.balance, self.manifests.pieces()) else {
                     return;
                 };
-                let wants_checkpoint = balance.wants_checkpoint();
-                let planned = balance.after_reading(scope, &run.roster, placement, pieces);
-                if wants_checkpoint {
-                    run.urge_for_move(now);
+                if balance.wants_checkpoint() {
+                    run.checkpoints.urge(now);
                 }
+                let planned = balance.after_reading(scope, &run.roster, placement, pieces);
                 self.make_move(scope, planned);
             }
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),

@@ -42,7 +42,7 @@ impl Job {
         if has_relief && run.hangs.is_empty() {
             run.begin_handover(scope, leaver, moves::drain_of(leaver));
         } else {
-            run.urge_for_move(scope.io.now);
+            run.checkpoints.urge(scope.io.now);
         }
     }
 

@@ -280,11 +280,6 @@ impl Run {
         self.keepers.is_some() && !spares(scope, &self.roster).is_empty()
     }
 
-    pub fn urge_for_move(&mut self, now: Time) {
-        self.checkpoints.urge(now);
-        self.checkpoints.is_awaited = self.keepers.is_none();
-    }
-
     pub fn begin_handover(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
         let link = scope.members.link_of(worker.id).expect("a life ends with its worker");
         scope.io.send(link, Control::Direct(scope.run, Directive::RaiseFloors));

@@ -13,7 +13,11 @@ use super::gauge::Window;
 /// A seat that follows a clock, and is this busy, is falling behind it.
 const FULL: f64 = 0.9;
 /// It moves once a machine that was only just [`SLOW`] would have gained this many seconds on it: about what a move costs.
-const PRICE: f64 = 0.4;
+const PRICE: f64 = 0.6;
+/// Each new life of the run adds as much again, which fades over this many seconds. Among hundreds of machines one is
+/// always in a short slow spell, and all must catch up after each move.
+const FADING: f64 = 20.0;
+const MOST_COUNTED: f64 = 4.0;
 /// A seat may only seem slow, since its caches are cold or its data is dear. So each life that it has had since it last
 /// showed the usual speed multiplies the price by this.
 const DOUBT: f64 = 4.0;
@@ -22,6 +26,7 @@ const DOUBT: f64 = 4.0;
 pub(super) struct Stragglers {
     seats: BTreeMap<Seat, Standing>,
     reviewed_to: Time,
+    recent_lives: f64,
 }
 
 struct Standing {
@@ -38,6 +43,7 @@ impl Default for Standing {
 
 impl Stragglers {
     pub fn note_life(&mut self, seat: Seat) {
+        self.recent_lives += 1.0;
         let standing = self.seats.entry(seat).or_default();
         *standing = Standing { price: DOUBT * standing.price, loss: 0.0 };
     }
@@ -45,6 +51,7 @@ impl Stragglers {
     /// Takes the latest window, and each seat's part of the usual speed in it. Returns the slowest that should move.
     pub fn review(&mut self, window: &Window, speeds: &[Option<f64>]) -> Option<(Seat, f64)> {
         let step = window.end() - std::mem::replace(&mut self.reviewed_to, window.end());
+        self.recent_lives *= (-(step.min(window.span()) as f64) / SECOND as f64 / FADING).exp();
         let mut is_full = vec![false; speeds.len()];
         window.whole_loads().for_each(|(seat, load)| is_full[seat] |= load >= FULL);
         let due = (0..).zip(speeds).zip(is_full).filter_map(|((seat, &speed), is_full)| {
@@ -55,7 +62,8 @@ impl Stragglers {
             if speed >= SLOW {
                 *price = PRICE;
             }
-            (*loss >= *price && speed < SLOW).then_some((seat, speed))
+            (*loss >= *price * (1.0 + self.recent_lives.min(MOST_COUNTED)) && speed < SLOW)
+                .then_some((seat, speed))
         });
         due.min_by(|one, other| one.1.total_cmp(&other.1))
     }
