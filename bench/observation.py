@@ -36,6 +36,7 @@ VERDICT_SECONDS = 6
 def arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--antennas", type=int, default=1200)
+    parser.add_argument("--packet-inputs", type=int)
     parser.add_argument("--blocks", type=int, default=6 * 96)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument(
@@ -201,6 +202,7 @@ def with_capacities(network: Json, growths: list[Json]) -> Json:
 def main() -> None:
     options = arguments()
     flags = f"--antennas {options.antennas} --seconds {options.blocks * BLOCK_SECONDS} --seed {options.seed}"
+    flags += f" --packet-inputs {options.packet_inputs}" if options.packet_inputs else ""
     pace = ["--pace", options.pace] if options.pace else []
     network = json.loads(kahn("observe", "--print", *flags.split(), *pace))
     truth = json.loads(kahn("observe", "--truth", *flags.split()))

@@ -198,8 +198,12 @@ impl Reader {
             }
         }
         match failure {
-            // Most of its holders are up, and release nothing until their change is over.
-            Some(_) if fenced >= 2 && block >= self.known().released => Ok(None),
+            // Most of its holders are up, and release nothing until their change is over. They say so at once, so asking
+            // again at once would take the cores that the change needs.
+            Some(_) if fenced >= 2 && block >= self.known().released => {
+                tokio::time::sleep(Backoff::default().pause()).await;
+                Ok(None)
+            }
             Some(why) => bail!("no copy of station {station} at Unix second {second} is within reach: {why}"),
             None => bail!(NoCopy(station, second)),
         }
