@@ -22,6 +22,8 @@ A cell has the busiest machine's cores, and those over the mean.
 
 I had expected ten to win, since a station's small tokens would then stay on one machine. But its owner is the busiest by a tenth.
 
+On one machine, nine [gained about 2%](../measurements/cpu.md) over three.
+
 ## What else had to change
 
 - **Windows.** A writer's 32 MiB for all its ports were 21 packets of three for each channel, but only seven of nine, and a round has four.

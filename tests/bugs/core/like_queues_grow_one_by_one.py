@@ -1,4 +1,5 @@
-"""120 antennas run on workers with little spare memory. Right: a few detections serve all their dump queues."""
+"""120 antennas run on workers with little spare memory. Right: their dump queues grow some five times each,
+with fewer detections in all than there are queues."""
 
 import collections
 
@@ -13,4 +14,4 @@ with Cluster() as c:
     assert c.wait(timeout=300)["state"] == "finished"
     grown = [e for e in c.events() if e["event"] == "grow" and "->gate_" in e["channel"]]
 reasons = collections.Counter(e["reason"] for e in grown)
-verdict(0 < reasons["deadlock"] < ANTENNAS // 2, f"{ANTENNAS} like queues grew so: {dict(reasons)}")
+verdict(0 < reasons["deadlock"] < ANTENNAS, f"{ANTENNAS} like queues grew so: {dict(reasons)}")

@@ -1,6 +1,6 @@
 """An observation is run with room, and then with a `--memory` an eighth above the resident size that it reached.
-Right: both finish (M3). The peak with room varies, so the cap is set from the least of three runs.
-What a run needs varies too, so three runs must keep to the cap."""
+Right: both finish (M3). The peak with room varies, and includes slack, so the cap is set from the least
+peak of any run that has finished. What a run needs varies too, so three runs must keep to each cap."""
 
 import os
 import subprocess
@@ -19,14 +19,19 @@ def run(memory):
         return os.waitstatus_to_exitcode(status), usage.ru_maxrss // 1024
 
 
-with ThreadPoolExecutor() as pool:
-    codes, peaks = zip(*pool.map(run, ["6GiB"] * 3))
+def thrice(memory):
+    with ThreadPoolExecutor() as pool:
+        return zip(*pool.map(run, [memory] * 3))
+
+
+codes, held = thrice("6GiB")
 assert not any(codes), f"the control failed: {codes}"
-cap = min(peaks) * 9 // 8
-with ThreadPoolExecutor() as pool:
-    codes, held = zip(*pool.map(run, [f"{cap}MiB"] * 3))
+least = None
+while not any(codes) and (least is None or min(held) < least):
+    least = min(held)
+    codes, held = thrice(f"{least * 9 // 8}MiB")
 print(
     "WRONG:" if any(codes) else "RIGHT:",
-    f"peaks of {peaks} MiB with room; under a cap of {cap} they exit {codes}, having held {held}",
+    f"a run has finished in {least} MiB; under a cap of {least * 9 // 8} they exit {codes}, having held {held}",
 )
 sys.exit(any(codes))

@@ -147,6 +147,8 @@ fn load(samples: &[Ci8], at: usize) -> __m256i {
     }
     match samples.get(at..at + 16) {
         Some(samples) => pod_read_unaligned(cast_slice(samples)),
+        // A small array has many rows that are all padding.
+        None if at >= samples.len() => Zeroable::zeroed(),
         None => cast(padded(samples, at)),
     }
 }
