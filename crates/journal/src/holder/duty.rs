@@ -188,7 +188,7 @@ impl<W: World> Holder<W> {
             if self.lock().was_held_up_since(seen_at) && reply.is_ok() {
                 seen_at = Instant::now();
             }
-            let is_silent = seen_at.elapsed() >= SILENCE;
+            let is_silent = seen_at.elapsed() >= SILENCE || reply.is_err() && self.is_silent(owner.address);
             match reply {
                 Ok(Reply::Done) => seen_at = Instant::now(),
                 // It waits for a listener, and is not slow.

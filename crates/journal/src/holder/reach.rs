@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Holder;
 use super::alibi::is_refusal;
 use crate::message::Hello;
-use crate::world::{SILENCE, announce, ask};
-use crate::{Epoch, Reply, Request, Station, World};
+use crate::world::{PATIENCE, announce, ask};
+use crate::{BLOCK_TIME, Epoch, Reply, Request, Station, World};
 
 const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
 const PROBE_EVERY: Duration = Duration::from_millis(200);
@@ -68,16 +68,31 @@ impl<W: World> Holder<W> {
     /// The time for which this machine itself stands still is not the other's silence.
     pub(super) async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply> {
         let asked = Instant::now();
-        let mut reply = ask(&self.world, to, request.clone()).await;
+        let mut reply = self.ask_while_it_runs(to, request.clone()).await;
         if reply.is_err() && self.lock().was_held_up_since(asked) {
-            reply = ask(&self.world, to, request).await;
+            reply = self.ask_while_it_runs(to, request).await;
         }
-        if reply.is_err() && asked.elapsed() >= SILENCE {
+        if reply.is_err() && asked.elapsed() >= 2 * PATIENCE {
             self.lock().silent.insert(to, Instant::now());
         } else if is_refusal(&reply) {
             self.note_refusal(to);
         }
         reply
+    }
+
+    /// An answer that is overdue may wait for a disk, but a greeting waits for nothing. So it tells sooner that a machine is gone.
+    async fn ask_while_it_runs(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        let standstill = async {
+            sleep(PATIENCE + BLOCK_TIME).await;
+            if timeout(PATIENCE, self.world.call(to, Request::Hello)).await.is_ok() {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = ask(&self.world, to, request) => reply,
+            () = standstill => bail!("{to} doesn't answer"),
+        }
     }
 
     pub(super) async fn greet(&self, to: SocketAddr) -> Option<Hello> {

@@ -59,13 +59,13 @@ async fn a_paused_holder_costs_one_silence_whichever_it_is() {
         drill.at(7).await;
         drill.pause(holder, 999);
         let lag = drill.worst_lag(15).await;
-        assert!(lag < milliseconds(4500), "{holder}: {lag:?}");
+        assert!(lag < milliseconds(3500), "{holder}: {lag:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_reader_that_starts_after_a_holder_is_destroyed_waits_only_for_its_replacement() {
-    for (holder, delay) in (0..3).flat_map(|holder| [100, 1000, 2000].map(|delay| (holder, delay))) {
+    for (holder, delay) in (0..3).flat_map(|holder| [100, 700, 1300].map(|delay| (holder, delay))) {
         let drill = Drill::new(1, 6, &[0, 1, 2]);
         drill.at(7).await;
         drill.kill(&[holder], true);
@@ -76,7 +76,7 @@ async fn a_reader_that_starts_after_a_holder_is_destroyed_waits_only_for_its_rep
             while !matches!(reader.read(&node, block).await, Ok(Some(_))) {}
         }
         let waited = destroyed_at.elapsed();
-        assert!(waited < milliseconds(3700), "holder {holder}, after {delay} ms: {waited:?}");
+        assert!(waited < milliseconds(2800), "holder {holder}, after {delay} ms: {waited:?}");
     }
 }
 
