@@ -57,6 +57,8 @@ def steady(has_worker):
                 feed.stdin.write(numbers(100 * step, 100 * step + 100))
             time.sleep(0.1)
             if step == 10:
+                # A source that has nothing is short of the position, and needs a second `stop`.
+                until(lambda: site.status()["live_sources"]["src"]["durable"], "some input is durable")
                 site.kahn("stop", "job")
             if step == 20 and not has_worker:
                 site.worker()

@@ -17,7 +17,6 @@ def trial(restarts):
         for sender, port in zip([second, first], sorted([free_port(), free_port()])):
             sender.bind(("127.0.0.1", port))
         start = int(time.time()) + 2
-        c.submit("night", [0], start, 20)
 
         def send():
             keep_time()
@@ -29,6 +28,7 @@ def trial(restarts):
                         second.sendto(packet(0, frame)[:32] + b"\x55" * FRAME, ("127.0.0.1", port))
 
         (sending := threading.Thread(target=send)).start()
+        c.submit("night", [0], start, 20)
         until(start + 10)
         if restarts:
             c.kill(0)

@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::change::DOUBT_AFTER;
 use super::hearing::{Hearing, Voice};
+use super::vigil::LOST_WITHIN;
 use super::{Holder, WINDOW};
 use crate::block::common;
 use crate::epoch::decided_end;
@@ -116,7 +117,7 @@ impl<W: World> Owner<'_, W> {
                         self.holder.give_up_if_due(self.station, self.epoch, listener).await;
                     }
                     let advice = match may_pass {
-                        true if since.elapsed() < DOUBT_AFTER => {
+                        true if since.elapsed() < LOST_WITHIN => {
                             "if it is dead, the others go on in a moment"
                         }
                         true => "it is paused or cut off, so repair it, end it, or run `kahn give-up`",

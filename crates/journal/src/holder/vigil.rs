@@ -14,6 +14,8 @@ use crate::{Request, World};
 /// A listener is lost once it has shown no life for this long.
 pub const LOST_AFTER: Duration = Duration::from_secs(4);
 pub const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// A dead one is found lost by then: a look comes first, and another last, and each may have been just missed.
+pub const LOST_WITHIN: Duration = LOST_AFTER.saturating_add(LOOK_EVERY.saturating_mul(4));
 const KNOCK_PATIENCE: Duration = Duration::from_millis(400);
 /// An owner that is at work asks more often than this.
 const UNASKED_AFTER: Duration = Duration::from_millis(1500);
