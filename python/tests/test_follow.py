@@ -217,7 +217,7 @@ def test_a_running_night_is_followed_through_kills(bucket, tmp_path, monkeypatch
         return running[-1]
 
     def start_both(*after):
-        follower = start(PRODUCTS, "follow", "night", out, "--every=4", "--free")
+        follower = start(PRODUCTS, "follow", "night", out, "--every=4", "--free", "--writers=2")
         return follower, start(PRODUCTS, "alerts", "night", "--follow", *after)
 
     network = observation_network(cluster, array=array, seconds=30, integration=20, name="night", pace=4)

@@ -75,9 +75,8 @@ def _dumps(arguments: argparse.Namespace) -> int:
 
 def _follow(arguments: argparse.Namespace) -> int:
     job = _job(arguments)
-    for span in follow(
-        job, arguments.output, arguments.every, free=arguments.free, telescope=arguments.telescope
-    ):
+    options = {name: getattr(arguments, name) for name in ("free", "telescope", "writers")}
+    for span in follow(job, arguments.output, arguments.every, **options):
         print(span, flush=True)
     return _report_unfinished(job.status())
 
@@ -148,6 +147,14 @@ def _parser() -> argparse.ArgumentParser:
     )
     following.add_argument(
         "--free", action="store_true", help="free each span in the store once it is synced"
+    )
+    following.add_argument(
+        "--writers",
+        type=int,
+        choices=range(1, 65),
+        default=1,
+        metavar="N",
+        help="spans that are written at once (default: 1)",
     )
     following.set_defaults(run=_follow)
     for named in (uvh5, gains, following):

@@ -10,8 +10,9 @@ import os
 import re
 import sys
 import time
+from collections import deque
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -28,6 +29,7 @@ from .dumps import fits_vdif, write_dumps
 from .files import clear_partial, new_folder, replacing, sync
 from .filterbank import write_filterbanks
 from .observation import Observation, first_observation
+from .processes import Processes, done
 from .uvh5 import write_uvh5
 
 SPAN = re.compile(r"(\d{6,})-(\d{6,})")
@@ -41,13 +43,22 @@ CALIBRATED = ".calibrated.json"
 
 
 def follow(
-    job: Job, folder: PathLike, seconds: float, *, free: bool = False, telescope: str = "kahn"
+    job: Job,
+    folder: PathLike,
+    seconds: float,
+    *,
+    free: bool = False,
+    telescope: str = "kahn",
+    writers: int = 1,
 ) -> Iterator[Path]:
-    """Writes spans of about so many seconds until the job has stopped, and gives each one's folder when it is whole."""
+    """Writes spans of about so many seconds until the job has stopped, and gives each one's folder when it is whole.
+
+    Several `writers` are processes, as `multiprocessing` spawns them, that each write a span.
+    """
     observation = first_observation(job)
     freed.check_even(observation.status, observation.manifest)
-    with _claiming(folder := Path(folder).expanduser()):
-        follower = _Follower(job, observation, folder, seconds, free, telescope)
+    with _claiming(folder := Path(folder).expanduser()), Processes(writers) as processes:
+        follower = _Follower(job, observation, folder, seconds, free, telescope, processes)
         complaint = None
         while True:
             try:
@@ -85,7 +96,14 @@ def _claiming(folder: Path) -> Iterator[None]:
 
 class _Follower:
     def __init__(
-        self, job: Job, observation: Observation, folder: Path, seconds: float, free: bool, telescope: str
+        self,
+        job: Job,
+        observation: Observation,
+        folder: Path,
+        seconds: float,
+        free: bool,
+        telescope: str,
+        processes: Processes,
     ) -> None:
         self._job, self._folder, self._free, self._telescope = job, folder, free, telescope
         self._length = max(1, round(seconds / observation.manifest.integration_seconds))
@@ -96,49 +114,62 @@ class _Follower:
         self._undumped = 0
         # The last follower may have been killed between naming a span and syncing that name.
         sync(folder)
-        found = filter(None, (SPAN.fullmatch(path.name) for path in folder.iterdir()))
-        self._earlier = [range(int(name[1]), int(name[2]) + 1) for name in found]
+        self._processes, self._earlier = processes, _spans_in(folder)
+        self._begun: deque[tuple[range, Future[None]]] = deque()
         marks = folder / CALIBRATED
         self._calibrated = dict[int, bool](json.loads(marks.read_text()) if marks.exists() else ())
 
     def catch_up(self, observation: Observation) -> Iterator[Path]:
         is_over, saved = observation.status.stopped_at is not None, _saved_integrations(observation)
-        while span := self._next_span(saved, is_over):
-            path = self._folder / f"{span[0]:06}-{span[-1]:06}"
-            if span not in self._earlier:
-                # With the raw sinks ahead of every span, other output after a restore cannot pass for the span's.
-                self._job.export_beside_products(self._folder / "raw", 0, free=False)
-                self._write(observation, span, path)
-                self._earlier.append(span)
-            _check_sizes(path)
-            self._note_calibration(observation, span, path)
-            self._settle(observation, span.stop)
-            self._next = span.stop
-            # Only now, since whoever is told of a span may move it away.
-            yield path
+        try:
+            while True:
+                has_room = len(self._begun) < self._processes.count
+                if has_room and (span := self._next_span(saved, is_over)):
+                    self._begin(observation, span)
+                elif self._begun and (is_over or not has_room or self._begun[0][1].done()):
+                    yield self._conclude(observation)
+                else:
+                    break
+        except KahnError:
+            wait(writing for _, writing in self._begun)
+            self._begun.clear()
+            sync(self._folder)
+            self._earlier = _spans_in(self._folder)
+            raise
         if is_over:
             self._settle(observation, self._next)
 
     def _next_span(self, saved: int, is_over: bool) -> range | None:
         """Spans end at multiples of their length, but give way to those that are there already."""
-        if written := [span for span in self._earlier if self._next in span]:
+        first = self._begun[-1][0].stop if self._begun else self._next
+        if written := [span for span in self._earlier if first in span]:
             return written[0]
-        ends = [span.start for span in self._earlier if span.start > self._next]
-        end = min([(self._next // self._length + 1) * self._length, *ends])
-        return range(self._next, min(end, saved)) if end <= saved or is_over else None
+        ends = [span.start for span in self._earlier if span.start > first]
+        end = min([(first // self._length + 1) * self._length, *ends])
+        return range(first, min(end, saved)) if end <= saved or is_over else None
 
-    def _write(self, observation: Observation, span: range, path: Path) -> None:
-        values = [end * observation.manifest.integration_values for end in (span.start, span.stop)]
-        with new_folder(path) as partial:
-            with ThreadPoolExecutor(1) as beside:
-                beams = beside.submit(write_filterbanks, observation, partial, *values)
-                write_uvh5(
-                    observation, partial / VISIBILITIES, span.start, span.stop, telescope=self._telescope
-                )
-                beams.result()
-            sizes = {file.name: file.stat().st_size for file in partial.iterdir()}
-            with replacing(partial / SIZES) as file:
-                file.write_text(json.dumps(sizes))
+    def _path(self, span: range) -> Path:
+        return self._folder / f"{span[0]:06}-{span[-1]:06}"
+
+    def _begin(self, observation: Observation, span: range) -> None:
+        if span in self._earlier:
+            self._begun.append((span, done()))
+            return
+        # With the raw sinks ahead of every span, other output after a restore cannot pass for the span's.
+        self._job.export_beside_products(self._folder / "raw", 0, free=False)
+        self._begun.append(
+            (span, self._processes.run(_write_span, observation, span, self._path(span), self._telescope))
+        )
+
+    def _conclude(self, observation: Observation) -> Path:
+        """Frees the oldest span. Only then may anybody be told of it, and move it away."""
+        span, writing = self._begun.popleft()
+        self._processes.finish(writing)
+        _check_sizes(path := self._path(span))
+        self._note_calibration(observation, span, path)
+        self._settle(observation, span.stop)
+        self._next = span.stop
+        return path
 
     def _note_calibration(self, observation: Observation, span: range, path: Path) -> None:
         with h5py.File(path / VISIBILITIES) as file:
@@ -159,6 +190,23 @@ class _Follower:
             archived = Observation(Archive(self._folder / "raw", binary=self._job.binary.path))
             for blocks, _ in write_dumps(archived, self._folder / "dumps", self._undumped):
                 self._undumped = blocks.stop
+
+
+def _spans_in(folder: Path) -> list[range]:
+    found = filter(None, (SPAN.fullmatch(path.name) for path in folder.iterdir()))
+    return [range(int(name[1]), int(name[2]) + 1) for name in found]
+
+
+def _write_span(observation: Observation, span: range, path: Path, telescope: str) -> None:
+    first, end = (number * observation.manifest.integration_values for number in (span.start, span.stop))
+    with new_folder(path) as partial:
+        with ThreadPoolExecutor(1) as beside:
+            beams = beside.submit(write_filterbanks, observation, partial, first, end)
+            write_uvh5(observation, partial / VISIBILITIES, span.start, span.stop, telescope=telescope)
+            beams.result()
+        sizes = {file.name: file.stat().st_size for file in partial.iterdir()}
+        with replacing(partial / SIZES) as file:
+            file.write_text(json.dumps(sizes))
 
 
 def _saved_integrations(observation: Observation) -> int:
