@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::placement::Slot;
 use kahn_network::{GraphChannel, ProcessId};
 use kahn_protocol::budget::discretionary;
-use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, ShardPlan, largest_where};
+use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, ShardPlan, WorkerPlan, largest_where};
 
 use super::Planner;
 
@@ -19,14 +19,16 @@ const BUSY_REMOTE: (f64, u64) = (30e-3, 16 << 20);
 /// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
 const WRITER_TOKENS: u64 = 1 << 18;
 const PORT_TOKENS: u64 = 2048;
-/// The most bytes in them.
+/// The most bytes in them, but for each at least so many tokens. Those of a paced job come a few at a time.
 const WRITER_BYTES: u64 = 32 << 20;
+const LEAST_PORT_TOKENS: u64 = 20;
 
 /// No worker has so much, and sums of many still fit.
 pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
 
-/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays.
-pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
+/// Tokens in flight wait in the writer's memory for its socket, so the writer sets the window and pays. Where the writer is
+/// not among the shards, it is `known` by channel.
+pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>, known: &[u64]) {
     let mut windows = vec![];
     for shard in shards.values_mut() {
         for end in &mut shard.ends {
@@ -35,17 +37,29 @@ pub(super) fn agree_on_windows(shards: &mut BTreeMap<Slot, ShardPlan>) {
                 let window = std::mem::take(&mut end.share).max(heaviest);
                 shard.windows += end.footprint.grant(window - heaviest);
                 windows.push((reader, window));
+            } else if let Beyond::Writer { window, .. } = &mut end.beyond {
+                *window = known.get(end.channel as usize).copied().unwrap_or(0);
             }
         }
         shard.reserved += shard.windows;
     }
     for (reader, agreed) in windows {
-        let end =
-            &mut shards.get_mut(&reader.slot).expect("every slot has a shard").ends[reader.index as usize];
-        if let Beyond::Writer { window, .. } = &mut end.beyond {
+        let end = shards.get_mut(&reader.slot).map(|shard| &mut shard.ends[reader.index as usize].beyond);
+        if let Some(Beyond::Writer { window, .. }) = end {
             *window = agreed;
         }
     }
+}
+
+/// The window of each of so many channels, in the plans of a whole run.
+pub(crate) fn windows<'a>(channels: usize, plans: impl Iterator<Item = &'a WorkerPlan>) -> Vec<u64> {
+    let mut windows = vec![0; channels];
+    for end in plans.flat_map(|plan| &plan.shards).flat_map(|shard| &shard.ends) {
+        if let Beyond::Writer { window, .. } = end.beyond {
+            windows[end.channel as usize] = window;
+        }
+    }
+    windows
 }
 
 /// What is known of one worker's ports.
@@ -75,7 +89,7 @@ impl Planner<'_> {
             let part = (channel.traffic / written[channel.writer as usize]).max(1.0 / ports);
             let tokens = PORT_TOKENS.max((part * WRITER_TOKENS as f64) as u64);
             let heaviest = channel.sizes.heaviest();
-            ((part * WRITER_BYTES as f64) as u64).max(2 * heaviest).min(tokens * heaviest)
+            ((part * WRITER_BYTES as f64) as u64).max(LEAST_PORT_TOKENS * heaviest).min(tokens * heaviest)
         };
         self.graph.channels.iter().map(limit).collect()
     }

@@ -88,7 +88,10 @@ impl Checker<'_> {
             self.tally.add("gaps of 10 s between checkpoints", (gap >= 10 * SECOND).into());
         }
         match change {
-            RunChange::Save(output) => self.check_output(output, objects),
+            RunChange::Save(output) => {
+                self.note_saves(now, output);
+                self.check_output(output, objects)
+            }
             RunChange::EndSink { sink, at, ending } => {
                 let name = &self.workload.graph.process(*sink).name;
                 let right =

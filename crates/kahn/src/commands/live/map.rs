@@ -10,11 +10,11 @@ use clap::{Args, value_parser};
 use kahn_client::{Client, bad_input};
 use kahn_ingest::{AntennaMap, Journal, Proposal, Route, Service};
 use kahn_network::ByteSize;
-use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
-use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
+use kahn_radio::units::CHANNELS;
+use kahn_radio::{Band, HeardAntenna, Observation, PacketInputs, Tuning};
 use kahn_recordings::vdif::station_name;
 use kahn_retry::Domains;
-use kahn_runtime::{WorkerView, memory_for_antennas};
+use kahn_runtime::WorkerView;
 use kahn_vdif::parse_station;
 use tokio::time::timeout;
 
@@ -40,6 +40,12 @@ pub struct Map {
     /// Map this many simulated antennas, for `observe --live`
     #[arg(long, value_name = "N", group = "what", requires = "senders")]
     antennas: Option<usize>,
+    /// As for `observe`
+    #[arg(long, value_name = "N", alias = "polarizations", requires = "what")]
+    polarisations: Option<usize>,
+    /// As for `observe`. The antennas of a packet get one owner
+    #[arg(long, value_name = "N", requires = "what")]
+    packet_inputs: Option<PacketInputs>,
     /// The hosts that play the simulated antennas with `observe --send`, with commas between
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires = "what", value_parser = address::host)]
     senders: Vec<Vec<IpAddr>>,
@@ -114,6 +120,8 @@ impl Map {
         let observation = Observation {
             array,
             antennas: self.antennas,
+            polarisations: self.polarisations,
+            packet_inputs: self.packet_inputs,
             live,
             tuning: self.tuning,
             ..Observation::default()
@@ -144,9 +152,19 @@ impl Map {
                 "{up} with a disk, less {spares} spare, are too few for three copies; start more with `kahn worker --disk DIR`"
             )));
         }
+        let rooms =
+            views.iter().map(|view| Ok((view.address.parse()?, view.set_aside / map.memory_of_one())));
+        let rooms = rooms.collect::<Result<_>>()?;
         let domains = domains::learn(journal, &views).await?;
         let free = domains::without_spares(workers.clone(), spares, &named, &domains);
-        complete(&mut map, &antennas, free.into_iter().collect(), domains.clone(), self.listeners.into());
+        complete(
+            &mut map,
+            &antennas,
+            free.into_iter().collect(),
+            rooms,
+            domains.clone(),
+            self.listeners.into(),
+        );
         let (up, listening) =
             (BTreeSet::from_iter(workers.into_iter().map(|(address, _)| address)), map.machines());
         map.spares = up.difference(&listening).copied().collect();
@@ -164,17 +182,18 @@ impl Map {
 fn check_memory(map: &AntennaMap, present: Option<&AntennaMap>, view: &WorkerView) -> Result<()> {
     let address: SocketAddr = view.address.parse()?;
     let (antennas, needed) = (map.listening(address).stations.len() as u64, map.memory_of(address));
-    let set_aside = memory_for_antennas(view).max(present.map_or(0, |present| present.memory_of(address)));
+    let set_aside = view.set_aside.max(present.map_or(0, |present| present.memory_of(address)));
     if needed <= set_aside {
         return Ok(());
     }
     let enough = needed.div_ceil(Service::memory(64 << 20)) * 64;
     Err(bad_input(format!(
-        "{address} would need {} for its {}, and has set {} aside; start more workers, or give them --memory {}MiB",
+        "{address} would need {} for its {}, and has set {} aside; start more workers, or give them --memory {}MiB, or --antenna-memory {}MiB",
         ByteSize(needed),
         counted(antennas, "antenna"),
         ByteSize(set_aside),
-        enough
+        enough,
+        needed.div_ceil(1 << 20)
     )))
 }
 
@@ -197,7 +216,7 @@ async fn workers_with_disks(views: &[WorkerView], journal: &Journal) -> Result<V
 
 /// As much of a map as the array file gives.
 pub(super) fn stated(antennas: &[HeardAntenna], band: Band) -> Result<AntennaMap> {
-    let route = |HeardAntenna { number, station, sending }: &HeardAntenna| {
+    let route = |HeardAntenna { number, station, sending, .. }: &HeardAntenna| {
         let fault = |text: &str, why| bad_input(format!("antenna {number}: `{text}`: {why}"));
         let socket = |text: &String| address::socket(text).map_err(|why| fault(text, why));
         let host = |text: &String| address::host(text).map_err(|why| fault(text, why));
@@ -222,14 +241,15 @@ pub(super) fn complete(
     map: &mut AntennaMap,
     antennas: &[HeardAntenna],
     workers: BTreeMap<SocketAddr, u32>,
+    rooms: BTreeMap<SocketAddr, u64>,
     domains: Domains,
     copies: usize,
 ) {
-    let teams =
-        antennas.chunk_by(|left, right| left.number / PACKET_ANTENNAS == right.number / PACKET_ANTENNAS);
+    let teams = antennas.chunk_by(|left, right| left.packer == right.packer);
     let chosen = map.routes.iter().filter(|(_, route)| !route.listeners.is_empty());
     let proposal = Proposal {
         workers,
+        rooms,
         domains,
         teams: teams.map(|team| team.iter().map(|antenna| antenna.station).collect()).collect(),
         later_pieces: CHANNELS,
