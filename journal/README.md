@@ -135,6 +135,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
 - [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
 - [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
+- [Sizing beforehand](decisions/sizing-beforehand.md): a plan is the leader's own placement of the declared graph, and a few fitted constants.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.
 
 ### Watching

@@ -15,3 +15,9 @@
 Those bytes are [also in the log](small-sinks-in-the-log.md), and are read from there. An object now goes once all else in it is freed. One object for each candidate may still stay.
 
 Each freeing also asked the store to delete every object since the start of the night. It now lists the folder first, which also bounds its memory. It still reads all of the job's chapters.
+
+## Rate
+
+One process makes about 230 MB/s of the full array's output on a loaded machine, and 305 for UVH5 alone at a load of 117. Over half of its CPU is the kernel's: visibilities go through scratch files, since they are saved by channel and written by baseline.
+h5py holds one lock while it writes, so more threads cannot go far beyond that. `--writers` gives whole spans to processes instead, and frees them in order.
+Sharing by channel was not built: it would make several files of each span. Nor were followers on several machines, which would have to trust each other's files before freeing.

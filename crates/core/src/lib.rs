@@ -15,3 +15,4 @@ mod starts;
 mod worker;
 
 pub use node::{Node, NodeConfig};
+pub use plan::reservations;

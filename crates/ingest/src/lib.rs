@@ -41,6 +41,7 @@ pub use array::{
 pub use capture::Capture;
 pub use feed::{Demand, Feed, Unwanted};
 pub use journal::Journal;
+pub use kahn_journal::held_bytes;
 pub use lane::Progress;
 pub use losses::{LossTally, Losses};
 pub use spool::{Imported, import_spool};

@@ -25,6 +25,8 @@ mod wire;
 mod worker;
 
 pub use ask::{LeaderGone, drain, going, may_leave, overview, why};
+pub use kahn_core::reservations;
+pub use kahn_protocol::budget::memory_for;
 pub use kahn_protocol::control::{Overview, Why, WorkerView};
 pub use kahn_protocol::plan::Contact;
 pub use kahn_protocol::usage::{FloorUsage, Usage};

@@ -15,7 +15,7 @@ pub(super) const END_BYTES: u64 = 1536;
 pub(super) const PEER_BYTES: u64 = 96 << 10;
 
 /// The memory for each process and its ends of channels, if every channel is `remote`, or if none is.
-pub(crate) fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
+pub fn reservations(graph: &Graph, remote: bool) -> Vec<u64> {
     let mut memory: Vec<u64> = graph.processes.iter().map(process_bytes).collect();
     for channel in &graph.channels {
         let (writer, reader) = (channel.writer as usize, channel.reader as usize);

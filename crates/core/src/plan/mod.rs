@@ -10,5 +10,6 @@ mod sizing;
 mod tests;
 
 pub(crate) use self::sizing::windows;
-pub(crate) use memory::{grown_states, reservations, reservations_if_grown};
+pub use memory::reservations;
+pub(crate) use memory::{grown_states, reservations_if_grown};
 pub(crate) use planner::{Layout, Planner, Unfit};

@@ -36,6 +36,7 @@ use self::shelf::Shelf;
 #[cfg(test)]
 pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
+pub use self::space::held_bytes;
 use crate::assembler::{Measurement, Rate, Statement};
 use crate::block::FAR;
 use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};

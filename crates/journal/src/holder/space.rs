@@ -115,6 +115,11 @@ pub fn reserve(capacity: u64) -> u64 {
     MOST_RESERVED_BYTES.min(capacity / 4)
 }
 
+/// How much of a disk holds samples that no job keeps, and how much jobs can keep before any is dropped.
+pub fn held_bytes(capacity: u64) -> [u64; 2] {
+    [2, 1].map(|reserves| capacity - reserves * reserve(capacity))
+}
+
 impl State {
     /// What it tells owners. It never refuses what they then seal, so it leaves room for a round and a tail of each.
     pub fn room(&self, capacity: u64) -> Room {

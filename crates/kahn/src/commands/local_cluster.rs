@@ -86,6 +86,12 @@ impl LocalCluster {
         (workers, self.size.threads.unwrap_or((cores() / workers).max(1)))
     }
 
+    /// The same for other machines than this one.
+    #[cfg(feature = "radio")]
+    pub fn planned_shape(&self) -> (usize, u32) {
+        (self.shape().0 as usize, self.size.threads.unwrap_or(2))
+    }
+
     /// A disk belongs to one cluster, and to one worker at a time.
     fn worker_flags(&self, cluster: &str, count: u32) -> Vec<Vec<String>> {
         let folder = |disk: &PathBuf, number| disk.join(format!("{cluster}-{number}"));

@@ -8,7 +8,7 @@ use bytemuck::Pod;
 use clap::Args;
 use kahn_client::ledger::Job;
 use kahn_client::{Client, Cursor, Selection, bad_input};
-use kahn_network::{Network, ProcessId};
+use kahn_network::{ByteSize, Network, ProcessId};
 use kahn_process::Registry;
 use kahn_radio::elements::{Candidate, Quality, Sample};
 use kahn_radio::units::SOLUTION_DELAY;
@@ -44,6 +44,15 @@ pub struct Observe {
     /// Print the network as JSON, for `submit`
     #[arg(long, group = "instead", help_heading = INSTEAD)]
     print: bool,
+    /// Print the memory, cores, network, disks and store that the night takes on --workers of --threads (default: 2)
+    #[arg(long, group = "instead", requires = "workers", conflicts_with = "memory", help_heading = INSTEAD)]
+    plan: bool,
+    /// The size of those workers' disks
+    #[arg(long, value_name = "SIZE", default_value = "100GiB", requires = "plan", help_heading = INSTEAD)]
+    disk_size: ByteSize,
+    /// Print the plan as JSON
+    #[arg(long, requires = "plan", help_heading = INSTEAD)]
+    json: bool,
     /// Print what the generators put in the sky, as JSON
     #[arg(long, group = "instead", help_heading = INSTEAD)]
     truth: bool,
@@ -86,6 +95,16 @@ impl Observe {
         } else if self.submit {
             let submit = self.cluster.hand_over(&network, &graph, registry);
             live::follow_array_file(&self.cluster.store.open().await?, &self.observation, submit).await?;
+        } else if self.plan {
+            let instrument =
+                instrument(&network).ok_or_else(|| bad_input("--plan needs the stage `instrument`"))?;
+            let sizing = live::Sizing::of(
+                &self.observation,
+                (&graph, &instrument),
+                self.cluster.planned_shape(),
+                self.disk_size.0,
+            )?;
+            if self.json { print_json(&sizing)? } else { print(sizing)? }
         } else if self.truth {
             print_json(&self.observation.truth()?)?;
         } else if self.survey {

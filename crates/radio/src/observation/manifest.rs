@@ -9,6 +9,7 @@ use crate::antenna::phasing::Phasing;
 use crate::band::{Band, Sideband, is};
 use crate::elements::Quality;
 use crate::given::GivenGains;
+use crate::search::sifter::Sifter;
 use crate::sky::{Catalogue, Field, Layout, Position};
 use crate::units::{ALIASED_CHANNEL, BLOCK_FLUX, STATION_ANTENNAS};
 use crate::{Flagging, Search};
@@ -222,6 +223,16 @@ impl Instrument {
             labels: self.labels.clone(),
             given: self.given.clone(),
         })
+    }
+
+    /// The most blocks for which raw samples wait for their verdict, and about the most that one pulse dumps.
+    pub fn verdict_blocks(&self) -> Result<(u64, u64)> {
+        let grid = self.search.grid(self.band)?;
+        let sifter = Sifter { band: self.band, search: self.search, grid: Default::default() };
+        Ok((
+            sifter.longest_verdict(&grid),
+            self.search.dump_blocks.map_or(grid.sweep_blocks() as u64 + 1, Into::into),
+        ))
     }
 
     /// The cable delay, in seconds, that every input is brought to.

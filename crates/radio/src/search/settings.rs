@@ -244,7 +244,7 @@ impl Grid {
     }
 
     /// How many more blocks of deviations it takes until every boxcar that starts in a block is summed.
-    pub(super) fn sweep_blocks(&self) -> usize {
+    pub(crate) fn sweep_blocks(&self) -> usize {
         ((self.longest() + 1 + self.widest()) as usize).div_ceil(POWERS)
     }
 

@@ -75,7 +75,7 @@ fn shortest_verdict(grid: &Grid) -> u64 {
 }
 
 impl Sifter {
-    fn longest_verdict(&self, grid: &Grid) -> u64 {
+    pub(crate) fn longest_verdict(&self, grid: &Grid) -> u64 {
         let blocks = (LONGEST_VERDICT / self.band.block_seconds()) as u64;
         blocks.min(4096).max(shortest_verdict(grid) + slack_blocks(grid))
     }

@@ -17,6 +17,8 @@ mod map;
 mod rehearsal;
 #[cfg(feature = "radio")]
 mod senders;
+#[cfg(feature = "radio")]
+mod sizing;
 mod spool;
 #[cfg(feature = "radio")]
 mod streams;
@@ -44,6 +46,8 @@ pub use self::map::{Map, follow_array_file};
 pub use self::rehearsal::Rehearsal;
 #[cfg(feature = "radio")]
 pub use self::senders::send;
+#[cfg(feature = "radio")]
+pub use self::sizing::Sizing;
 pub use self::spool::Spool;
 #[cfg(feature = "radio")]
 use self::streams::{Streams, parse_seconds};
