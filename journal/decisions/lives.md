@@ -73,3 +73,8 @@ A new leader decodes the graph in 47 to 111 ms.
 
 **The simulator's rescue.** Its bound of 60 s had been lifted, since a replay with trial firings took longer. That was the simulator's doing: it
 tires a process that fires more often than the reference, and it counted the trials. It no longer does, and the bound is back.
+
+**A stop undid a deadlock.** A true deadlock stopped its members, and then a worker died. Its source went back to 0 and was closed at once, since nothing
+had read its token on another worker. A stop then cut it at 0, where the reference has no deadlock, and the sink still ended as stuck.
+A proof is one more thing that is never replayed, so the sources' positions are now logged before its members stop. Only runs with floors pay that survey,
+since a process that keeps its shard would hold it up.

@@ -315,6 +315,31 @@ fn a_worker_dies_as_processes_end_or_deadlock() {
     }
 }
 
+/// A loop deadlocks on its source's first token. That source's next life may be closed before it has sent one.
+#[test]
+fn a_stop_does_not_undo_a_deadlock_that_outlasts_a_life() {
+    let drill = |random: &mut Rng| {
+        let mut draft = Draft::new(
+            ["0", "0", "1", "1", "0", "0"].map(|group| Some(group.into())).into_iter().rev().collect(),
+        );
+        let clock = source(&mut draft, random, 2);
+        draft.add("sink", json!({}), &[clock]);
+        let first = draft.add("count", json!({ "tokens": 9, "rate": 4 }), &[]);
+        let sum = draft.add("zip", json!({}), &[first]);
+        let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
+        draft.network.connect_named(format!("{fork}.0"), format!("{sum}.1"));
+        let workload = draft.finish(&[format!("{fork}.1")], 1, 20 * MICROSECOND, 2);
+        let death = Trap {
+            delay: random.u64(..2 * MILLISECOND),
+            ..upon(random, (Occasion::Over, 2), Fault::SeatCrash)
+        };
+        let stop =
+            Trap { delay: random.u64(..5 * MILLISECOND), ..upon(random, (Occasion::Attach, 1), Fault::Stop) };
+        beside_spares(workload, &[death, stop])
+    };
+    assert!(repeat(drill).1.count("lives") > 0);
+}
+
 #[test]
 fn a_job_is_mended_between_deaths() {
     let drill = |random: &mut Rng| {

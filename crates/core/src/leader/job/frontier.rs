@@ -8,6 +8,9 @@
 //! Floors rise with no survey. So a run that has gone back to some, in one seat or in all, may have readers that are
 //! ahead of anything that a survey finds. It commits nothing here until a survey has found no writer behind its reader.
 //!
+//! A floor can also hold a process that was stopped in a true deadlock, while the sources that led it there go back. So in a
+//! run with floors a deadlock's members stop only after a survey too. They cannot wait for a replay, which may need them to.
+//!
 //! The design is explained in `journal/decisions/stop.md`.
 
 use std::collections::BTreeMap;
@@ -16,6 +19,7 @@ use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::{Behind, Directive, Survey, Taken};
 use kahn_protocol::ledger::{Job, RunChange};
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
 
@@ -26,12 +30,26 @@ use crate::leader::scope::Scope;
 
 type Pending = Vec<(RunChange, Option<OnCommit>)>;
 
+/// A true deadlock.
+pub(super) struct Proof {
+    pub epoch: Epoch,
+    pub members: Vec<ProcessId>,
+}
+
+impl Proof {
+    /// Its members stop only once the report is durable, so no sink is ever stuck without one.
+    pub fn stop_members(self, scope: &mut Scope) {
+        scope.then(OnCommit::Stick(self.members.into_iter().map(|id| (id, self.epoch)).collect()));
+    }
+}
+
 /// A run's surveys, one at a time, and what waits for them.
 #[derive(Default)]
 pub(super) struct Frontier {
     survey: Option<Open>,
     /// What waits for the next.
     uncovered: Pending,
+    proofs: Vec<Proof>,
     /// Unless it is nothing, some reader may be beyond the positions in the log.
     behind: Behind,
     /// A replay may last minutes, and each survey costs every shard a message.
@@ -45,12 +63,17 @@ struct Open {
     /// The answers so far, unless it was asked in an earlier epoch.
     found: Option<Survey>,
     covered: Pending,
+    proofs: Vec<Proof>,
 }
 
 impl Frontier {
     /// Commits a change, and then acts, once the log knows how far the run had come by now.
     pub fn cover(&mut self, change: RunChange, action: Option<OnCommit>) {
         self.uncovered.push((change, action));
+    }
+
+    pub fn cover_proof(&mut self, proof: Proof) {
+        self.proofs.push(proof);
     }
 
     /// Some processes start again from floors. Any change that waits here may be beyond them, so it is dropped.
@@ -83,7 +106,7 @@ impl Frontier {
 
     /// Whether to ask now. With `is_polled`, something else waits for the run to get further.
     pub fn is_due(&self, now: Time, is_polled: bool) -> bool {
-        let is_wanted = !self.is_behind() && !self.uncovered.is_empty();
+        let is_wanted = !self.is_behind() && !self.uncovered.is_empty() || !self.proofs.is_empty();
         self.is_free() && (is_wanted || (is_polled || self.is_behind()) && now >= self.ask_again_at)
     }
 
@@ -101,9 +124,15 @@ impl Frontier {
         assert!(self.is_free(), "there is one survey at a time");
         assert!(!holds || !self.is_behind(), "no cut is chosen behind a reader");
         let covered = if self.is_behind() { vec![] } else { std::mem::take(&mut self.uncovered) };
-        let with_settings = !covered.is_empty();
-        self.survey =
-            Some(Open { unanswered: roster.shards_by_link(), found: Some(Survey::default()), covered });
+        // One of an earlier epoch may rest on a life that is gone, and is proven again.
+        let proofs = Vec::from_iter(self.proofs.drain(..).filter(|it| it.epoch == scope.job.lives.epoch()));
+        let with_settings = !covered.is_empty() || !proofs.is_empty();
+        self.survey = Some(Open {
+            unanswered: roster.shards_by_link(),
+            found: Some(Survey::default()),
+            covered,
+            proofs,
+        });
         roster.direct(scope.io, &Directive::Survey { holds, with_settings, watched });
     }
 
@@ -123,15 +152,18 @@ impl Frontier {
         if let Some(found) = &mut open.found {
             found.add(part);
         }
-        let Open { found, covered, .. } = self.survey.take_if(|open| open.unanswered.is_empty())?;
+        let Open { found, covered, proofs, .. } = self.survey.take_if(|open| open.unanswered.is_empty())?;
         let found = found?;
         self.behind = self.behind.min(found.behind);
+        if !covered.is_empty() || !proofs.is_empty() {
+            let taken =
+                if covered.is_empty() { vec![] } else { newly_taken(scope.job, graph, &found.taken, is_end) };
+            log_positions(scope, &found, taken);
+        }
+        proofs.into_iter().for_each(|proof| proof.stop_members(scope));
         if self.is_behind() {
             self.ask_again_later(scope.io.now);
             return None;
-        }
-        if !covered.is_empty() {
-            log_positions(scope, graph, &found, is_end);
         }
         for (change, action) in covered {
             scope.commit(change);
@@ -142,7 +174,7 @@ impl Frontier {
 }
 
 /// Commits those that are beyond the log's.
-fn log_positions(scope: &mut Scope, graph: &Graph, found: &Survey, is_end: bool) {
+fn log_positions(scope: &mut Scope, found: &Survey, taken: Vec<(String, u64)>) {
     let beyond = |found: &[(ProcessId, u64)], logged: &BTreeMap<ProcessId, u64>| {
         Vec::from_iter(found.iter().copied().filter(|(id, position)| logged.get(id).unwrap_or(&0) < position))
     };
@@ -150,7 +182,6 @@ fn log_positions(scope: &mut Scope, graph: &Graph, found: &Survey, is_end: bool)
     if !settings.is_empty() {
         scope.commit(RunChange::SettingsReached(settings));
     }
-    let taken = newly_taken(scope.job, graph, &found.taken, is_end);
     if !taken.is_empty() {
         scope.commit(RunChange::Taken(taken));
     }

@@ -372,6 +372,12 @@ impl Run {
             }
             return None;
         }
+        for proof in self.findings.proofs.drain(..) {
+            match self.keepers.is_some() && !is_audit {
+                true => self.frontier.cover_proof(proof),
+                false => proof.stop_members(scope),
+            }
+        }
         if !is_audit {
             let backlog = |link| {
                 self.usage

@@ -27,9 +27,9 @@ use self::predictions::Predictor;
 use self::pruning::Pruning;
 use self::stalls::{OpenStalls, Stalls};
 use super::endings::Endings;
+use super::frontier::Proof;
 use super::roster::Roster;
 use crate::io::{Io, Link};
-use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 pub(super) struct Findings {
@@ -38,6 +38,8 @@ pub(super) struct Findings {
     stuck: BTreeSet<(Epoch, ProcessId)>,
     /// Those that are logged, by all their processes.
     pub known_deadlocks: BTreeSet<BTreeSet<ProcessId>>,
+    /// Those whose members have yet to be stopped.
+    pub proofs: Vec<Proof>,
     questions: BTreeMap<u64, Link>,
     stalls: Stalls,
     open_stalls: OpenStalls,
@@ -54,6 +56,7 @@ impl Findings {
             predictor: Predictor::default(),
             stuck: BTreeSet::new(),
             known_deadlocks: BTreeSet::new(),
+            proofs: vec![],
             questions: BTreeMap::new(),
             stalls: Stalls::default(),
             open_stalls: OpenStalls::new(logged),
@@ -100,8 +103,7 @@ impl Findings {
                         waits: describe.waits(&cycle.hops),
                     });
                 }
-                // Its members stop only once the report is durable, so no sink is ever stuck without one.
-                scope.then(OnCommit::Stick(cycle.processes.iter().map(|&id| (id, cycle.epoch)).collect()));
+                self.proofs.push(Proof { epoch: cycle.epoch, members: cycle.processes });
             }
             Finding::Deadlock(_) => {}
             Finding::Parked { signature, cycle } => self.exhaustion.note_parked(now, signature, cycle),
