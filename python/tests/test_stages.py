@@ -76,15 +76,45 @@ def test_killed_workers_and_a_killed_python_leave_the_same_bytes(empty, start_wo
         worker.kill()
         worker.wait()
     worker = start_and_let_save()
-    for children in Path(f"/proc/{worker.pid}/task").glob("*/children"):
-        for child in children.read_text().split():
-            if "kahn.stages" in Path(f"/proc/{child}/cmdline").read_text():
-                os.kill(int(child), signal.SIGKILL)
+    for python in pythons_of(worker):
+        os.kill(python, signal.SIGKILL)
     wait_until(lambda: any("SIGKILL" in event.get("cause", "") for event in job.events()))
     job.stop()
     saved = job.read("out", (np.uint64, WORDS))
     assert len(saved) > 2100 and np.array_equal(saved, totals(len(saved) - 1))
     assert any(event["event"] == "recovery" for event in job.events())
+
+
+def pythons_of(worker):
+    lists = Path(f"/proc/{worker.pid}/task").glob("*/children")
+    children = [int(child) for children in lists for child in children.read_text().split()]
+    return [child for child in children if "kahn.stages" in Path(f"/proc/{child}/cmdline").read_text()]
+
+
+def test_a_spare_takes_over_a_python_stage_while_its_neighbours_run_on(empty, start_worker):
+    workers, network = [start_worker("--allow-programs") for _ in range(4)], kahn.Network("totals")
+    numbers = network.add("numbers", "count", size=8 * WORDS, rate=1000, group="outer")
+    network.chain(
+        numbers, network.add("stage", Total(), group="inner"), network.add("out", "sink", group="outer")
+    )
+    job = empty.submit(network, workers=2)
+
+    def let_save():
+        before = job.status().sinks["out"].saved_bytes
+        wait_until(lambda: job.status().sinks["out"].saved_bytes > before + 3000 * 8 * WORDS)
+
+    for _ in range(2):
+        let_save()
+        wait_until(lambda: len(empty.workers()) > 2)
+        next(filter(pythons_of, workers)).kill()
+    let_save()
+    job.stop()
+    saved = job.read("out", (np.uint64, WORDS))
+    assert np.array_equal(saved, totals(len(saved) - 1))
+    assert [len(event.get("replaced", {})) for event in job.events() if event["event"] == "recovery"] == [
+        1,
+        1,
+    ]
 
 
 class Late(kahn.Stage):
