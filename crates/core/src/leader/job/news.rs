@@ -193,7 +193,10 @@ impl Run {
                 scope.record_stall(vec![sink], cause);
             }
             Notice::Replaying(..) => {}
-            Notice::Over(processes) => self.findings.note_over(now, &processes),
+            Notice::Over(processes) => {
+                self.seats.note_ending(self.roster.links[&link] as Seat);
+                self.findings.note_over(now, &processes)
+            }
             Notice::FailsAt(process, progress) => _ = self.failed_at.get_or_insert((process, progress)),
             Notice::HangsAt(process, progress) => _ = self.hangs.insert(process, Some(progress)),
             Notice::Setting(number, slot, SettingAnswer::Held(round, held)) => {

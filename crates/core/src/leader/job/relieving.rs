@@ -68,9 +68,15 @@ impl Job {
         }
     }
 
-    /// Its floors are fresh, or have been waited for. If the spare has gone meanwhile, nothing happens.
+    /// Its floors are fresh, or have been waited for. If the spare has gone meanwhile, nothing happens. A worker that is only
+    /// slow is not worth a restart.
     pub(super) fn hand_over(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
-        if self.successor(scope, worker).is_some() {
+        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return };
+        let is_worth_it = |next| {
+            cause.reason != Reason::UnevenLoad
+                || run.seats.is_safe_to_move(scope, placement, &run.roster, next)
+        };
+        if self.successor(scope, worker).is_some_and(is_worth_it) {
             self.replace(scope, worker, Interruption::Move(cause));
         }
     }

@@ -43,6 +43,8 @@ pub(super) struct Seats {
     pub unlogged: usize,
     /// How many new lives each has been sent since the last checkpoint.
     recent_lives: BTreeMap<Seat, u32>,
+    /// Those in which a process has ended since then. Their floors may be of no use until its writers have passed that.
+    with_endings: BTreeSet<Seat>,
     /// When workers lost their seats. What was wrong with one may not be over.
     unseated_at: BTreeMap<WorkerId, Time>,
     /// The spares that are connected to the present lives, and the members' count of changes when it last looked.
@@ -62,6 +64,25 @@ impl Seats {
 
     pub fn note_checkpoint(&mut self) {
         self.recent_lives.clear();
+        self.with_endings.clear();
+    }
+
+    pub fn note_ending(&mut self, seat: Seat) {
+        self.with_endings.insert(seat);
+    }
+
+    /// Whether nothing is known that would keep a life from starting on this spare, and so restart the job.
+    pub fn is_safe_to_move(
+        &self,
+        scope: &Scope,
+        placement: &Placement,
+        roster: &Roster,
+        (seat, spare): (Seat, Contact),
+    ) -> bool {
+        let mut workers = roster.layout.workers.clone();
+        workers[seat as usize] = spare;
+        !self.with_endings.contains(&seat)
+            && plan_lives(scope, placement, (roster, &workers), &[seat], &[]).is_ok()
     }
 
     /// Whether a seat's worker has had its plan, so that its death may be the doing of a process.
@@ -135,7 +156,7 @@ impl Seats {
         if found.len() < seats.len() {
             return Ok(());
         }
-        let mut parts = plan_lives(scope, placement, roster, &seats, &found)?;
+        let mut parts = plan_lives(scope, placement, (roster, &roster.layout.workers), &seats, &found)?;
         roster.note_windows(graph, &parts);
         // Each removal leaves the lower seats' plans in their places.
         for (&seat, floors) in seats.iter().zip(found).rev() {
@@ -192,14 +213,14 @@ pub(super) fn spares<'a>(scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
 fn plan_lives(
     scope: &Scope,
     placement: &Placement,
-    roster: &Roster,
+    (roster, workers): (&Roster, &[Contact]),
     seats: &[Seat],
     floors: &[Whole],
 ) -> Result<Vec<(Link, u64, WorkerPlan)>, String> {
-    let (layout, find) = (&roster.layout, |worker: &Contact| scope.members.find(worker.id));
-    let any = find(&layout.workers[seats[0] as usize]).expect("a life ends with its worker");
+    let find = |worker: &Contact| scope.members.find(worker.id);
+    let any = find(&workers[seats[0] as usize]).expect("a life ends with its worker");
     // A worker that has gone had no processes, so any other may stand for it.
-    let chosen = layout.workers.iter().map(|worker| find(worker).unwrap_or(any)).collect();
+    let chosen = workers.iter().map(|worker| find(worker).unwrap_or(any)).collect();
     let pieces = Vec::from_iter(floors.iter().flat_map(|floors| floors.pieces.iter().cloned()));
     match plan(scope, placement, &pieces, &chosen, Terms::Lives(roster, seats)) {
         Ok(plans) => Ok(plans.parts),
