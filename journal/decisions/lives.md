@@ -78,3 +78,10 @@ tires a process that fires more often than the reference, and it counted the tri
 had read its token on another worker. A stop then cut it at 0, where the reference has no deadlock, and the sink still ended as stuck.
 A proof is one more thing that is never replayed, so the sources' positions are now logged before its members stop. Only runs with floors pay that survey,
 since a process that keeps its shard would hold it up.
+
+**A move for slowness restarted a job with no fault,** in 2 of 40,000 seeds: the seat's floors were of no use just after an ending, or its plan did not fit the spare.
+A slow worker now keeps its seat unless the plan fits, and until a checkpoint has followed the seat's last ending. Floors are checked only once they are
+sealed, so that can still happen, but seldom.
+
+**Open.** A leader that is cut off while it tells of a new life leaves some workers with the old one. The simulator watches only the new life,
+and so once in 40,000 seeds took a growth among the others for needless.
