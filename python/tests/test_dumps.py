@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import json
 import random
 import socket
 import subprocess
@@ -88,12 +89,12 @@ def listeners(bucket, tmp_path, monkeypatch):
             workers.append(stack.enter_context(subprocess.Popen([cluster.binary.path, "worker", *flags])))
             stack.callback(workers[-1].kill)
 
-        def are_up():
+        def map_all():
             with contextlib.suppress(kahn.KahnError):
-                return len(cluster.workers()) == len(workers)
+                chosen = cluster.binary.call("map", array=tmp_path / "array.toml", lateness=2, json=True)
+                return json.loads(chosen)["spares"] == named[3:]
 
-        wait_until(are_up)
-        cluster.binary.call("map", array=tmp_path / "array.toml", lateness=2)
+        wait_until(map_all)
         packet(0, FRAMES * 1_700_000_000)
         (sender := threading.Thread(target=send)).start()
         stack.callback(sender.join)

@@ -217,10 +217,10 @@ def test_a_running_night_is_followed_through_kills(bucket, tmp_path, monkeypatch
         return running[-1]
 
     def start_both(*after):
-        follower = start(PRODUCTS, "follow", "night", out, "--every=4", "--free", "--writers=2")
+        follower = start(PRODUCTS, "follow", "night", out, "--every=2", "--free", "--writers=2")
         return follower, start(PRODUCTS, "alerts", "night", "--follow", *after)
 
-    network = observation_network(cluster, array=array, seconds=30, integration=20, name="night", pace=4)
+    network = observation_network(cluster, array=array, seconds=9, integration=20, name="night", pace=1)
     cluster.submit(network)
     try:
         follower, alerts = start_both()
@@ -232,7 +232,7 @@ def test_a_running_night_is_followed_through_kills(bucket, tmp_path, monkeypatch
             process.wait()
         with cluster.local_workers(2):
             follower, alerts = start_both("--after", first["id"])
-            twin = cluster.submit(observation_network(cluster, array=array, seconds=30, integration=20))
+            twin = cluster.submit(observation_network(cluster, array=array, seconds=9, integration=20))
             later = list(map(json.loads, alerts.stdout))
             assert (follower.wait(), alerts.wait()) == (0, 0)
             twin.wait()
