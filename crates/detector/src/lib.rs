@@ -104,9 +104,9 @@ impl Detector {
         self.parts.proofs.grows_largest = true;
     }
 
-    /// Has every cycle grow as if a sink waited on it.
-    pub fn need_every_cycle(&mut self) {
-        self.parts.proofs.are_all_needed = true;
+    /// While this is set, a deadlock that passes through the shard is broken as if a sink waited on it.
+    pub fn need_every_cycle(&mut self, is_needed: bool) {
+        self.parts.proofs.are_all_needed = is_needed;
     }
 
     /// Notes that a process has begun a wait on a channel. A detector that is never told searches for nothing.

@@ -186,13 +186,16 @@ impl Proofs {
             crossing: None,
             choice: Choice::new(self.grows_largest),
             youngest: (0, NEVER),
-            claim: if self.are_all_needed { Claim::Needed } else { Claim::Unclaimed },
+            claim: Claim::Unclaimed,
             is_retry: refused.is_some(),
         };
         self.follow(cx, least, Box::new(proof));
     }
 
-    pub fn follow(&mut self, cx: &mut Context<impl Queues>, process: Local, proof: Box<Proof>) {
+    pub fn follow(&mut self, cx: &mut Context<impl Queues>, process: Local, mut proof: Box<Proof>) {
+        if self.are_all_needed {
+            proof.claim = Claim::Needed;
+        }
         let Some(mut proof) = proof.follow(cx, process) else { return };
         let (least, part) = (proof.origin.index, std::mem::take(&mut proof.part));
         let Some(Case { phase: Phase::Proving { back, .. }, .. }) = self.cases.get_mut(&least) else {

@@ -66,7 +66,7 @@ use kahn_process::engine::{Ending, Queue};
 use kahn_process::{Registry, Temporary};
 use kahn_protocol::budget::Account;
 use kahn_protocol::checkpoint::Piece;
-use kahn_protocol::directive::{Directive, Notice, Standing, Survey};
+use kahn_protocol::directive::{Behind, Directive, Notice, Standing, Survey};
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{Clock, SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -422,6 +422,9 @@ impl Shard {
         }
         self.review_spills();
         self.check_permitted();
+        // No sink need wait for a writer that is behind its reader, but the next checkpoint does.
+        let is_behind = self.channels.keeps() && self.channels.behind() == Behind::Writing;
+        self.detection.detector.need_every_cycle(is_behind || self.as_repeating().is_some());
         self.detection.detector.review();
         self.outbox.reports.push(Report::Usage(self.usage()));
         self.alarms.set(self.now + SECOND, Alarm::Housekeeping);

@@ -34,7 +34,7 @@ impl Shard {
     /// Makes the run one that only repeats, if it isn't yet: another shard's message may overtake the leader's order.
     pub(crate) fn repeating(&mut self) -> &mut Repeating {
         // Only processes that are needed get as far as a deadlock, and a sink with nothing to repeat asks about none.
-        self.detection.detector.need_every_cycle();
+        self.detection.detector.need_every_cycle(true);
         let (processes, queues) = (&self.processes, self.channels.queues());
         let demand = |queue: &Queue| Demand { began: queue.head(), tokens: 0, room: false };
         self.pausing.get_or_insert_default().repeating.get_or_insert_with(|| Repeating {
@@ -44,7 +44,7 @@ impl Shard {
     }
 
     #[inline]
-    fn as_repeating(&self) -> Option<&Repeating> {
+    pub(crate) fn as_repeating(&self) -> Option<&Repeating> {
         self.pausing.as_ref()?.repeating.as_ref()
     }
 
