@@ -15,9 +15,6 @@ pub const SOLUTION_DELAY: u64 = 2;
 /// Neighbouring antennas whose small tokens travel together.
 pub const STATION_ANTENNAS: usize = 10;
 
-/// Neighbouring antennas that share a packer, and so the packets of the corner turn.
-pub const PACKET_ANTENNAS: usize = 3;
-
 /// It holds both edges of the band, which no one gain can calibrate. It is in the beams, but never has weight.
 pub const ALIASED_CHANNEL: usize = 0;
 
