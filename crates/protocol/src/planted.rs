@@ -35,6 +35,8 @@ pub enum Planted {
     StickAnyLife,
     /// A hold for a change of settings still counts after a new life.
     LastingHold,
+    /// A floor is restored although checkpoints have freed input that it would read.
+    FreedInput,
 }
 
 thread_local! {

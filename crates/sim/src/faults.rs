@@ -57,6 +57,8 @@ pub enum Fault {
     KeeperCrash,
     /// A worker and its keeper die together.
     CrashWithKeeper,
+    /// A worker cannot reach its keeper, and dies just before that heals.
+    Unkept,
     /// A worker with processes and the leader cannot reach each other. So it is replaced, and runs on.
     Unheard,
     /// A worker with processes takes four times as long over each firing.
@@ -226,6 +228,7 @@ impl Fault {
                 "faults: one worker dies"
             }
             Self::KeeperCrash => "faults: a keeper dies",
+            Self::Unkept => "faults: a worker dies far ahead of its keeper's copy",
             Self::CrashWithKeeper => "faults: a worker dies with its keeper",
             Self::Drain => "faults: a worker is drained",
             Self::DomainCrash | Self::DomainPowerCut => "faults: a domain is lost",

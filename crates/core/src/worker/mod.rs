@@ -385,7 +385,10 @@ impl Worker {
         // Until such a run starts, some worker may be fetching floors. They yield only to what asks for their memory.
         let is_restoring = self.runs.values().any(|run| run.is_from_floors && run.started.is_none());
         let is_low = self.budget.room() < self.budget.limit() / 16;
-        let mut needs_memory = (is_low && !is_restoring) || io.now >= self.led_at + ORPHAN_TIMEOUT;
+        let mut needs_memory = is_low && !is_restoring;
+        if io.now >= self.led_at + ORPHAN_TIMEOUT && self.budget.floors() > 0 {
+            self.keeper.clear(io);
+        }
         for (&id, run) in &mut self.runs {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;

@@ -11,8 +11,8 @@ use super::{Context, Floors};
 use crate::channels::End;
 use crate::index::{ProcessIndex, QueueIndex};
 
-/// A process that would owe more than this waits for its readers' floors.
-const USUAL_WEIGHT: u64 = 1 << 20;
+/// A process that would owe more than this waits for its readers' floors. Sending it takes 5 ms of a core.
+const USUAL_WEIGHT: u64 = 500_000;
 /// All that a shard newly owes may take one of so many parts of the worker's budget.
 const BUDGET_PARTS: u64 = 32;
 

@@ -183,6 +183,15 @@ fn death_after_a_pruning(random: &mut Rng) -> Scenario {
     beside_spares(workload, &[Trap { delay: random.u64(..400 * MILLISECOND), ..death }])
 }
 
+/// Each worker has a pipeline to itself, so it misses nothing but its keeper. Checkpoints free what the copy would read.
+pub(super) fn death_far_ahead_of_the_copy(random: &mut Rng) -> Scenario {
+    let mut draft = draft(None);
+    let sources = [(); 3].map(|()| source(&mut draft, random, 40));
+    sources[..2].iter().for_each(|source| _ = draft.add("sink", json!({}), std::slice::from_ref(source)));
+    let workload = draft.finish(&sources[2..], 1, 20 * MICROSECOND, 3);
+    beside_spares(workload, &[after(2, Fault::Unkept, 32)])
+}
+
 pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow::Result<Tally> {
     OUTSIDE.take();
     guarded(|| Ok(simulate(seed, &drill(&mut Rng::with_seed(seed)))))
@@ -301,6 +310,13 @@ fn checkpoints_go_on_while_a_worker_dies_every_second() {
         tally.count("lives") > 5 * seeds && tally.count("gaps of 10 s between checkpoints") == 0,
         "{tally}"
     );
+}
+
+#[test]
+fn a_copy_that_is_older_than_the_live_input_gives_way_to_the_checkpoint() {
+    let (_, tally) = repeat(death_far_ahead_of_the_copy);
+    println!("{tally}");
+    assert!(tally.count("restores that had lost a floor") > 0, "{tally}");
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl World<'_> {
         let (until, count) = (self.now + length, self.machines.len());
         let machine = match fault {
             Fault::LeaderCrash => self.machine_where(|worker| worker.node.is_leader(), machine),
-            Fault::Unheard => {
+            Fault::Unheard | Fault::Unkept => {
                 self.machine_where(|worker| worker.has_shards() && !worker.node.is_leader(), machine)
             }
             Fault::KeeperCrash => self.keeper_of(self.machine_where(Worker::has_shards, machine)),
@@ -132,6 +132,12 @@ impl World<'_> {
             Fault::CrashWithKeeper => {
                 self.restart(self.keeper_of(machine), until);
                 self.restart(machine, until);
+            }
+            Fault::Unkept => {
+                let pair = [machine, self.keeper_of(machine)];
+                self.mishaps.cut(until, |from, to| pair.contains(&from) && pair.contains(&to));
+                let trap = Trap { fault: Fault::SeatCrash, length: SECOND, ..trap };
+                self.schedule(until - SECOND, Event::Strike { trap, machine });
             }
             Fault::Unheard => {
                 let pair = [machine, self.machine_where(|worker| worker.node.is_leader(), machine)];

@@ -119,13 +119,19 @@ impl Keeper {
     }
 
     /// Gives all its memory back.
+    pub fn clear(&mut self, io: &mut Io) {
+        self.held.clear();
+        self.calls.drop_all(io);
+        self.must_tell = true;
+    }
+
+    /// The same, for something that needs it.
     pub fn drop_all(&mut self, io: &mut Io) {
         if !self.is_abstaining(io.now) {
             tracing::info!("floors and kept tokens are dropped, as memory is short");
         }
-        self.held.clear();
-        self.calls.drop_all(io);
-        (self.must_tell, self.abstains_until) = (true, io.now + ABSTENTION);
+        self.clear(io);
+        self.abstains_until = io.now + ABSTENTION;
     }
 
     fn take_untold(&mut self) -> Vec<Holding> {

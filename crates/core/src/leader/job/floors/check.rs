@@ -9,6 +9,7 @@ use std::ops::Range;
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_protocol::floors::{Item, Read, Stand};
 use kahn_protocol::ledger::Job;
+use kahn_protocol::planted::Planted;
 
 use crate::leader::job::branches;
 
@@ -120,7 +121,8 @@ fn check_input(job: &Job, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
     let freed = BTreeMap::from_iter(job.checkpoint.iter().flat_map(|last| &last.fed).copied());
     for (source, name) in &job.submission.live_sources {
         let Some(offset) = stands[*source as usize].and_then(|stand| stand.fed) else { continue };
-        if freed.get(source) > Some(&offset) || job.lost_of(name).iter().any(|&[from, _]| from >= offset) {
+        let is_freed = freed.get(source) > Some(&offset) && !Planted::FreedInput.is_on();
+        if is_freed || job.lost_of(name).iter().any(|&[from, _]| from >= offset) {
             return Err(Flaw::LacksInput(*source));
         }
     }
@@ -140,4 +142,41 @@ fn check_ended_sources(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> R
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use kahn_protocol::ledger::{Change, Checkpoint, Extent, JobOptions, Ledger, Record};
+    use serde_json::json;
+
+    use super::*;
+
+    fn live_job() -> Job {
+        let network = Extent::whole(String::new(), &[]);
+        let submission =
+            json!({"folder": "", "network": network, "kinds": {}, "sinks": [], "live_sources": [[0, "a"]]});
+        let submit =
+            Change::Submit("job".into(), serde_json::from_value(submission).unwrap(), JobOptions::default());
+        let mut ledger = Ledger::default();
+        ledger.apply(&Record { author: 0, time: 0.0, changes: vec![submit] });
+        ledger.jobs["job"].clone()
+    }
+
+    fn may_read_from(job: &Job, offset: u64) -> bool {
+        check_input(job, &[Some(&Stand { fed: Some(offset), ..Stand::default() })]).is_ok()
+    }
+
+    #[test]
+    fn a_floor_before_the_checkpoints_input_is_refused() {
+        let mut job = live_job();
+        job.checkpoint = Some(Checkpoint { run: 1, number: 1, manifests: vec![], fed: vec![(0, 100)] });
+        assert_eq!([99, 100].map(|offset| may_read_from(&job, offset)), [false, true]);
+    }
+
+    #[test]
+    fn a_floor_before_a_stretch_that_is_given_up_is_refused() {
+        let mut job = live_job();
+        job.lost.insert("a".into(), vec![[100, 200]]);
+        assert_eq!([0, 100, 101, 200].map(|offset| may_read_from(&job, offset)), [false, false, true, true]);
+    }
 }
