@@ -7,7 +7,7 @@ This page is about how a shard chooses its floor (`shard/src/floors/`). [Kept to
 ## The rule
 
 A snapshot **owes** the tokens from its reader's floor up to its own position. Each process starts at its newest snapshot, and steps back while
-it owes tokens that are gone, or over 1 MiB. That can only add to what its writers owe, so the search ends, at the present floor at the latest.
+it owes tokens that are gone, or over 500 kB. That can only add to what its writers owe, so the search ends, at the present floor at the latest.
 
 ## Options
 
@@ -20,7 +20,7 @@ The first column is the design on paper. None of it was built, so these choices 
 | a loop that has not risen for 6 s may owe a 32nd of the budget | a feedback channel always may | in a loop that flows, waiting only adds to what is owed |
 | only loops may owe that much | any process may, once it has gone on for 6 s with no rise and a durable checkpoint has passed it | a standing backlog need not lie on a loop |
 | a floor that has not risen for 12 s is given up | only if its process has gone on meanwhile, and a durable checkpoint has passed it | a job that stands still loses nothing by an old floor. At a fifth of real time a dump queue stands for 30 s, and durable checkpoints leave it out too |
-| a shard with no floor releases nothing | its processes still rise, and release at once | a path that leaves a shard and comes back would otherwise wait for itself |
+| a shard with no floor releases nothing | its processes still rise, and release once the keeper has let the last floor go | a path that leaves a shard and comes back would otherwise wait for itself |
 | a durable checkpoint waits for the floors | nothing waits; the leader checks floors before it restores them | no message about a floor that was given up has to arrive |
 
 An allowance that grew with a floor's age was rejected. A job that is behind has old floors and full queues, and
@@ -50,9 +50,37 @@ A shard's floor rose 1.5 times a second. It sent 1.3 MB/s of states and 1.2 MB/s
 | paced | 0.90, 1.04, 0.92 | 0.78, 0.85, 0.91 |
 | live | 1.24, 1.87, 1.41 | 1.18, 1.98, 1.07 |
 
-The means differ by 0.1 of a core, which is 2.5% of each worker's thread. But these workers were a quarter busy, so it is **13% and 7% of the CPU that they used**,
-and the noise is as large. Half the bytes are owed tokens, which only make a floor a round or two younger. A lower allowance is the next thing to try.
+The means differ by 0.1 of a core, which is 13% and 7% of the CPU that these workers used, and the noise is as large. A second try did not repeat it.
+`kahn observe --antennas 24 --seconds 15 --workers 4 --threads 1 --pace 1` took 13.0, 12.8 and 12.7 s of CPU with no floors, and 12.5, 12.2 and 13.3 with them (dev profile, by turns, on a loaded machine).
+`perf` gave hashing 3.8% of a night on eight workers. Half of that at most is the second hash of a packed token, and nothing is packed on one machine. So hashing was left as it is.
 
-## Not measured
+## How much a process may owe
 
-What floors would cost and gain in an unpaced job. Such a job has none, since it would have to hash and keep every token that leaves a shard.
+These are one paced night each, of 20 antennas and 32 beams for 20 s on eight workers.
+
+| allowance | owed bytes sent | packers' age: median, greatest | channelizers' |
+| --- | --- | --- | --- |
+| 1 MiB | 313 MB | 3.5, 5.6 s | 3.6, 6.6 s |
+| 256 KiB | about 130 MB | 4.1, 7.1 s | 4.6, 9.1 s |
+
+The stations' stages owed half of the 313 MB, as one or two blocks of 512 KiB or more, and each such block makes a floor half a second younger at best. The subbands' small tokens keep the
+search's age from adding to the packers'. So the allowance is 500 kB, which lies between them. Its own gain was within the noise of CPU on one machine, where a byte is cheap to send.
+
+Ages add up along a chain, since a local channel's tokens are gone once they are read. A beamformer beside a subband is as old as that, and a packer is older than the oldest of 256.
+
+## Their share of memory
+
+Floors and kept tokens had a quarter of the budget, of which kept tokens could use two thirds: about 250 MB of a worker of 2 GiB. A seat that packs ten antennas keeps 47 MB for each second of its readers' age,
+and its own three antennas add 19 MB for each second of a packer's. That is 225 MB by reckoning, and twice as much while the job catches up. So they may now have half, but leave free half as much as they take.
+A worker that is short of memory has the same limit as before. `kahn status` shows the bytes, and how many threads have no floor or have dropped tokens.
+
+## Unpaced jobs
+
+They have no floors. `kahn observe --antennas 24 --seconds 30 --workers 4 --threads 1`, on four cores in the dev profile, with floors forced on or off by turns:
+
+| | time, s | CPU, s |
+| --- | --- | --- |
+| none | 10.8, 10.6, 11.7 | 24.9, 19.3, 21.5 |
+| floors | 15.3, 14.5, 14.6 | 30.4, 29.1, 28.0 |
+
+So floors cost a quarter of the pace, all the time. Over half of the extra CPU is the kernel's, presumably for the pages of kept tokens. They would gain the replay of one checkpoint's period at each failure.

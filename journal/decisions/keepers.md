@@ -31,3 +31,42 @@ That shows nothing of a reader that has ended, so floors in which one is ahead o
 
 - Light checkpoints took turns between two pairings, so ten deaths among 400 lost both one time in 75. With one keeper it is one time in nine, as drawn in a test. A second keeper would make that one in 700, and double the bytes. It was not built.
 - An unpaced job used to take a light checkpoint for a move. It now waits for a durable one.
+
+## Stale copies
+
+The check at a restore makes a stale copy safe, but it costs a restart from the durable checkpoint. The simulator found three sources.
+
+| source | now |
+| --- | --- |
+| A shard gave its floor up and released at once. A worker that was short of memory had just hung up on its keeper, so that never heard | Having no floor is an empty floor. It is numbered, sent and answered like any other, and nothing is released before the answer |
+| A worker that was replaced came back with its old floors, and the next life and its keeper then died | The log says when all of an epoch's floors are kept. Earlier lives' are then not used |
+| A former keeper greets a new leader before the present one does | It stays. Closing it needs each keeper in the log. A writer refuses a reader that attaches before what it had released, and the job restarts |
+
+## Why restores lacked floors
+
+The simulator said that 995 of 2,714 did. That count included first runs of unpaced jobs, which have none. Of the paced and live jobs in 20,000 seeds, 5,714 runs started from floors and 3,554 did not:
+
+| runs | why |
+| --- | --- |
+| 1,630 | a floor's two holders had died, or a process had just ended. Drawn faults often kill every worker, or one with its keeper. In a smaller batch, endings were a quarter to a third of these |
+| 1,486 | the workers had a few megabytes each. These were not told apart further |
+| 245 | some floor had not been kept yet |
+| 193 | one had been given up |
+
+In nights of 20 antennas on 8 and 12 workers no floor was given up and no kept token dropped, also while one was 11 s behind.
+
+## The design's nine holes
+
+The tests are in `sim/src/drills` unless a file is named.
+
+| hole | how it is closed | test |
+| --- | --- | --- |
+| 1. `Attach` releases what no keeper has | it releases only what a kept floor has passed | `an_attachment_that_releases` |
+| 2. a restart from floors that are no checkpoint | the leader checks every channel first | the check of each restore, `a_worker_dies_after_its_keeper_or_with_it` |
+| 3. a new keeper has no floor, or a stale one | the old one keeps its copy until the new one has answered, and no keeper is logged | `a_worker_dies_after_its_keeper_or_with_it`, `a_release_before_the_keeper_has_the_floor` |
+| 4. input is freed that a floor needs | the leader refuses a floor that is before the checkpoint's offsets | `a_copy_that_is_older_than_the_live_input_gives_way_to_the_checkpoint`, `a_floor_whose_input_is_freed` |
+| 5. lives abandon every checkpoint | the next has no rest, and moves wait for it. Loops that feed no sink held it up in two ways, both fixed | `checkpoints_go_on_while_a_worker_dies_every_second`, `checkpoints_go_on_after_a_new_life_of_a_loop_that_had_been_stopped` |
+| 6. healthy holders are replaced | a holder's timeouts are its own, and a seat's replacement leaves it in place | none of its own here; see the holders' simulation |
+| 7. a bad worker's peers use up the spares | the end that stays is a suspect at its next broken path | `a_worker_that_reaches_no_other_costs_two_spares_at_most` |
+| 8. a loan is withdrawn too soon | there is [no such timer](loans.md) | `core/like_queues_grow_one_by_one` in `tests/bugs` |
+| 9. `give-up` | floors before a lost stretch are refused, and a divergence falls back to the checkpoint | `a_floor_before_a_stretch_that_is_given_up_is_refused` in `job/floors/check.rs`. The simulator has no `give-up` |

@@ -21,7 +21,7 @@ there is then one way to send, whatever the credit and wherever the new reader i
 
 ## Whose tokens are dropped
 
-The plan was to drop the oldest, within the quarter of the budget that floors share. Both halves of that can lock up:
+The plan was to drop the oldest, within the part of the budget that floors share. Both halves of that can lock up:
 
 - Tokens are released only when floors rise, and floors need memory to rise. So kept tokens leave half as much as they take.
 - Floors on a loop rise by owing their light channels' tokens. So only channels that keep more than the mean lose any.
@@ -65,10 +65,15 @@ is known. And a message cannot say where to answer. So only the leader tells of 
 
 | histories | what happened | the rule now |
 | --- | --- | --- |
-| 61 of 400 | A closed reader attached behind its writer's floor, which looked like dropped tokens | One that has released everything only closes |
+| 61 of 400 | A closed reader attached behind its writer's floor, which looked like dropped tokens | One that has released everything attaches only to a writer that is behind |
 | 6 of 20,000 | A deadlock never broke, since growth was sized for the writer's queue, and the next kept token was larger | What is to be sent again counts towards a growth |
 | 1 of 40,000 | A reader closed before it had heard of its writer's life, which then waited for ever | A closed end tells every new life, even before the start |
 
+The first answer to the first of those was that such a reader only closes. A new life of its writer was then closed at once, wherever it stood. One seed in 30,000 showed it, as live input that was freed
+"too far". No sample was lost, since the reader had taken them all. But the log had the source at 102 tokens of 112, so a `stop` or a `set` could have fallen before what that reader had read.
+
 ## Limits
+
+A reader that was restored as over knows how far it had read, but has no sum to vouch for. A new life of its writer comes that far again unchecked.
 
 A durable checkpoint never counts on kept tokens. One that would have to, because a new reader has no room for them yet, is abandoned.

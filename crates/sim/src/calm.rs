@@ -22,7 +22,9 @@ impl Reach {
             SlowKeys | KeyRevoked | StoreCutOff => Self::Store,
             // A run that loses a worker is over, and any other needs neither that worker nor a leader to grow.
             Crash | LeaderCrash | PowerCut | CrashAll | LostCheckpoint | Drain => Self::Log,
-            SeatCrash | KeeperCrash | CrashWithKeeper | Unkept | DomainCrash | DomainPowerCut => Self::Log,
+            SeatCrash | KeeperCrash | CrashWithKeeper | Unkept | Estranged | DomainCrash | DomainPowerCut => {
+                Self::Log
+            }
             LogCutOff | FlakyStore | ClockJump | Cancel | Stop | Set | Mend => Self::Log,
             BadDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => Self::Queues,
             Reset | Isolate | Halves | OneWay | Pair | Unheard => Self::Queues,

@@ -58,7 +58,11 @@ pub enum Fault {
     /// A worker and its keeper die together.
     CrashWithKeeper,
     /// A worker cannot reach its keeper, and dies just before that heals.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a drill has it"))]
     Unkept,
+    /// A worker with processes reaches only the leader.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a drill has it"))]
+    Estranged,
     /// A worker with processes and the leader cannot reach each other. So it is replaced, and runs on.
     Unheard,
     /// A worker with processes takes four times as long over each firing.
@@ -228,6 +232,7 @@ impl Fault {
                 "faults: one worker dies"
             }
             Self::KeeperCrash => "faults: a keeper dies",
+            Self::Estranged => "faults: a worker reaches only the leader",
             Self::Unkept => "faults: a worker dies far ahead of its keeper's copy",
             Self::CrashWithKeeper => "faults: a worker dies with its keeper",
             Self::Drain => "faults: a worker is drained",

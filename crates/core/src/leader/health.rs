@@ -71,7 +71,7 @@ impl Health {
         let mut has_evidence = false;
         for id in ends {
             let blame = self.paths.entry(id).or_insert_with(Blame::new);
-            if blame.count == 0 || blame.last_at < placed_at {
+            if blame.count == 0 || blame.last_at <= placed_at {
                 let is_recent = now < blame.clean_since() + BLAME_MEMORY;
                 (blame.count, blame.last_at) = (if is_recent { blame.count + 1 } else { 1 }, now);
                 has_evidence = true;

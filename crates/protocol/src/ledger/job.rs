@@ -495,7 +495,8 @@ impl Job {
                 (self.checkpoint, self.spare_checkpoint, self.floors) = Default::default()
             }
             RunChange::DropFloors(run) => _ = self.floors.remove(run),
-            RunChange::Light(_) => {}
+            &RunChange::DropEarlierLives(epoch) if epoch == self.lives.epoch() => self.drop_others_floors(),
+            RunChange::Light(_) | RunChange::DropEarlierLives(_) => {}
             RunChange::Standing => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = true);
                 self.apply_in_run(&RunChange::Hold("it stands still, to be mended".into()), time);

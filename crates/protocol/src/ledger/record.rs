@@ -162,6 +162,8 @@ pub enum RunChange {
     Checkpoint(Checkpoint),
     /// The floors of this earlier run cannot be restored, or are no longer needed.
     DropFloors(RunId),
+    /// The lives of this epoch have all their floors kept, so those of the lives before them are not to be used.
+    DropEarlierLives(crate::lives::Epoch),
     /// In logs before format 7, about a checkpoint in the memory of workers that are gone.
     Light(serde_json::Value),
     /// It stands still at its checkpoint, as a user has asked.

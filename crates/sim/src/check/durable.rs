@@ -101,7 +101,7 @@ impl Checker<'_> {
             // Once every sink has ended nothing is restored, and the objects may be gone already.
             RunChange::Checkpoint(_) if self.has_ended() => {}
             RunChange::Light(_) => panic!("only old logs have this record"),
-            RunChange::DropFloors(_) => {}
+            RunChange::DropFloors(_) | RunChange::DropEarlierLives(_) => {}
             RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects, false),
             RunChange::Event(event) => match &event.kind {
                 EventKind::Deadlock { cycle, .. } => {

@@ -185,7 +185,7 @@ fn death_after_a_pruning(random: &mut Rng) -> Scenario {
 
 /// Each worker has a pipeline to itself, so it misses nothing but its keeper. Checkpoints free what the copy would read.
 pub(super) fn death_far_ahead_of_the_copy(random: &mut Rng) -> Scenario {
-    let mut draft = draft(None);
+    let mut draft = Draft::new([2, 2, 1, 0, 2, 1, 0].map(|group| Some(group.to_string())).into());
     let sources = [(); 3].map(|()| source(&mut draft, random, 40));
     sources[..2].iter().for_each(|source| _ = draft.add("sink", json!({}), std::slice::from_ref(source)));
     let workload = draft.finish(&sources[2..], 1, 20 * MICROSECOND, 3);
@@ -315,8 +315,28 @@ fn checkpoints_go_on_while_a_worker_dies_every_second() {
 #[test]
 fn a_copy_that_is_older_than_the_live_input_gives_way_to_the_checkpoint() {
     let (_, tally) = repeat(death_far_ahead_of_the_copy);
-    println!("{tally}");
     assert!(tally.count("restores that had lost a floor") > 0, "{tally}");
+}
+
+#[test]
+fn a_worker_that_reaches_no_other_costs_two_spares_at_most() {
+    for seed in super::seeds(12) {
+        let job = super::Pipelines::light(6, 60);
+        let tally = super::drill(seed, 12, AMPLE_MEMORY, &[job], &[after(2, Fault::Estranged, 55)]);
+        assert!(
+            (1..=2).contains(&tally.count("lives")) && tally.count("restarts") == 0,
+            "seed {seed}:\n{tally}"
+        );
+    }
+}
+
+/// The worker that was replaced still has its floors when it wakes.
+#[test]
+fn no_life_starts_from_the_floor_of_a_life_before_the_last() {
+    let (_, tally) = repeat(|random| {
+        beside_spares(stream(random), &[after(1, Fault::Pause, 5), after(5, Fault::CrashWithKeeper, 6)])
+    });
+    assert!(tally.count("lives") > 0 && tally.count("restores that had lost a floor") > 0, "{tally}");
 }
 
 #[test]

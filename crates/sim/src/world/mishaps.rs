@@ -94,7 +94,7 @@ impl World<'_> {
         let (until, count) = (self.now + length, self.machines.len());
         let machine = match fault {
             Fault::LeaderCrash => self.machine_where(|worker| worker.node.is_leader(), machine),
-            Fault::Unheard | Fault::Unkept => {
+            Fault::Unheard | Fault::Unkept | Fault::Estranged => {
                 self.machine_where(|worker| worker.has_shards() && !worker.node.is_leader(), machine)
             }
             Fault::KeeperCrash => self.keeper_of(self.machine_where(Worker::has_shards, machine)),
@@ -132,6 +132,11 @@ impl World<'_> {
             Fault::CrashWithKeeper => {
                 self.restart(self.keeper_of(machine), until);
                 self.restart(machine, until);
+            }
+            Fault::Estranged => {
+                let leader = self.machine_where(|worker| worker.node.is_leader(), machine);
+                self.mishaps
+                    .cut(until, |from, to| [from, to].contains(&machine) && ![from, to].contains(&leader));
             }
             Fault::Unkept => {
                 let pair = [machine, self.keeper_of(machine)];

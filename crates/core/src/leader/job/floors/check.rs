@@ -107,9 +107,13 @@ fn check_taken(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<()
         let read = stands[channel.reader as usize]?.inputs[channel.reader_port as usize];
         matches!(read, Read::Closed(_)).then_some(channel.reader)
     };
-    let is_over = |source| job.checkpoint.as_ref().is_some_and(|last| last.fed.contains(&(source, u64::MAX)));
+    // Otherwise the log learns it with the first checkpoint in which the reader is over.
+    let is_lost = |source| {
+        (job.mends > 0 || graph.process(source).outputs.len() > 1)
+            && job.checkpoint.as_ref().is_some_and(|last| last.fed.contains(&(source, u64::MAX)))
+    };
     let live = job.submission.live_sources.iter();
-    let mut unknown = live.filter(|(source, name)| !job.taken.contains_key(name) && !is_over(*source));
+    let mut unknown = live.filter(|(source, name)| !job.taken.contains_key(name) && !is_lost(*source));
     let reader =
         unknown.find_map(|&(source, _)| graph.process(source).outputs.iter().map(ended_reader).min()?);
     reader.map(Flaw::EndsAhead).map_or(Ok(()), Err)

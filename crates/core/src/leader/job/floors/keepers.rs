@@ -94,5 +94,9 @@ fn drop_replaced(scope: &mut Scope, roster: &Roster) {
         for (&run, _) in scope.job.floors.range(..scope.run) {
             scope.commit(RunChange::DropFloors(run));
         }
+        // A worker that is away may come back with one.
+        if scope.job.floors.get(&scope.run).is_some_and(|least| *least != scope.job.lives) {
+            scope.commit(RunChange::DropEarlierLives(scope.job.lives.epoch()));
+        }
     }
 }
