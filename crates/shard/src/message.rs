@@ -232,6 +232,8 @@ pub enum Report {
     ShortOfMemory {
         /// As in [`Order::Reclaim`].
         squeeze: bool,
+        /// Floors and kept tokens should go too.
+        needs_floors: bool,
     },
     /// Its counters so far.
     Usage(Usage),

@@ -260,8 +260,10 @@ impl Worker {
             }
             Report::CheckpointDone { number, fed, .. } => run.uploads.finish_shard(number, fed),
             Report::ReadJournal(read) => run.read_journal(io, id, thread, read, &mut self.requests),
-            Report::ShortOfMemory { squeeze } => {
-                self.drop_floors(io);
+            Report::ShortOfMemory { squeeze, needs_floors } => {
+                if needs_floors {
+                    self.drop_floors(io);
+                }
                 self.reclaim(io, squeeze, Some((id, thread)));
             }
             Report::Floor(rise) => run.floors.take_rise(io, &mut self.keeper, thread, rise),

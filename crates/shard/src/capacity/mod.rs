@@ -218,7 +218,9 @@ impl Capacity {
             let squeeze = claim == Claim::Needed && room < self.budget().limit() / 4;
             self.reclaimed_at = now;
             self.reclaim(now, channels, squeeze, spared);
-            outbox.reports.push(Report::ShortOfMemory { squeeze });
+            // A step that is only wished for is not worth a job's floors.
+            let needs_floors = claim == Claim::Needed || 2 * self.cost(channels, index, least) > plenty;
+            outbox.reports.push(Report::ShortOfMemory { squeeze, needs_floors });
         }
         let lacks_turn =
             self.needs_turn(least) && self.account.turn(now).is_some_and(|holder| holder != cycle);

@@ -175,7 +175,7 @@ impl World<'_> {
         let worker = self.worker(index);
         let (mut wanted, mut copies) = (0, vec![]);
         for input in worker.inbox.drain(..) {
-            if let Input::Report(_, _, Report::ShortOfMemory { .. }) = input {
+            if let Input::Report(_, _, Report::ShortOfMemory { needs_floors: true, .. }) = input {
                 wanted = u64::MAX;
             }
             let is_wanted = match &input {

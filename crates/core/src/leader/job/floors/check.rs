@@ -41,10 +41,12 @@ impl Flaw {
 }
 
 /// A channel counts only if both its ends are among the items. The ends of any other check it when they attach.
+/// `replays_for` says whether a writer will come as far as a reader that has ended.
 pub(super) fn check<'a>(
     job: &Job,
     graph: &Graph,
     items: impl Iterator<Item = &'a (ProcessId, Item)>,
+    replays_for: impl Fn(ProcessId, ProcessId) -> bool,
 ) -> Result<(), Flaw> {
     let mut stands = vec![None; graph.processes.len()];
     let mut spans = BTreeMap::<ChannelId, Vec<Range<u64>>>::new();
@@ -67,7 +69,9 @@ pub(super) fn check<'a>(
             {
                 return Err(Flaw::LacksTokens(channel.reader));
             }
-            Read::Closed(read) if written < read && !writer.is_over => {
+            Read::Closed(read)
+                if written < read && !writer.is_over && !replays_for(channel.writer, channel.reader) =>
+            {
                 return Err(Flaw::EndsAhead(channel.reader));
             }
             _ => {}
