@@ -31,7 +31,7 @@ A slowed one kept 15% of its time, or 25% under hot keys. These were taken with 
 
 | job | drain | slow | frozen |
 | --- | --- | --- | --- |
-| simulated, half busy, 12 seeds | 0.06 to 0.10 | 0.55 to 0.69 | 1.3 to 1.5 |
+| simulated, half busy, 12 seeds | 0.06 to 0.10 | 0.55 to 0.69; at 0.6 s, 0.82 to 0.94 | 1.3 to 1.5 |
 | paced, 12 antennas on 3 workers | 0.17 to 0.23, and once 0.58 | 1.4 | 4.3, see below |
 | live, 8 antennas on 4 workers | 0.11 to 0.30, and 2.1 as disks filled | 0.8, 0.8 | 1.9, 3.7 |
 | hot keys beside four standing backlogs of 40 MB; every worker drained and started again, twice | 0.15 at most, and each took 0.1 s | 0.5 | 1.9 |
