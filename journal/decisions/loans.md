@@ -18,6 +18,7 @@ stay free. Its predictions claim as deadlocks do. If the job then runs out of me
 | --- | --- |
 | every such branch starts with 128 tokens | not built. The branch to the channelizer is one too, and an unpaced source would fill it. One deadlock tells which branch needs room |
 | withdraw a loan, and restart if it has not drained in 1 s | not built. A dump queue drains only on verdicts, which take up to 6 s. Waiting for the job to be out of memory needs no timer |
+| a drill in the simulator | tried. Its job finished with no retry, and why was not found, so `core/loans_crowd_out_a_promised_backlog` shows the retry on a real worker |
 | a loan leaves a quarter of the budget | floors need an eighth free besides their quarter, so they would have had half their room |
 | a prediction overdraws, but leaves an eighth of that (eb350293) | it only moved the cliff: 98, 98, 12, 129 and 102 detections at 850 MiB |
 | lend to a queue with none like it | not built. It grows by one detection a step, and a fast writer would fill what it was lent |
@@ -31,3 +32,19 @@ These are the dump queues' detections, for 120 antennas and 2.5 s on four worker
 | 950 MiB | 177 | 9 |
 | 850 MiB | 325, 326 | 12, 13, 12 |
 | 800 MiB | 437 | 13 |
+
+Six paced antennas whose worker is replaced once had 14 growths of their dump queues, and now have six (`core/dump_queues_grow_again_after_a_restart`).
+
+## A seat's memory
+
+This is reckoned from the declarations, for 400 workers of 2 GiB, and no such seat has run here. Figures are MiB.
+
+| | nine antennas, one polarisation | nine inputs and a channel, two polarisations |
+| --- | --- | --- |
+| set aside for antennas; budget | 256; 1,621 | 448; 1,446 |
+| reservations | 190 | 440, of which the channel has 280 |
+| the corner turn's queues and windows | 115 | 125, which is ten packets a port |
+| dump queues, with loans | 580: 128 tokens each | 340: 75 tokens each, where 57 are needed |
+| floors, a keeper's copies and kept tokens, at most | 405 | 360, which leaves 4 s of kept tokens |
+
+So two polarisations fit, but a kill may find tokens dropped, and restart the whole run. With 3 GiB it should not.

@@ -21,11 +21,16 @@ n.c("large_pair", "join.0")
 for i in range(BRANCHES):
     n.c(f"like{i}_pair", f"join.{i + 1}")
 
-with Cluster() as c:
-    c.call("init")
-    c.worker("256MiB")
-    c.submit(n, "--workers", 1)
-    s = c.wait(timeout=120)
-    restarts = [e for e in c.events() if e["event"] == "recovery"]
-assert restarts or s["state"] != "finished", "the loans were never in the way"
-verdict(s["state"] == "finished" and is_same(s, n), f"the job is {s['state']} after {len(restarts)} restarts")
+# On a slow machine the large backlog may come before the loans are filled. That must finish too, but shows nothing.
+for _ in range(6):
+    with Cluster() as c:
+        c.call("init")
+        c.worker("256MiB")
+        c.submit(n, "--workers", 1)
+        s = c.wait(timeout=120)
+        restarts = [e for e in c.events() if e["event"] == "recovery"]
+    is_right = s["state"] == "finished" and is_same(s, n)
+    if restarts or not is_right:
+        break
+assert restarts or not is_right, "the loans were never in the way"
+verdict(is_right, f"the job is {s['state']} after {len(restarts)} restarts")
