@@ -19,6 +19,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Credit](decisions/credit.md): a reader issues credit for each channel, so a full queue never blocks a connection.
 - [The detector](decisions/detector.md): only a process at which a cycle could turn starts a search, with a message of fixed size.
 - [Growth](decisions/growth-policy.md): the smallest branch grows fourfold, in the queue where a byte buys most.
+- [Predictions and overdrafts](decisions/predictions-overdraw.md): the eighth that a prediction leaves is of measured memory.
 - [Starvation](decisions/starvation.md): behind a reader that may be only slow, each growth waits the full time.
 - [Slack](decisions/slack.md): a queue on a cycle widens if it is full while its reader waits for another input.
 - [Capacity before a user's sink](decisions/stated-capacity-before-a-users-sink.md): a stated one holds, at a cost in rate. Replaces [the intake](bugs/regression/regression-own-sink-is-slow.md).

@@ -66,7 +66,7 @@ impl Account {
         if self.try_reserve(bytes) {
             return true;
         }
-        let may_overdraw = allowed && claim == Claim::Needed;
+        let may_overdraw = allowed && matches!(claim, Claim::Needed | Claim::Predicted);
         if may_overdraw {
             self.overdraw(bytes);
         }

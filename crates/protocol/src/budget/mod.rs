@@ -32,7 +32,8 @@ const MIB: u64 = 1 << 20;
 pub enum Claim {
     /// A sink waits on the deadlock. It may have all the room, and overdraw.
     Needed,
-    /// Like queues have proved to need it. It leaves an eighth of the budget for queues that prove their own.
+    /// Like queues have proved to need it. It may overdraw, but leaves an eighth of the budget for queues that prove
+    /// their own.
     Predicted,
     /// A starved or restored queue. It leaves a quarter of the budget for real deadlocks.
     Spare,
@@ -126,7 +127,9 @@ impl Budget {
         let leaving = |bytes: u64| self.room().min((self.room() + self.light()).saturating_sub(bytes));
         match claim {
             Claim::Needed => self.room().max(self.allowance.load(SeqCst)),
-            Claim::Predicted => leaving(self.limit / 8),
+            Claim::Predicted => {
+                leaving(self.limit / 8).max(self.allowance.load(SeqCst).saturating_sub(self.limit / 8))
+            }
             Claim::Spare => leaving(self.limit / 4),
             Claim::Unclaimed => {
                 self.room().min(discretionary(self.limit).saturating_sub(self.granted.load(SeqCst)))
