@@ -110,6 +110,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### The observation
 
 - [Its network](decisions/observation-graph.md): it is cut so that few large tokens are copied, and few small ones cross between workers.
+- [Packets](decisions/packet-size.md): three to nine inputs, by the size of the array.
 - [The array file](decisions/array-file.md): it is read once into parameters, and stages only turn directions about the pole.
 - [The band](decisions/band.md): it is a parameter of every stage, which recordings supply.
 - [Real arrays](decisions/real-arrays.md): a block is always 1,024 spectra, and two polarisations are twice the antennas.

@@ -15,8 +15,33 @@ pub const SOLUTION_DELAY: u64 = 2;
 /// Neighbouring antennas whose small tokens travel together.
 pub const STATION_ANTENNAS: usize = 10;
 
-/// Neighbouring antennas that share a packer, and so the packets of the corner turn.
-pub const PACKET_ANTENNAS: usize = 3;
+/// How many neighbouring inputs share a packer, and so the packets of the corner turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+#[serde(transparent)]
+pub struct PacketInputs(std::num::NonZeroU8);
+
+impl PacketInputs {
+    /// Three, so that a packer's antennas fit on a small worker, but up to nine while that leaves 134 packers to share
+    /// out. Nine live antennas take most of a core. See `journal/decisions/packet-size.md`.
+    pub fn for_array(inputs: usize) -> Self {
+        Self((3 * (inputs / 400).clamp(1, 3) as u8).try_into().expect("it is at least three"))
+    }
+
+    /// The number itself.
+    pub fn get(self) -> usize {
+        self.0.get().into()
+    }
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Default for PacketInputs {
+    fn default() -> Self {
+        Self::for_array(1)
+    }
+}
 
 /// It holds both edges of the band, which no one gain can calibrate. It is in the beams, but never has weight.
 pub const ALIASED_CHANNEL: usize = 0;

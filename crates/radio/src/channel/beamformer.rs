@@ -10,7 +10,7 @@ use crate::band::Band;
 use crate::elements::{Quality, Sample};
 use crate::saturation::SaturatedRows;
 use crate::sky::{Direction, Field, Layout, steady_blocks, steering};
-use crate::units::PACKET_ANTENNAS;
+use crate::units::PacketInputs;
 use crate::{check_integration, selected_isa, takes_solution};
 
 /// Under a turning sky, the beams are steered afresh after this many blocks, or sooner in a large array.
@@ -33,6 +33,9 @@ pub struct Beamformer {
     pub field: Field,
     /// Blocks in an integration.
     pub integration: u64,
+    /// Inputs in each packet but the last: three unless stated.
+    #[serde(default, skip_serializing_if = "PacketInputs::is_default")]
+    pub packet_inputs: PacketInputs,
     /// By number, the beams that an operator has pointed elsewhere. As in the field, a direction is that at the start.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub pointings: BTreeMap<usize, Direction>,
@@ -111,11 +114,11 @@ impl Kind for Beamformer {
                 "pointing {beam} must be a beam's, and a unit vector"
             );
         }
-        let packers = inputs.div_ceil(PACKET_ANTENNAS);
+        let packers = inputs.div_ceil(self.packet_inputs.get());
         let (row_bytes, power_bytes) = (SPECTRA * size_of::<Sample>(), self.values() * size_of::<f32>());
         declare.input(WEIGHTS);
         declare.input_row(PACKERS, packers);
-        (declare.output(PACKETS, Size::Exactly(inputs.min(PACKET_ANTENNAS) * row_bytes)))
+        (declare.output(PACKETS, Size::Exactly(inputs.min(self.packet_inputs.get()) * row_bytes)))
             .tokens(packers as u32)
             .traffic(self.band.per_second(inputs * row_bytes));
         declare.output(BEAMS, Size::Exactly(power_bytes)).traffic(self.band.per_second(power_bytes));

@@ -6,7 +6,7 @@ use super::antenna_rows;
 use super::presence::Presence;
 use crate::band::Band;
 use crate::elements::{Cf32, Sample};
-use crate::units::PACKET_ANTENNAS;
+use crate::units::PacketInputs;
 use crate::{check_integration, is_silent, selected_isa};
 
 /// Sums every baseline of one channel over an integration, exactly. It reads one packet for each packer from
@@ -21,6 +21,9 @@ pub struct Correlator {
     pub antennas: usize,
     /// Blocks in an integration.
     pub integration: u64,
+    /// Inputs in each packet but the last: three unless stated.
+    #[serde(default, skip_serializing_if = "PacketInputs::is_default")]
+    pub packet_inputs: PacketInputs,
 }
 
 pub const PACKETS: In<Sample> = In::new(0, "packets");
@@ -39,7 +42,7 @@ pub struct Integration {
 
 impl Correlator {
     fn packers(&self) -> usize {
-        self.antennas.div_ceil(PACKET_ANTENNAS)
+        self.antennas.div_ceil(self.packet_inputs.get())
     }
 
     fn add_block(&self, state: &mut Option<Integration>, packets: &[Token<Sample>]) -> Result<u64> {

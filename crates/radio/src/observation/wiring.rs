@@ -29,7 +29,7 @@ use crate::search::filter::{self, BoxcarFilter};
 use crate::search::sifter::{self, Sifter};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
 use crate::search::verifier::{self, Verifier};
-use crate::units::{CHANNELS, PACKET_ANTENNAS, STATION_ANTENNAS};
+use crate::units::{CHANNELS, PacketInputs, STATION_ANTENNAS};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -42,6 +42,7 @@ struct Wiring<'a> {
     sifter: ProcessHandle,
     subbands: Vec<ProcessHandle>,
     packers: Vec<ProcessHandle>,
+    packet_inputs: PacketInputs,
 }
 
 /// The processes that a station's antennas share.
@@ -55,6 +56,7 @@ struct Station {
 pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     let (antennas, integration) = (plan.inputs.len(), plan.instrument.integration);
     let band = plan.instrument.band;
+    let packet_inputs = PacketInputs::for_array(antennas);
     let mut network = Network::new(name);
     network.lockstep = true;
     let mut wiring = Wiring {
@@ -67,7 +69,8 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
         subbands: (0..band.channels / SUBBAND_CHANNELS)
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
-        packers: (0..antennas.div_ceil(PACKET_ANTENNAS))
+        packet_inputs,
+        packers: (0..antennas.div_ceil(packet_inputs.get()))
             .map(|n| network.add(format!("packer_{n}"), Packer { band }))
             .collect(),
         network,
@@ -148,7 +151,7 @@ impl Wiring<'_> {
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
         let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
 
-        let network = &mut self.network;
+        let (network, packed) = (&mut self.network, self.packet_inputs.get());
         network.connect(raw(0), channelizer.input(channelizer::RAW));
         network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
         network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
@@ -157,7 +160,7 @@ impl Wiring<'_> {
         network.connect(station.gains.output(Deal::OUT.nth(member)), weigher.input(weigher::SOLUTIONS));
         network.connect(
             calibrator.output(calibrator::CALIBRATED),
-            self.packers[number / PACKET_ANTENNAS].input(packer::ANTENNAS.nth(number % PACKET_ANTENNAS)),
+            self.packers[number / packed].input(packer::ANTENNAS.nth(number % packed)),
         );
 
         network.connect(weigher.output(weigher::WEIGHTS), station.weights.input(Gather::IN.nth(member)));
@@ -171,8 +174,8 @@ impl Wiring<'_> {
 
     fn channel(&mut self, channel: usize) {
         let Instrument { band, layout, field, integration, .. } = self.plan.instrument.clone();
-        let network = &mut self.network;
-        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration };
+        let (network, packet_inputs) = (&mut self.network, self.packet_inputs);
+        let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration, packet_inputs };
         let solver = Solver { band, channel, layout: layout.clone(), field: field.clone(), integration };
         let beamformer = Beamformer {
             band,
@@ -180,6 +183,7 @@ impl Wiring<'_> {
             layout,
             field,
             integration,
+            packet_inputs,
             pointings: Default::default(),
             steered: None,
         };

@@ -7,7 +7,7 @@ use kahn_ingest::Proposal;
 use kahn_network::GraphChannel;
 use kahn_network::placement::{Host, Listening, Slot, bottleneck, is_on_holders, place, rebalance};
 use kahn_radio::Observation;
-use kahn_radio::units::{CHANNELS, FULL_INTEGRATION, PACKET_ANTENNAS};
+use kahn_radio::units::{CHANNELS, FULL_INTEGRATION, PacketInputs};
 
 use crate::graph;
 
@@ -105,7 +105,10 @@ fn busiest_in_live_nights() -> [f64; 3] {
         let addresses = Vec::from_iter((0..machines).map(|n| SocketAddr::from((Ipv4Addr::from_bits(n), 1))));
         let proposal = Proposal {
             workers: addresses.iter().map(|&address| (address, 1)).collect(),
-            teams: Vec::from_iter(0..1200).chunks(PACKET_ANTENNAS).map(Vec::from).collect(),
+            teams: Vec::from_iter(0..1200)
+                .chunks(PacketInputs::for_array(1200).get())
+                .map(Vec::from)
+                .collect(),
             later_pieces: CHANNELS,
             copies: 3,
             listeners: Default::default(),

@@ -10,7 +10,7 @@ use clap::{Args, value_parser};
 use kahn_client::{Client, bad_input};
 use kahn_ingest::{AntennaMap, Journal, Proposal, Route, Service};
 use kahn_network::ByteSize;
-use kahn_radio::units::{CHANNELS, PACKET_ANTENNAS};
+use kahn_radio::units::{CHANNELS, PacketInputs};
 use kahn_radio::{Band, HeardAntenna, Observation, Tuning};
 use kahn_recordings::vdif::station_name;
 use kahn_runtime::{WorkerView, memory_for_antennas};
@@ -232,8 +232,8 @@ pub(super) fn complete(
     workers: BTreeMap<SocketAddr, u32>,
     copies: usize,
 ) {
-    let teams =
-        antennas.chunk_by(|left, right| left.number / PACKET_ANTENNAS == right.number / PACKET_ANTENNAS);
+    let packed = PacketInputs::for_array(antennas.last().map_or(0, |last| last.number + 1)).get();
+    let teams = antennas.chunk_by(|left, right| left.number / packed == right.number / packed);
     let chosen = map.routes.iter().filter(|(_, route)| !route.listeners.is_empty());
     let proposal = Proposal {
         workers,
