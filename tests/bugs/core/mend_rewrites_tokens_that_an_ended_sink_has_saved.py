@@ -52,7 +52,7 @@ def differing(ending, first=NEW):
             cluster.worker()
         if (mend := cluster.submit(network("j", ending, 1000), "--mend")).returncode:
             print(mend.stderr.strip())
-            assert ending and "has ended" in mend.stderr
+            assert ending and ("has ended" in mend.stderr or "all its sinks have ended" in mend.stderr)
             return 0
         assert cluster.wait()["state"] == ("deadlocked" if ending == "stuck" else "finished")
         fast, slow = (
