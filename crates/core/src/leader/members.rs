@@ -7,7 +7,7 @@ use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::floors::{FloorId, Holding, Outline};
 use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
-use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE, QUIET, SILENCE};
+use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT, LONGEST_SILENCE, QUIET, SILENCE};
 use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
@@ -103,6 +103,8 @@ pub(super) struct Members {
     pub lost_leader: Option<(Contact, Loss)>,
     standby: Option<Link>,
     reviewed_at: Time,
+    /// Until then, a silence may be the leader's own.
+    deaf_until: Time,
     heartbeat_at: Time,
     /// What the last heartbeat said.
     output_gap: Time,
@@ -125,6 +127,7 @@ impl Members {
             lost_leader: lost,
             standby: None,
             reviewed_at: now,
+            deaf_until: 0,
             heartbeat_at: now,
             output_gap: 0,
             arrivals: Arrivals::new(now),
@@ -370,14 +373,18 @@ impl Members {
     }
 
     /// The members that have been silent for too long. One whose heartbeats have been irregular gets longer, and
-    /// so do all if most are silent, as it may then be the leader that doesn't hear.
-    pub fn silent(&self, now: Time) -> Vec<Link> {
+    /// so do all if most are silent, as it may then be the leader that doesn't hear. Their connections then come
+    /// back one by one, so the last count from when the first did.
+    pub fn silent(&mut self, now: Time) -> Vec<Link> {
         let silence = |link: Link, member: &Member| {
             if link == Link::Own { 0 } else { now.saturating_sub(member.heard_at) }
         };
         let mut silences: Vec<Time> = self.iter().map(|(link, member)| silence(link, member)).collect();
         let quartile = silences.len() / 4;
-        let common = 4 * *silences.select_nth_unstable(quartile).1;
+        if *silences.select_nth_unstable(quartile).1 >= LEADER_DOUBT {
+            self.deaf_until = now + SILENCE;
+        }
+        let common = if now < self.deaf_until { LONGEST_SILENCE } else { 4 * silences[quartile] };
         let is_silent = |&(link, member): &(Link, &Member)| {
             silence(link, member)
                 >= member.heartbeat_gap.timeout().max(common).clamp(SILENCE, LONGEST_SILENCE)
