@@ -218,4 +218,4 @@ more, since refilling the queues counts as firings. The limit of 3 s on a paced 
 
 The lanes' time had been counted as idle all along, because they run at a low priority and the kernel lists such time apart.
 
-A move is still too dear to use against any but a lasting slowness. A move that restarted only the slow worker's share would be the cure.
+A move is still too dear to use against any but a lasting slowness. A move that restarted only the slow worker's share would be the cure, and paced and live jobs [now have it](stragglers.md).

@@ -6,7 +6,7 @@ the replay is lag that it is slow to make up.
 
 **The choice** (5728789). A drain is a [move](balancing.md#a-move-is-a-rollback) that leaves one worker out. The leader gives that
 worker no new runs, brings each job's next checkpoint forward, and restarts the job elsewhere as soon as that is committed. So
-it needs no way of moving a live process, and whatever fails meanwhile is an ordinary recovery. No other design was built.
+it needs no way of moving a live process, and whatever fails meanwhile is an ordinary recovery. A paced or live job that has a spare now [moves only that worker's seat](stragglers.md).
 
 - `kahn drain` first asks the leader whether every job could be placed without the worker, counting what its queues hold. That
   is why it needs a leader.

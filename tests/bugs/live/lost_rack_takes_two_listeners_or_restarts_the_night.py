@@ -17,7 +17,8 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     crowded = [station for station, ports in routes.items() if len({rack[port] for port in ports}) < 3]
     faults = [f"stations {crowded} have two listeners in a domain"] * bool(crowded)
     antennas, start = cluster.antennas(routes), int(time.time()) + 3
-    cluster.submit("night", STATIONS, start, None, "--workers", COUNT - SIZE)
+    # A worker that lost its seat for being slow would look as if it had been restarted.
+    cluster.submit("night", STATIONS, start, None, "--workers", COUNT - SIZE, "--no-balancing")
     assert comes_true(lambda: cluster.status("night")["sinks"] and cluster.saved_seconds("night") > 5, 90)
 
     leading = rack[int(cluster.leader().split(":")[1])]
