@@ -65,6 +65,8 @@ pub enum Fault {
     Estranged,
     /// A worker with processes and the leader cannot reach each other. So it is replaced, and runs on.
     Unheard,
+    /// The leader reaches the log and the store, and no worker.
+    DeafLeader,
     /// A worker with processes takes four times as long over each firing.
     SlowMachine,
     /// The worker is asked to leave, and a new one joins later.
@@ -242,7 +244,9 @@ impl Fault {
             Self::SlowKeys => "faults: slow keys",
             Self::Pause | Self::Freeze => "faults: pause",
             Self::Reset => "faults: broken connection",
-            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair | Self::Unheard => "faults: partition",
+            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair | Self::Unheard | Self::DeafLeader => {
+                "faults: partition"
+            }
             Self::SlowMessages | Self::SlowPaths => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
                 "faults: log or store"

@@ -40,10 +40,10 @@ fn one_spare_lasts_through_faults_of_every_sort() {
 }
 
 /// Eight pipelines, each on two of eight workers.
-fn pauses(fault: Fault) -> (u64, u64) {
+fn pauses(fault: Fault, seconds: u64) -> (u64, u64) {
     let (seeds, tally) = repeat(|random| {
         let workload = Pipelines { tokens_a_second: 20, ..Pipelines::light(8, 12) }.workload(0);
-        let trap = Trap { delay: random.u64(..SECOND), ..after(3, fault, 20) };
+        let trap = Trap { delay: random.u64(..SECOND), ..after(3, fault, seconds) };
         scenario(10, (AMPLE_MEMORY, 0), vec![workload], &[trap])
     });
     assert_eq!(tally.count("restarts"), 0, "{tally}");
@@ -52,11 +52,17 @@ fn pauses(fault: Fault) -> (u64, u64) {
 
 #[test]
 fn only_the_sinks_that_need_a_silent_worker_pause() {
-    let (seeds, pauses) = pauses(Fault::Unheard);
+    let (seeds, pauses) = pauses(Fault::Unheard, 20);
     assert!((seeds..=2 * seeds).contains(&pauses), "{pauses} in {seeds} seeds");
 }
 
 #[test]
 fn no_sink_pauses_for_half_a_second_when_a_worker_or_the_leader_is_killed() {
-    assert_eq!([Fault::SeatCrash, Fault::LeaderCrash].map(|fault| pauses(fault).1), [0, 0]);
+    assert_eq!([Fault::SeatCrash, Fault::LeaderCrash].map(|fault| pauses(fault, 20).1), [0, 0]);
+}
+
+/// Its connections come back one by one.
+#[test]
+fn a_leader_that_was_cut_off_for_four_seconds_restarts_nothing() {
+    pauses(Fault::DeafLeader, 4);
 }

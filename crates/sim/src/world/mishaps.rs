@@ -93,7 +93,9 @@ impl World<'_> {
     pub(super) fn strike(&mut self, trap @ Trap { fault, length, .. }: Trap, machine: usize) {
         let (until, count) = (self.now + length, self.machines.len());
         let machine = match fault {
-            Fault::LeaderCrash => self.machine_where(|worker| worker.node.is_leader(), machine),
+            Fault::LeaderCrash | Fault::DeafLeader => {
+                self.machine_where(|worker| worker.node.is_leader(), machine)
+            }
             Fault::Unheard | Fault::Unkept | Fault::Estranged => {
                 self.machine_where(|worker| worker.has_shards() && !worker.node.is_leader(), machine)
             }
@@ -220,6 +222,7 @@ impl World<'_> {
                     .into_iter()
                     .for_each(|log| mishaps.cut_off(until, log, |cut| coin && cut == machine));
             }
+            Fault::DeafLeader => mishaps.cut(until, |from, to| from == machine || to == machine),
             Fault::Halves => {
                 mishaps.cut(until, |from, to| (sides >> (from % 32) ^ sides >> (to % 32)) & 1 == 1)
             }
