@@ -183,6 +183,15 @@ fn death_after_a_pruning(random: &mut Rng) -> Scenario {
     beside_spares(workload, &[Trap { delay: random.u64(..400 * MILLISECOND), ..death }])
 }
 
+/// Each worker has a pipeline to itself, so it misses nothing but its keeper. Checkpoints free what the copy would read.
+pub(super) fn death_far_ahead_of_the_copy(random: &mut Rng) -> Scenario {
+    let mut draft = Draft::new([2, 2, 1, 0, 2, 1, 0].map(|group| Some(group.to_string())).into());
+    let sources = [(); 3].map(|()| source(&mut draft, random, 40));
+    sources[..2].iter().for_each(|source| _ = draft.add("sink", json!({}), std::slice::from_ref(source)));
+    let workload = draft.finish(&sources[2..], 1, 20 * MICROSECOND, 3);
+    beside_spares(workload, &[after(2, Fault::Unkept, 32)])
+}
+
 pub(super) fn attempt(drill: impl Fn(&mut Rng) -> Scenario, seed: u64) -> anyhow::Result<Tally> {
     OUTSIDE.take();
     guarded(|| Ok(simulate(seed, &drill(&mut Rng::with_seed(seed)))))
@@ -304,6 +313,33 @@ fn checkpoints_go_on_while_a_worker_dies_every_second() {
 }
 
 #[test]
+fn a_copy_that_is_older_than_the_live_input_gives_way_to_the_checkpoint() {
+    let (_, tally) = repeat(death_far_ahead_of_the_copy);
+    assert!(tally.count("restores that had lost a floor") > 0, "{tally}");
+}
+
+#[test]
+fn a_worker_that_reaches_no_other_costs_two_spares_at_most() {
+    for seed in super::seeds(12) {
+        let job = super::Pipelines::light(6, 60);
+        let tally = super::drill(seed, 12, AMPLE_MEMORY, &[job], &[after(2, Fault::Estranged, 55)]);
+        assert!(
+            (1..=2).contains(&tally.count("lives")) && tally.count("restarts") == 0,
+            "seed {seed}:\n{tally}"
+        );
+    }
+}
+
+/// The worker that was replaced still has its floors when it wakes.
+#[test]
+fn no_life_starts_from_the_floor_of_a_life_before_the_last() {
+    let (_, tally) = repeat(|random| {
+        beside_spares(stream(random), &[after(1, Fault::Pause, 5), after(5, Fault::CrashWithKeeper, 6)])
+    });
+    assert!(tally.count("lives") > 0 && tally.count("restores that had lost a floor") > 0, "{tally}");
+}
+
+#[test]
 fn no_set_or_stop_falls_before_what_an_ended_reader_had_read() {
     both_ways(change_after_an_end, &["stops and changes beside floors"], &["lives"]);
 }
@@ -313,6 +349,31 @@ fn a_worker_dies_as_processes_end_or_deadlock() {
     for drill in [death_after_an_end, death_in_a_proof, death_in_a_slow_proof, death_in_a_deadlock] {
         both_ways(drill, &["restores of floors"], &["lives"]);
     }
+}
+
+/// A loop deadlocks on its source's first token. That source's next life may be closed before it has sent one.
+#[test]
+fn a_stop_does_not_undo_a_deadlock_that_outlasts_a_life() {
+    let drill = |random: &mut Rng| {
+        let mut draft = Draft::new(
+            ["0", "0", "1", "1", "0", "0"].map(|group| Some(group.into())).into_iter().rev().collect(),
+        );
+        let clock = source(&mut draft, random, 2);
+        draft.add("sink", json!({}), &[clock]);
+        let first = draft.add("count", json!({ "tokens": 9, "rate": 4 }), &[]);
+        let sum = draft.add("zip", json!({}), &[first]);
+        let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
+        draft.network.connect_named(format!("{fork}.0"), format!("{sum}.1"));
+        let workload = draft.finish(&[format!("{fork}.1")], 1, 20 * MICROSECOND, 2);
+        let death = Trap {
+            delay: random.u64(..2 * MILLISECOND),
+            ..upon(random, (Occasion::Over, 2), Fault::SeatCrash)
+        };
+        let stop =
+            Trap { delay: random.u64(..5 * MILLISECOND), ..upon(random, (Occasion::Attach, 1), Fault::Stop) };
+        beside_spares(workload, &[death, stop])
+    };
+    assert!(repeat(drill).1.count("lives") > 0);
 }
 
 #[test]
