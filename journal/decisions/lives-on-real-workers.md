@@ -10,7 +10,8 @@ Figures are the extra lag of the saved beam, in seconds. Each is of one or two r
 | --- | --- | --- | --- | --- |
 | none | 0.4 | 4.1 | 3.3 | 6.9, 7.6 |
 | readers wait only until the epoch ends; gathering follows the seat | 0.5 | 3.5 | 3.3 | 3.6 |
-| holders greet one whose answer is overdue, with seats replaced after 1.3 s | | 2.0 | | |
+| holders greet one whose answer is overdue, with seats replaced after 1.3 s | 0.3 | 2.0, 2.6 | | 3.0, 3.8 |
+| the same with 100 workers, and MinIO on a file system of its own | 0.1, 0.3 | 1.8 | | 2.4 |
 
 ## Readers
 
@@ -52,3 +53,9 @@ A shorter wait for all was not chosen, since a busy holder would then be shown a
 - The first night never caught up, on one busy core. Linux shares cores among sessions first, and all the workers were in one. The rehearsal now gives each its own.
 - A destroyed machine was played by dropping packets to it and killing its worker. Its last packets still told the leader, so seats were filled 3 s too early. It is now stopped instead.
 - Freezing one MinIO server of four stopped all puts for the whole 15 s. Cutting it off stopped them for 8 s.
+- With 100 workers the store twice stalled for seconds after a fault, with MinIO idle. It shared one loop device with the holders, who were copying blocks. A run with it apart had no stall,
+  but the machine was quieter too, so that cause is not proved.
+
+## Not explained
+
+Two destroyed machines twice took a seat's floors with them, in nine tries among 16 to 100 seats. A worker and its keeper are one pair in 15 at the least of those sizes.
