@@ -8,7 +8,7 @@ import time
 
 from _history import Cluster, chain, until, verdict
 
-CUT_SECONDS = 5
+CUT_SECONDS = 7
 
 if len(sys.argv) == 1:
     os.execvp("unshare", ["unshare", "--net", sys.executable, __file__, "apart"])
