@@ -169,18 +169,18 @@ pub(super) fn change_after_an_end(random: &mut Rng) -> Scenario {
     beside_spares(workload, &[death, upon(random, (Occasion::Ready, 1), change)])
 }
 
-/// A loop is stopped after two seconds, when its only sink has ended. Another sink goes on.
+/// A loop with no token feeds no sink, so it is stopped at once. Its first floor is from before that.
 fn death_after_a_pruning(random: &mut Rng) -> Scenario {
     let mut draft = draft(None);
-    let (short, long) = (source(&mut draft, random, 20), source(&mut draft, random, 20));
-    let sum = draft.add("zip", json!({}), &[short]);
-    let fork = draft.add("fork", json!({}), std::slice::from_ref(&sum));
-    draft.network.connect_named(format!("{fork}.0"), format!("{sum}.1")).initial([0]);
-    let first = draft.add("slice", json!({ "take": 45 }), &[format!("{fork}.1")]);
-    draft.add("sink", json!({}), &[first]);
-    let workload = draft.finish(&[long], 1, 20 * MICROSECOND, 3);
-    let death = upon(random, (Occasion::Over, 1), Fault::SeatCrash);
-    beside_spares(workload, &[Trap { delay: random.u64(..400 * MILLISECOND), ..death }])
+    let source = source(&mut draft, random, 20);
+    let fork = draft.add("fork", json!({}), &[source]);
+    let idle = draft.add("zip", json!({}), &[format!("{fork}.0")]);
+    draft.network.connect_named(&idle, format!("{idle}.1"));
+    let workload = draft.finish(&[format!("{fork}.1")], 1, 20 * MICROSECOND, 3);
+    beside_spares(
+        workload,
+        &[Trap { delay: 100 * MILLISECOND, ..upon(random, (Occasion::Over, 1), Fault::SeatCrash) }],
+    )
 }
 
 /// Each worker has a pipeline to itself, so it misses nothing but its keeper. Checkpoints free what the copy would read.
