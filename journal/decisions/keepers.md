@@ -34,12 +34,14 @@ That shows nothing of a reader that has ended, so floors in which one is ahead o
 
 ## Stale copies
 
-The check at a restore makes a stale copy safe, but it costs a restart from the durable checkpoint. The simulator found three sources.
+The check at a restore makes a stale copy safe, but it costs a restart from the durable checkpoint. The simulator found five sources.
 
 | source | now |
 | --- | --- |
 | A shard gave its floor up and released at once. A worker that was short of memory had just hung up on its keeper, so that never heard | Having no floor is an empty floor. It is numbered, sent and answered like any other, and nothing is released before the answer |
 | A worker that was replaced came back with its old floors, and the next life and its keeper then died | The log says when all of an epoch's floors are kept. Earlier lives' are then not used |
+| A worker that had lost its seat for silence was made its successor's keeper, so the leader never heard of that copy | A silent worker with no seat keeps nothing |
+| A new life has no floor from its start, and releases. It is then replaced from the floor of the life before | It stays: one seed in 20,000. Holding its releases back could keep it from ever having a floor |
 | A former keeper greets a new leader before the present one does | It stays. Closing it needs each keeper in the log. A writer refuses a reader that attaches before what it had released, and the job restarts |
 
 ## Why restores lacked floors

@@ -42,6 +42,8 @@ impl Keepers {
         let (workers, members) = (&roster.layout.workers, || scope.members.iter().map(|(_, member)| member));
         let own = BTreeSet::from_iter(workers);
         let fit = members().filter(|member| !member.status.is_leaving && member.profile.can_run(scope.job));
+        // One that has lost its seat for silence is still a member for a while.
+        let fit = fit.filter(|member| own.contains(&member.contact()) || !member.is_quiet(scope.io.now));
         let candidates = fit.map(|member| (member.contact(), own.contains(&member.contact()))).collect();
         let mut keepers =
             BTreeMap::from_iter(self.told.iter().filter_map(|(&seat, &keeper)| Some((seat, keeper?))));
