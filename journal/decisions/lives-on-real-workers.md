@@ -58,4 +58,4 @@ A shorter wait for all was not chosen, since a busy holder would then be shown a
 
 ## Not explained
 
-Two destroyed machines twice took a seat's floors with them, in nine tries among 16 to 100 seats. A worker and its keeper are one pair in 15 at the least of those sizes.
+Two destroyed machines twice took a seat's floors with them, in eleven tries among 16 to 100 seats. A worker and its keeper are one pair in 15 at the least of those sizes.
