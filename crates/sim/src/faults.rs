@@ -202,11 +202,12 @@ impl Trap {
         (0..count).map(trap).collect()
     }
 
-    /// The same, but the first costs a worker its seat and leaves it alive.
+    /// The same, but the first may cost a worker its seat and leave it alive.
     pub fn draw_for_night(random: &mut Rng) -> Vec<Self> {
         use Fault::*;
         let mut traps = Self::draw_for_floors(random);
-        let (fault, length) = (pick(random, &[Unheard, Unheard, Pause, Isolate, Pair, Reset]), 4 * SECOND);
+        let (fault, length) =
+            (pick(random, &[Unheard, Unheard, Pause, Isolate, Pair, Reset, DeafLeader]), 4 * SECOND);
         traps[0] = Self { occasion: Occasion::Tick, skips: random.u64(..24), fault, length, ..traps[0] };
         traps
     }
