@@ -52,6 +52,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The leader](decisions/leader.md): workers keep what they were told, so runs outlive a leader.
 - [The leader's parts](decisions/leaders-parts.md): one frontier, one planner, and causes that code need not read.
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
+- [What a life waited for on real workers](decisions/lives-on-real-workers.md): readers, holders and gatherers.
 - [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
@@ -116,6 +117,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### The observation
 
 - [Its network](decisions/observation-graph.md): it is cut so that few large tokens are copied, and few small ones cross between workers.
+- [Where the CPU goes](measurements/cpu.md): larger packets and loans gave a twentieth on a Zen 3, and what else was tried.
 - [Packets](decisions/packet-size.md): three to nine inputs, by the size of the array.
 - [The array file](decisions/array-file.md): it is read once into parameters, and stages only turn directions about the pole.
 - [The band](decisions/band.md): it is a parameter of every stage, which recordings supply.
@@ -136,6 +138,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
 - [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
 - [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
+- [Sizing beforehand](decisions/sizing-beforehand.md): a plan is the leader's own placement of the declared graph, and a few fitted constants.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.
 
 ### Watching

@@ -15,7 +15,7 @@ use crate::leader::scope::Scope;
 impl Job {
     /// As [`Job::successor`], for a life that could also wait.
     fn relief(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
-        self.placed().filter(|run| run.checkpoints.may_lose_another(scope.io.now))?;
+        self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
         // A spare that is in trouble itself is better than none only once the worker is lost.
         let is_heard =
             |spare: Contact| scope.members.find(spare.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
@@ -68,9 +68,15 @@ impl Job {
         }
     }
 
-    /// Its floors are fresh, or have been waited for. If the spare has gone meanwhile, nothing happens.
+    /// Its floors are fresh, or have been waited for. If the spare has gone meanwhile, nothing happens. A worker that is only
+    /// slow is not worth a restart.
     pub(super) fn hand_over(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
-        if self.successor(scope, worker).is_some() {
+        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return };
+        let is_worth_it = |next| {
+            cause.reason != Reason::UnevenLoad
+                || run.seats.is_safe_to_move(scope, placement, &run.roster, next)
+        };
+        if self.successor(scope, worker).is_some_and(is_worth_it) {
             self.replace(scope, worker, Interruption::Move(cause));
         }
     }
@@ -84,7 +90,7 @@ impl Job {
             (Some(Move::Off(leaver, cause)), _) => {
                 let must_wait = self.placed().is_some_and(|run| {
                     let awaits_floors = run.hangs.is_empty() && self.successor(scope, leaver).is_some();
-                    run.is_started() && (awaits_floors || !run.checkpoints.may_lose_another(scope.io.now))
+                    run.is_started() && (awaits_floors || !run.checkpoints.may_lose_another(scope))
                 });
                 if !must_wait {
                     self.replace(scope, leaver, Interruption::Move(cause));
