@@ -89,3 +89,6 @@ and so once in 40,000 seeds took a growth among the others for needless.
 **A leader that had been cut off for 2.3 s restarted a job.** It waited while most workers were silent. But their connections came back one by one, and once a quarter
 had, it gave up the other 11 of 14. They now get 3 s from then, and 9 s in all.
 A cut of 5 s or more still restarts it, since the links themselves then time out.
+
+**Seeds.** Of 45,000 fresh ones at cfccf312, four failed, none on its output. In three a move found that a neighbour no longer had its kept tokens, and the job restarted with no fault.
+The leader does not know before a move whether they are there. In the other (3010991) the floors lacked tokens. Both kinds are open.
