@@ -90,5 +90,5 @@ and so once in 40,000 seeds took a growth among the others for needless.
 had, it gave up the other 11 of 14. They now get 3 s from then, and 9 s in all.
 A cut of 5 s or more still restarts it, since the links themselves then time out.
 
-**Seeds.** Of 45,000 fresh ones at cfccf312, four failed, none on its output. In three a move found that a neighbour no longer had its kept tokens, and the job restarted with no fault.
-The leader does not know before a move whether they are there. In the other (3010991) the floors lacked tokens. Both kinds are open.
+**Seeds.** Of 50,000 fresh ones at cfccf312, four failed, none on its output. In three a move found that a neighbour no longer had its kept tokens, and the job restarted with no fault.
+Each shard's load now names the seats for which it has dropped tokens, and those are not moved for slowness. In the other (3010991) the floors lacked tokens, which is open.

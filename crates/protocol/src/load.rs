@@ -1,9 +1,12 @@
 //! What each process and channel of a shard has cost, which the leader asks for to balance the job.
 
+use std::collections::BTreeSet;
+
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
+use crate::lives::Seat;
 use crate::time::Time;
 
 /// A shard's counters since the start of its run.
@@ -21,6 +24,8 @@ pub struct Load {
     pub processes: Vec<(ProcessId, ProcessLoad)>,
     /// The weight written to each channel that it writes.
     pub written: Vec<(ChannelId, u64)>,
+    /// The seats whose floors need tokens that it has dropped.
+    pub unserved: BTreeSet<Seat>,
 }
 
 /// One process's counters.

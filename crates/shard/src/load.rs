@@ -33,5 +33,13 @@ pub(crate) fn measure(shard: &Shard) -> Load {
     };
     let is_late = shard.processes.iter().filter_map(is_late).max();
     let busy = elapsed.saturating_sub(shard.agenda.idle_time(now));
-    Load { slot: shard.slot, elapsed, busy, is_late, processes, written }
+    Load {
+        slot: shard.slot,
+        elapsed,
+        busy,
+        is_late,
+        processes,
+        written,
+        unserved: shard.channels.unserved().collect(),
+    }
 }

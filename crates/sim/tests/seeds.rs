@@ -86,6 +86,11 @@ fn a_mended_job_restores_no_floors_of_its_old_network() {
 }
 
 #[test]
+fn a_slow_worker_is_not_moved_while_its_floors_need_tokens_that_are_gone() {
+    [3005006, 3011814, 3026209].into_iter().for_each(|seed| drop(summary(seed)));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();
     let shuffled_over_threads: Vec<_> = (0..100).into_par_iter().map(summary).collect();

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use kahn_process::engine::{Batch, Queue};
 use kahn_protocol::budget::{Budget, Staged};
+use kahn_protocol::lives::Seat;
 use kahn_protocol::planted::Planted;
 
 use super::packing::Codecs;
@@ -188,6 +189,16 @@ impl KeptMemory {
 }
 
 impl Channels {
+    /// The seat of each reader that has not released some tokens which are gone.
+    pub fn unserved(&self) -> impl Iterator<Item = Seat> {
+        self.ends.iter().filter_map(|end| match &end.far {
+            Far::Reader(outbound) if outbound.kept.tokens().start > outbound.kept.released => {
+                Some(outbound.reader.slot.worker)
+            }
+            _ => None,
+        })
+    }
+
     fn kept(&self, index: QueueIndex) -> &Kept {
         let Far::Reader(outbound) = &self.ends[index].far else { panic!("it is not a writer's end") };
         &outbound.kept

@@ -345,7 +345,15 @@ mod tests {
                 let (firings, busy) = (seconds * firings, seconds * milliseconds * SECOND / 1000);
                 let processes = vec![(slot.worker, ProcessLoad { firings, nanoseconds: busy, queued: 0 })];
                 let written = vec![(slot.worker, seconds * bytes)];
-                let load = Load { slot, elapsed: seconds * SECOND, busy, is_late: None, processes, written };
+                let load = Load {
+                    slot,
+                    elapsed: seconds * SECOND,
+                    busy,
+                    is_late: None,
+                    processes,
+                    written,
+                    unserved: Default::default(),
+                };
                 let time =
                     |busy: Option<u64>| Some(MachineTime { busy: seconds * busy?, all: seconds * 1000 });
                 gauge.take(load, || machines.map(time).into(), SECOND);

@@ -217,7 +217,8 @@ impl Run {
                     self.frontier.take_answer(scope, graph, (link, survey), self.endings.has_all())?;
                 self.stop.take_survey(scope, graph, &mut self.frontier, found);
             }
-            Notice::Load(load) => {
+            Notice::Load(mut load) => {
+                self.seats.note_load(&mut load);
                 let (balance, roster) = (self.balance.as_mut()?, &self.roster);
                 if balance.take_load(scope, roster, load) {
                     let stays_put = self.stays_put(scope);

@@ -7,9 +7,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::{RunChange, WorkerId};
 use kahn_protocol::lives::Seat;
+use kahn_protocol::load::Load;
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::planted::Planted;
 use kahn_protocol::time::Time;
@@ -45,6 +47,8 @@ pub(super) struct Seats {
     recent_lives: BTreeMap<Seat, u32>,
     /// Those in which a process has ended since then. Their floors may be of no use until its writers have passed that.
     with_endings: BTreeSet<Seat>,
+    /// By shard, as in its last [`Load`].
+    unserved: BTreeMap<Slot, BTreeSet<Seat>>,
     /// When workers lost their seats. What was wrong with one may not be over.
     unseated_at: BTreeMap<WorkerId, Time>,
     /// The spares that are connected to the present lives, and the members' count of changes when it last looked.
@@ -67,6 +71,10 @@ impl Seats {
         self.with_endings.clear();
     }
 
+    pub fn note_load(&mut self, load: &mut Load) {
+        self.unserved.insert(load.slot, std::mem::take(&mut load.unserved));
+    }
+
     pub fn note_ending(&mut self, seat: Seat) {
         self.with_endings.insert(seat);
     }
@@ -81,7 +89,10 @@ impl Seats {
     ) -> bool {
         let mut workers = roster.layout.workers.clone();
         workers[seat as usize] = spare;
+        let lacks_tokens =
+            self.unserved.iter().any(|(slot, seats)| slot.worker != seat && seats.contains(&seat));
         !self.with_endings.contains(&seat)
+            && !lacks_tokens
             && plan_lives(scope, placement, (roster, &workers), &[seat], &[]).is_ok()
     }
 
