@@ -34,8 +34,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Draining](decisions/draining.md): a drain is a move that leaves one worker out.
 - [Transport](decisions/transport.md): TLS between machines, and plain TCP after a challenge within one.
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
-- [When messages leave](decisions/flush.md): a busy shard gathers its messages for each destination.
-- [Taking out the runtime's own waits](decisions/own-waits.md): rounds at the sources, a pace of its own for small output, and holes that don't wait as silences do.
+- [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
+- [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
 - [Scatterers](decisions/scatterers.md): a process with many outputs waited for more input. **Replaced** by [the flush rule](decisions/flush.md).
 
 ### Checkpoints and recovery

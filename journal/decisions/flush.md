@@ -1,6 +1,6 @@
 # When messages leave
 
-Idle shards [no longer wait](own-waits.md).
+Doing without waits in idle shards [was tried, and lost at full size](own-waits.md#at-full-size-as-measured).
 
 ## The problem
 

@@ -7,12 +7,13 @@
 //! 2. one is urgent: a probe, or something that the other end may be blocked on;
 //! 3. one has waited as long as it may.
 //!
-//! A channel's message waits only while the shard has other work, since waits in idle shards would add up from hop to
-//! hop. A paced job gathers once instead, at its sources, which release their tokens in [rounds](Flush::next_round).
+//! A channel's message normally waits only while the shard has other work. But a channel that sends often is also
+//! made to wait while the shard is idle, so that a paced job gathers too. That is right only if more keeps coming.
+//! In a loop nothing does, since the next token depends on this one, and the channel then stops waiting.
 //!
 //! To the rest of the protocol a held message is already on its way, over a slow network.
 //!
-//! The design is explained in `journal/decisions/flush.md` and `own-waits.md`.
+//! The design is explained in `journal/decisions/flush.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,12 +33,17 @@ const WAIT_PER_DESTINATION: Time = 4 * MILLISECOND;
 const LONGEST_WAIT: Time = SECOND;
 /// A destination is in use if a message has waited for it in the last such period.
 const COUNT_PERIOD: Time = SECOND;
+/// After a harmful wait a channel waits no more for this many times as long, and twice that after each further one.
+const BACKOFF: Time = 8;
+const MOST_DOUBLINGS: u32 = 8;
+/// So many good waits are remembered, and each excuses a harmful one.
+const MOST_TRUST: u32 = 8;
 
 /// How soon a channel's message must leave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Urgency {
     Now,
-    /// When the shard is idle, or else after the channel's longest wait.
+    /// When the channel's wait is over.
     Soon,
     /// With another message, or else after the channel's longest wait, even in an idle shard.
     Later,
@@ -52,12 +58,12 @@ struct Destination {
     queues: Vec<QueueIndex>,
     bytes: u64,
     due: Time,
-    /// They leave once the shard has nothing else to do.
-    awaits_idleness: bool,
+    /// When they leave if the shard has nothing else to do.
+    idle_due: Time,
     is_in_use: bool,
 }
 
-/// What one end of a channel has held.
+/// What one end of a channel has held, and how long it has learnt to wait.
 #[derive(Default)]
 struct Sender {
     destination: usize,
@@ -67,11 +73,71 @@ struct Sender {
     last_message: Option<usize>,
     /// The weight of its held tokens.
     weight: u64,
+    /// When the first of them began to wait.
+    held_since: Option<Time>,
+    sent_at: Option<Time>,
+    /// About the longest recent time between two of its sends.
+    gap: Time,
+    /// How long it waits in an idle shard.
+    wait: Time,
+    /// When its last wait ended, if nothing came in half of that wait's length.
+    vain_until: Option<Time>,
+    /// Good waits, less harmful ones.
+    trust: u32,
+    backoffs: u32,
+    retry_at: Time,
 }
 
 impl Sender {
-    fn note_flush(&mut self) {
+    fn note_send(&mut self, now: Time, longest_wait: Time) {
+        let gap = self.sent_at.replace(now).map_or(longest_wait, |before| (now - before).min(longest_wait));
+        if gap > 0 {
+            self.gap = gap.max(self.gap * 3 / 4);
+        }
+        if let Some(ended) = self.vain_until.take() {
+            self.judge_vain_wait(now, now - ended);
+        }
+        if self.held_since.is_none() {
+            self.held_since = Some(now);
+            if self.wait == 0 && now >= self.retry_at && 2 * self.gap <= longest_wait {
+                self.wait = 3 * self.gap;
+            }
+            self.wait = self.wait.min(longest_wait);
+        }
+    }
+
+    /// A wait did harm if the next token came soon after its end, as if it had been waiting for that. A stream that
+    /// runs in fits and starts has such waits too, but more good ones.
+    fn judge_vain_wait(&mut self, now: Time, silence: Time) {
+        let is_harmful = 2 * silence < self.wait;
+        if self.trust > 0 {
+            self.trust -= u32::from(is_harmful);
+            // A stream that has slowed needs a longer wait to gather anything.
+            self.wait = if is_harmful { self.wait } else { self.wait.max(3 * self.gap) };
+        } else {
+            self.retry_at = now + self.backoff();
+            (self.wait, self.backoffs) = (0, MOST_DOUBLINGS.min(self.backoffs + u32::from(is_harmful)));
+        }
+    }
+
+    fn note_flush(&mut self, now: Time) {
         (self.last_message, self.weight) = (None, 0);
+        let (Some(since), Some(sent_at), 1..) = (self.held_since.take(), self.sent_at, self.wait) else {
+            return;
+        };
+        let ended = now.min(since + self.wait);
+        if 2 * ended.saturating_sub(sent_at) > self.wait {
+            self.vain_until = Some(now);
+        } else if 2 * (ended - since) > self.wait {
+            if now >= self.retry_at + self.backoff() {
+                self.backoffs = 0;
+            }
+            (self.wait, self.trust) = (2 * self.wait, MOST_TRUST.min(self.trust + 1));
+        }
+    }
+
+    fn backoff(&self) -> Time {
+        (self.wait * BACKOFF) << self.backoffs
     }
 }
 
@@ -85,8 +151,7 @@ pub(crate) struct Flush {
     urgent: Vec<usize>,
     /// No other destination is due before this.
     next_due: Time,
-    /// Whether any destination may be waiting for the shard to be idle.
-    awaits_idleness: bool,
+    next_idle_due: Time,
     /// Whether the shard was idle at the last release.
     is_idle: bool,
     longest_wait: Time,
@@ -103,7 +168,7 @@ impl Flush {
             senders: IndexVec::new(),
             urgent: vec![],
             next_due: NEVER,
-            awaits_idleness: false,
+            next_idle_due: NEVER,
             is_idle: false,
             longest_wait: WAIT_PER_DESTINATION,
             counted_at: 0,
@@ -127,8 +192,8 @@ impl Flush {
         let slot = if slot.worker == self.slot.worker { slot } else { Slot { thread: 0, ..slot } };
         *self.by_slot.entry(slot).or_insert_with(|| {
             let (messages, queues) = (vec![], vec![]);
-            let (bytes, due, awaits_idleness, is_in_use) = (0, NEVER, false, false);
-            self.destinations.push(Destination { messages, queues, bytes, due, awaits_idleness, is_in_use });
+            let (bytes, due, idle_due, is_in_use) = (0, NEVER, NEVER, false);
+            self.destinations.push(Destination { messages, queues, bytes, due, idle_due, is_in_use });
             self.destinations.len() - 1
         })
     }
@@ -185,9 +250,11 @@ impl Flush {
             Urgency::Later => self.set_due(index, now + self.senders[queue].longest_wait.min(LONGEST_WAIT)),
             Urgency::Soon => {
                 let longest_wait = sender.longest_wait.min(self.longest_wait);
+                sender.note_send(now, longest_wait);
                 let destination = &mut self.destinations[index];
-                (destination.is_in_use, destination.awaits_idleness, self.awaits_idleness) =
-                    (true, true, true);
+                destination.is_in_use = true;
+                destination.idle_due = destination.idle_due.min(now + sender.wait);
+                self.next_idle_due = self.next_idle_due.min(destination.idle_due);
                 self.set_due(index, now + longest_wait);
             }
         }
@@ -201,10 +268,10 @@ impl Flush {
     }
 
     /// Drops what is held for some other workers.
-    pub fn forget(&mut self, is_gone: impl Fn(u32) -> bool) {
+    pub fn forget(&mut self, now: Time, is_gone: impl Fn(u32) -> bool) {
         for (_, &index) in self.by_slot.iter().filter(|(slot, _)| is_gone(slot.worker)) {
             let destination = &mut self.destinations[index];
-            destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush());
+            destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush(now));
             destination.messages.clear();
         }
     }
@@ -219,35 +286,29 @@ impl Flush {
 
     /// When [`Flush::release`] next has something to do, if the shard stays as busy or idle as it was.
     pub fn next_due(&self) -> Time {
-        if !self.urgent.is_empty() || (self.is_idle && self.awaits_idleness) { 0 } else { self.next_due }
-    }
-
-    /// The job's age at which a paced source is woken for a token that is `due`. One that is quicker than the shard's rounds
-    /// waits for the next, so that a write has several of its tokens. All sources have their rounds together.
-    pub fn next_round(&self, age: Time, due: Time) -> Time {
-        let round = self.longest_wait / 2;
-        if due.saturating_sub(age) < round { due.next_multiple_of(round) } else { due }
+        let due = if self.is_idle { self.next_due.min(self.next_idle_due) } else { self.next_due };
+        if self.urgent.is_empty() { due } else { 0 }
     }
 
     /// Lets go of every destination's messages that cannot wait for the next call, which is expected by `until`.
     pub fn release(&mut self, now: Time, until: Time, is_idle: bool, mut out: impl FnMut((Slot, Message))) {
         self.is_idle = is_idle;
-        if self.next_due <= until || (is_idle && self.awaits_idleness) {
-            (self.next_due, self.awaits_idleness) = (NEVER, false);
+        if self.next_due <= until || (is_idle && self.next_idle_due <= until) {
+            (self.next_due, self.next_idle_due) = (NEVER, NEVER);
             for index in 0..self.destinations.len() {
-                let Destination { due, awaits_idleness, .. } = self.destinations[index];
-                if due <= until || (is_idle && awaits_idleness) {
+                let Destination { due, idle_due, .. } = self.destinations[index];
+                if due <= until || (is_idle && idle_due <= until) {
                     self.set_due(index, 0);
                 } else {
-                    self.next_due = self.next_due.min(due);
-                    self.awaits_idleness |= awaits_idleness;
+                    (self.next_due, self.next_idle_due) =
+                        (self.next_due.min(due), self.next_idle_due.min(idle_due));
                 }
             }
         }
         for index in self.urgent.drain(..) {
             let destination = &mut self.destinations[index];
-            (destination.bytes, destination.due, destination.awaits_idleness) = (0, NEVER, false);
-            destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush());
+            (destination.bytes, destination.due, destination.idle_due) = (0, NEVER, NEVER);
+            destination.queues.drain(..).for_each(|queue| self.senders[queue].note_flush(now));
             destination.messages.drain(..).for_each(&mut out);
         }
         if now >= self.counted_at + COUNT_PERIOD {
@@ -265,71 +326,156 @@ impl Flush {
 
 #[cfg(test)]
 mod tests {
+    use kahn_protocol::time::{MICROSECOND, scramble};
+
     use super::*;
+
+    /// A shard with one channel to each of some workers, which is idle between sends.
+    struct Rig {
+        flush: Flush,
+        now: Time,
+        writes: u64,
+    }
 
     fn place(worker: usize) -> Place {
         Place { slot: Slot { worker: worker as u32 + 1, thread: 0 }, index: 0 }
     }
 
-    /// It has one channel to each worker. The first 256 join the same two stages.
-    fn fan_out(workers: usize) -> Flush {
-        let ends = (0..workers).map(|worker| Some((place(worker), (0, worker as StageId / 256))));
-        Flush::new(Slot::default(), ends)
-    }
-
-    fn send_to_all(flush: &mut Flush, now: Time) {
-        for queue in flush.senders.indices() {
-            flush.hold(queue, place(queue.index()), ChannelMessage::Close);
-            flush.schedule(now, queue, Urgency::Soon);
+    impl Rig {
+        fn new(workers: usize) -> Self {
+            let flush = Flush::new(Slot::default(), (0..workers).map(|worker| Some((place(worker), (0, 1)))));
+            Self { flush, now: SECOND, writes: 0 }
         }
-    }
 
-    fn writes(flush: &mut Flush, now: Time, is_idle: bool) -> usize {
-        let mut out = vec![];
-        flush.release(now, now, is_idle, |message| out.push(message));
-        out.chunk_by(|a, b| a.0 == b.0).count()
-    }
-
-    #[test]
-    fn an_idle_shard_holds_nothing_however_often_it_sends() {
-        let mut flush = fan_out(256);
-        for now in (SECOND..4 * SECOND).step_by(10 * MILLISECOND as usize) {
-            send_to_all(&mut flush, now);
-            assert_eq!(writes(&mut flush, now, true), 256);
-            assert_eq!(flush.next_due(), NEVER);
-        }
-        send_to_all(&mut flush, 4 * SECOND);
-        assert_eq!(flush.next_due(), 0);
-    }
-
-    #[test]
-    fn a_busy_shard_holds_a_corner_turn_for_the_longest_wait_but_not_a_light_channel_beside_it() {
-        let mut flush = fan_out(257);
-        send_to_all(&mut flush, SECOND);
-        writes(&mut flush, SECOND, true);
-        for block in 0..9 {
-            let now = 2 * SECOND + block * 105 * MILLISECOND;
-            send_to_all(&mut flush, now);
-            assert_eq!(writes(&mut flush, now + WAIT_PER_DESTINATION, false), 1);
-        }
-        assert_eq!(writes(&mut flush, 2 * SECOND + LONGEST_WAIT, false), 256);
-    }
-
-    #[test]
-    fn rounds_grow_with_the_destinations_and_outlast_a_standstill() {
-        for (workers, round) in [(3, 6 * MILLISECOND), (256, SECOND / 2)] {
-            let mut flush = fan_out(workers);
-            send_to_all(&mut flush, SECOND);
-            for second in 1..5 {
-                writes(&mut flush, second * SECOND, true);
-                assert_eq!([1, round + 1].map(|due| flush.next_round(0, due)), [round, round + 1]);
+        fn send_to_all(&mut self, weight: u64) {
+            for queue in self.flush.senders.indices() {
+                self.flush.hold(queue, place(queue.index()), ChannelMessage::Close);
+                self.flush.add_weight(queue, weight);
+                self.flush.schedule(self.now, queue, Urgency::Soon);
             }
+            self.release();
+        }
+
+        fn release(&mut self) {
+            let mut out = vec![];
+            self.flush.release(self.now, self.now, true, |message| out.push(message));
+            self.writes += out.chunk_by(|a, b| a.0 == b.0).count() as u64;
+        }
+
+        fn idle_until(&mut self, time: Time) {
+            while self.flush.next_due() <= time {
+                self.now = self.flush.next_due();
+                self.release();
+            }
+            self.now = time;
+        }
+
+        fn holds_any(&self) -> bool {
+            self.flush.destinations.iter().any(|destination| !destination.messages.is_empty())
+        }
+    }
+
+    #[test]
+    fn a_paced_corner_turn_gathers_several_blocks_in_a_write() {
+        let mut rig = Rig::new(256);
+        for _ in 0..600 {
+            rig.send_to_all(20 << 10);
+            rig.idle_until(rig.now + 105 * MILLISECOND);
+        }
+        assert!(rig.writes < 600 * 256 / 4, "{} writes", rig.writes);
+        rig.idle_until(rig.now + LONGEST_WAIT);
+        assert!(!rig.holds_any());
+    }
+
+    #[test]
+    fn so_does_one_that_runs_in_fits_and_starts() {
+        let mut rig = Rig::new(256);
+        for block in 0..2000 {
+            rig.send_to_all(13 << 10);
+            let pause = [3000, 600, 400, 300, 300].get(scramble(block) as usize % 40).unwrap_or(&40);
+            rig.idle_until(rig.now + pause * MILLISECOND);
+        }
+        assert!(rig.writes < 2000 * 256 / 4, "{} writes", rig.writes / 256);
+    }
+
+    #[test]
+    fn and_it_gathers_again_after_standing_still_or_slowing_down() {
+        for (pause, gap_before) in [(3 * SECOND, 105), (0, 2)] {
+            let mut rig = Rig::new(256);
+            let stream = |rig: &mut Rig, gap: Time| {
+                rig.writes = 0;
+                for _ in 0..600 {
+                    rig.send_to_all(1 << 10);
+                    rig.idle_until(rig.now + gap * MILLISECOND);
+                }
+            };
+            stream(&mut rig, gap_before);
+            for _ in 0..pause / SECOND {
+                rig.idle_until(rig.now + SECOND);
+                rig.release();
+            }
+            stream(&mut rig, 105);
+            assert!(rig.writes < 600 * 256 / 4, "{} writes", rig.writes / 256);
+        }
+    }
+
+    #[test]
+    fn a_busy_shard_holds_for_the_longest_wait_whatever_it_has_learnt() {
+        let (mut rig, mut out) = (Rig::new(256), vec![]);
+        rig.send_to_all(8);
+        rig.idle_until(rig.now + MILLISECOND);
+        rig.send_to_all(8);
+        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, false, |message| out.push(message));
+        assert!(out.is_empty() && rig.flush.next_due() >= rig.now + LONGEST_WAIT / 2);
+        rig.flush.release(rig.now, rig.now + LONGEST_WAIT / 2, true, |message| out.push(message));
+        assert_eq!(out.len(), 256);
+    }
+
+    #[test]
+    fn a_light_channel_beside_a_corner_turn_does_not_wait() {
+        let ends = (0..257).map(|worker| Some((place(worker), (0, worker as StageId / 256))));
+        let mut rig = Rig { flush: Flush::new(Slot::default(), ends), now: SECOND, writes: 0 };
+        for _ in 0..100 {
+            rig.send_to_all(8);
+            assert!(rig.flush.destinations[256].messages.is_empty());
+            rig.idle_until(rig.now + 105 * MILLISECOND);
+        }
+        assert!(rig.writes < 100 * 257 / 3, "{} writes", rig.writes);
+    }
+
+    #[test]
+    fn a_rare_token_never_waits() {
+        let mut rig = Rig::new(3);
+        for _ in 0..1000 {
+            rig.send_to_all(8);
+            assert!(!rig.holds_any());
+            rig.idle_until(rig.now + 10 * MILLISECOND);
+        }
+    }
+
+    #[test]
+    fn a_loop_loses_little_time_however_wide_it_is_and_however_many_tokens_go_round() {
+        const LAP: Time = 100 * MICROSECOND;
+        for (workers, tokens) in [(1, 1), (1, 20), (100, 1), (100, 3)] {
+            let mut rig = Rig::new(workers);
+            let (began, laps) = (rig.now, 20_000);
+            for _ in 0..laps {
+                for _ in 0..tokens {
+                    rig.idle_until(rig.now + LAP / tokens);
+                    rig.send_to_all(8);
+                }
+                while rig.holds_any() {
+                    rig.idle_until(rig.flush.next_due());
+                }
+            }
+            let slowdown = (rig.now - began) as f64 / (laps * LAP) as f64;
+            assert!(slowdown < 1.05, "{workers} workers and {tokens} tokens take {slowdown} times as long");
         }
     }
 
     #[test]
     fn an_urgent_message_takes_those_before_it_along_in_order() {
-        let (mut flush, mut out) = (fan_out(2), vec![]);
+        let (mut flush, mut out) = (Rig::new(2).flush, vec![]);
         for queue in [0, 1] {
             flush.hold(queue.into(), place(queue), ChannelMessage::Window(1));
             flush.schedule(SECOND, queue.into(), Urgency::Soon);

@@ -47,7 +47,7 @@ impl Shard {
         let is_new = |seat| seat != own && lives.of(seat) > before.of(seat);
         // Its markers may have been lost with the old life.
         self.with_snapshots(|snapshots, cx| snapshots.spoil_any(cx));
-        self.outbox.held.forget(is_new);
+        self.outbox.held.forget(self.now, is_new);
         for queue in self.channels.indexes() {
             if !self.channels[queue].far_place().is_some_and(|far| is_new(far.slot.worker)) {
                 continue;

@@ -363,11 +363,10 @@ impl Shard {
                 self.block(process, Wait::Read(self.processes[process].input(port)))
             }
             Some(Blocked::Until(due)) => {
-                let [due, age] =
-                    [due, self.job_age()].map(|it| Time::try_from(it.as_nanos()).unwrap_or(Time::MAX));
-                let wake_at = self.outbox.held.next_round(age, due);
+                let delay = u64::try_from(due.saturating_sub(self.job_age()).as_nanos()).unwrap_or(Time::MAX);
                 self.block(process, Wait::Timer);
-                self.alarms.set(self.now.saturating_add(wake_at.saturating_sub(age)), Alarm::Due(process));
+                // Fast paced sources are woken for several tokens at a time.
+                self.alarms.set(self.now.saturating_add(delay.max(MILLISECOND / 2)), Alarm::Due(process));
             }
             None => self.wake_later(process),
         }
