@@ -3,8 +3,11 @@
 **The problem.** With three antennas in a packet, a block of the full array makes 102,400 tokens, at about 3 µs each. And every owner of a
 packer writes to every channel's machine, so 400 owners make three times the writes of 134.
 
-**The rule.** A packet has three inputs, six from 800 inputs, and nine from 1,200, unless `packet_inputs` is stated. The size is a parameter
-of the beamformer and the correlator, and is three in a network that doesn't state it.
+**The rule.** A packet has three inputs, unless `packet_inputs` is stated. The size is a parameter of the beamformer and the correlator.
+
+**The rule that lost** (bd337e10) gave six from 800 inputs and nine from 1,200, as the model below advises. [On 400 machines](../measurements/lives-at-full-size.md), nine took 369 cores
+where three took 415. But the slowest of 134 owners then set the pace, 260 floors were incomplete, and four of fourteen moves ended in a whole restart.
+The model takes machines to be alike, and leaves kept tokens out.
 
 ## Which size
 
@@ -33,6 +36,5 @@ On one machine, nine [gained about 2%](../measurements/cpu.md) over three.
 
 ## Not chosen
 
-A size that follows the cluster would change the network, so a job could not go on with other workers. The price is in the table: on 500
-or 600 machines the size must be stated. So must it for unlike machines. Without a spare, placement cannot relieve one of 400 that has a
+A size that follows the cluster would change the network, so a job could not go on with other workers. Without a spare, placement cannot relieve one of 400 that has a
 packer of nine and a quarter of the speed, as no other has the room.

@@ -4,11 +4,9 @@
 
 use kahn_process::prelude::*;
 
-const LEAST_USUAL: usize = 3;
-/// Nine live antennas take most of a core, and their dump queues a third of 2 GiB.
-const MOST_USUAL: usize = 9;
-/// Packets get three inputs more for each so many in the array, which leaves 134 packers to share out.
-const INPUTS_FOR_STEP: usize = 400;
+/// Nine cost the full array's machines a ninth less CPU, but one slow owner then holds the night up, and its memory
+/// keeps too few tokens for a worker to be replaced alone. State more where workers are larger than two cores and 2 GiB.
+const USUAL: usize = 3;
 const MOST: usize = 64;
 
 /// How many neighbouring inputs share a packer, and so the packets of the corner turn.
@@ -17,11 +15,6 @@ const MOST: usize = 64;
 pub struct PacketInputs(usize);
 
 impl PacketInputs {
-    /// The usual size. It does not depend on the cluster, so that a job can go on with other workers.
-    pub fn for_array(inputs: usize) -> Self {
-        Self((inputs / INPUTS_FOR_STEP * LEAST_USUAL).clamp(LEAST_USUAL, MOST_USUAL))
-    }
-
     /// The number itself.
     pub fn get(self) -> usize {
         self.0
@@ -34,7 +27,7 @@ impl PacketInputs {
 
 impl Default for PacketInputs {
     fn default() -> Self {
-        Self(LEAST_USUAL)
+        Self(USUAL)
     }
 }
 

@@ -91,7 +91,7 @@ pub struct Observation {
     /// 1 or 2 [default: the array file's, or 1]
     #[arg(long, value_name = "N", alias = "polarizations")]
     pub polarisations: Option<usize>,
-    /// Inputs in each packet of the corner turn, which one thread prepares [default: the array file's, or 3; 6 from 800 inputs; 9 from 1200]
+    /// Inputs in each packet of the corner turn, which one thread prepares [default: the array file's, or 3]
     #[arg(long, value_name = "N")]
     pub packet_inputs: Option<PacketInputs>,
     /// Stages to replace and streams to tap: an array file's `replace` and `taps`, as one JSON object, or @FILE
@@ -268,8 +268,8 @@ impl Observation {
         let start = self.start.or(self.in_array_file(file.as_ref().map_or(Ok(None), ArrayFile::start))?);
         let numbers =
             self.in_array_file(file.as_ref().map_or(Ok(Vec::new()), |file| file.numbers(division)))?;
-        let packet_inputs = self.packet_inputs.or(file.as_ref().and_then(|file| file.packet_inputs));
-        let packet_inputs = packet_inputs.unwrap_or(PacketInputs::for_array(inputs.len()));
+        let packet_inputs =
+            self.packet_inputs.or(file.as_ref().and_then(|file| file.packet_inputs)).unwrap_or_default();
         let heard = live::heard(&inputs, &numbers, packet_inputs, self.live)?;
         let start = if self.live || heard.is_empty() { start } else { Some(live::start_of_night(start)?) };
         self.rulings.apply(&mut inputs)?;

@@ -4,17 +4,12 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr};
 
 use kahn_ingest::Proposal;
+use kahn_network::GraphChannel;
 use kahn_network::placement::{Host, Listening, Slot, bottleneck, is_on_holders, place, rebalance};
-use kahn_network::{Graph, GraphChannel};
+use kahn_radio::Observation;
 use kahn_radio::units::{CHANNELS, FULL_INTEGRATION};
-use kahn_radio::{Observation, PacketInputs};
 
 use crate::graph;
-
-/// With packets of three, which unlike machines need: a packer of nine is most of what one of 400 can do.
-fn in_small_pieces() -> Graph {
-    graph(&Observation { antennas: Some(1200), packet_inputs: 3.try_into().ok(), ..Observation::default() })
-}
 
 #[test]
 fn the_network_has_the_size_of_the_fixed_workload() {
@@ -39,7 +34,7 @@ fn any_seed_has_a_late_pulse_and_a_train_in_six_integrations() {
 
 #[test]
 fn correlators_go_to_the_fastest_of_unlike_machines() {
-    let graph = in_small_pieces();
+    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
     let placed = |speeds: &[f64], workers: usize| {
         let hosts = speeds.iter().cycle().map(|&speed| Host::new(1, 2 << 30, speed));
         let hosts: Vec<_> = hosts.take(workers).collect();
@@ -59,7 +54,7 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
 
 #[test]
 fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relieved() {
-    let graph = in_small_pieces();
+    let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
     let memory = vec![1 << 16; graph.processes.len()];
     let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
     let slots = place(&graph, &memory, &hosts).unwrap();
@@ -79,24 +74,21 @@ fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relie
 
 #[test]
 fn live_antennas_run_on_their_owners_and_move_to_a_surviving_listener() {
-    // With the packets that the manual advises.
-    let sizes = [(400, None), (500, 6.try_into().ok()), (600, 6.try_into().ok())];
-    let busiest = sizes.map(|(machines, packets)| busiest_in_live_night(machines, 1, packets));
+    let busiest = [400, 500, 600].map(|machines| busiest_in_live_night(machines, 1));
     assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
 }
 
 #[test]
 fn the_busiest_of_400_machines_is_within_15_percent_of_the_mean_with_one_polarisation_or_two() {
-    let busiest = [1, 2].map(|polarisations| busiest_in_live_night(400, polarisations, None));
+    let busiest = [1, 2].map(|polarisations| busiest_in_live_night(400, polarisations));
     assert!(busiest.iter().all(|&busiest| busiest < 1.15), "{busiest:?} times the mean");
 }
 
 /// The busiest machine's load over the mean.
-fn busiest_in_live_night(machines: u32, polarisations: usize, packet_inputs: Option<PacketInputs>) -> f64 {
+fn busiest_in_live_night(machines: u32, polarisations: usize) -> f64 {
     let night = Observation {
         antennas: Some(1200),
         polarisations: Some(polarisations),
-        packet_inputs,
         live: true,
         ..Observation::default()
     };
