@@ -65,6 +65,8 @@ pub enum Fault {
     Estranged,
     /// A worker with processes and the leader cannot reach each other. So it is replaced, and runs on.
     Unheard,
+    /// The leader reaches the log and the store, and no worker.
+    DeafLeader,
     /// A worker with processes takes four times as long over each firing.
     SlowMachine,
     /// The worker is asked to leave, and a new one joins later.
@@ -200,11 +202,12 @@ impl Trap {
         (0..count).map(trap).collect()
     }
 
-    /// The same, but the first costs a worker its seat and leaves it alive.
+    /// The same, but the first may cost a worker its seat and leave it alive.
     pub fn draw_for_night(random: &mut Rng) -> Vec<Self> {
         use Fault::*;
         let mut traps = Self::draw_for_floors(random);
-        let (fault, length) = (pick(random, &[Unheard, Unheard, Pause, Isolate, Pair, Reset]), 4 * SECOND);
+        let (fault, length) =
+            (pick(random, &[Unheard, Unheard, Pause, Isolate, Pair, Reset, DeafLeader]), 4 * SECOND);
         traps[0] = Self { occasion: Occasion::Tick, skips: random.u64(..24), fault, length, ..traps[0] };
         traps
     }
@@ -242,7 +245,9 @@ impl Fault {
             Self::SlowKeys => "faults: slow keys",
             Self::Pause | Self::Freeze => "faults: pause",
             Self::Reset => "faults: broken connection",
-            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair | Self::Unheard => "faults: partition",
+            Self::Isolate | Self::Halves | Self::OneWay | Self::Pair | Self::Unheard | Self::DeafLeader => {
+                "faults: partition"
+            }
             Self::SlowMessages | Self::SlowPaths => "faults: slow messages",
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
                 "faults: log or store"
