@@ -74,6 +74,18 @@ Floors and kept tokens had a quarter of the budget, of which kept tokens could u
 and its own three antennas add 19 MB for each second of a packer's. That is 225 MB by reckoning, and twice as much while the job catches up. So they may now have half, but leave free half as much as they take.
 A worker that is short of memory has the same limit as before. `kahn status` shows the bytes, and how many threads have no floor or have dropped tokens.
 
+## At full size
+
+These are readings of `kahn status` in three live nights of 1,200 antennas on 400 workers, at fe235ffb. All three were behind. No thread lacked a floor in any reading.
+
+| packers of | readings | most work to repeat | threads that had dropped kept tokens | most memory on a worker |
+| --- | --- | --- | --- | --- |
+| three | 1 | 0.7 s | 0 | 190 MB |
+| nine | 4 | 1.5 to 4.1 s | 59 to 262 | 415 to 496 MB |
+
+So the reckoning of 225 MB was too low for large packers in a job that is behind, and the larger share did not cover them. A life then ends in a whole restart.
+The machines also used 415 cores with packers of three, where d23b0ef had used 315. How much of that is floors and kept tokens was not measured.
+
 ## Unpaced jobs
 
 They have no floors. `kahn observe --antennas 24 --seconds 30 --workers 4 --threads 1`, on four cores in the dev profile, with floors forced on or off by turns:
