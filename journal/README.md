@@ -34,8 +34,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Draining](decisions/draining.md): a drain is a move that leaves one worker out.
 - [Transport](decisions/transport.md): TLS between machines, and plain TCP after a challenge within one.
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
-- [When messages leave](decisions/flush.md): a busy shard gathers its messages for each destination.
-- [Taking out the runtime's own waits](decisions/own-waits.md): rounds at the sources, a pace of its own for small output, and holes that don't wait as silences do.
+- [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
+- [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
 - [Scatterers](decisions/scatterers.md): a process with many outputs waited for more input. **Replaced** by [the flush rule](decisions/flush.md).
 
 ### Checkpoints and recovery
@@ -168,6 +168,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [What listening costs](measurements/live-cost.md): a live night's CPU against its limit.
 - [From 32 workers to 1,000](measurements/scale.md): connections, packets and records, counted on one machine.
 - [Real machines](measurements/real-machines.md): what got in the way on clusters, and what set the pace.
+- [Lives at full size](measurements/lives-at-full-size.md): one seat goes for each fault, but the night fell behind.
 - [Separate machines, up to 82c55b8](measurements/real-machines-before.md): the earlier clusters' figures.
 - [Machines of one core](measurements/one-core-machines.md): the full array on 400, with faults.
 
