@@ -50,5 +50,5 @@ On one machine that was sampled, the lanes took 0.13 of a core, the rest of kahn
 - **Replacing one worker works at this size,** and the leader's death restarted nothing. But a night with no speed to spare never makes good what a replay costs.
 - **Packets of three are the default again** ([why](../decisions/packet-size.md)).
 - **The hundred extra cores** fit the 307,000 writes a second that 400 packers make when each round is sent at once. That is an inference: floors and kept tokens came in the same build.
-- **A move must not be made unless its neighbours still keep the tokens,** or it is a restart. Moves have since become dearer, but do not check that.
+- **A move must not be made unless its neighbours still keep the tokens,** or it is a restart. Moves have since become dearer, and check that.
 - **My wrong guess** was that 24 machines would show what 400 do. The next run should set d23b0ef beside the new build on the same machines, and change one thing at a time.

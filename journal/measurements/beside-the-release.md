@@ -1,0 +1,5 @@
+# The present build beside the release, on separate machines
+
+**The questions,** which one machine cannot answer, since its network costs almost nothing: [fe235ffb fell behind](lives-at-full-size.md) where d23b0ef kept up.
+With the waits back and packets of three, do the defaults keep up? What do they cost beside d23b0ef on the same machines, by turns? Does balancing leave healthy machines alone?
+Do two polarisations run? First on 66 workers with three antennas each, and then at full size, with faults.
