@@ -1,6 +1,6 @@
 """Injects pulses and interference into voltages that the product's generator did not make.
 
-`pytest -s` prints the table of completeness that docs/observation.md gives.
+`pytest -s` prints the table of completeness in crates/radio/src/search/mod.rs.
 """
 
 from itertools import pairwise

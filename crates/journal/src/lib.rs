@@ -8,7 +8,7 @@
 //! 3. The block is then **released**. A [`Reader`] can have it, and it never changes.
 //!
 //! An [`Epoch`] names the holders from some block on. Only a change of epoch is written to the log.
-//! What cannot be decided yet is left in [`Doubt`]. `docs/holders.md` has the rules.
+//! What cannot be decided yet is left in [`Doubt`]. The module `holder` has the rules.
 //!
 //! The network, the log and the disk are reached through [`World`], and time through tokio's clock, so a simulation
 //! runs this very code.

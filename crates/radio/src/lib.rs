@@ -13,6 +13,19 @@
 //! assert_eq!(saved.sinks["verdicts"].bytes, [0, 0]);
 //! # anyhow::Ok(())
 //! ```
+//!
+//! # The arithmetic
+//!
+//! Each stage's module gives its arithmetic in full, and `tests/science/model` repeats it in NumPy. The
+//! figures are for the default band. Every stage gives the same bits on every CPU. `round` takes ties to even
+//! unless it says otherwise.
+//!
+//! | modules in | have |
+//! | --- | --- |
+//! | `sky` | the convention for phases, and the simulated sky |
+//! | `antenna` | the channelizer, the RFI filter, the weigher and the calibrator |
+//! | `channel` | the correlator, the gain solver and the beamformer |
+//! | `search` | the pulse search |
 
 #![forbid(unsafe_code)]
 

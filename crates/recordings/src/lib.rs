@@ -16,6 +16,16 @@
 //! # anyhow::Ok(())
 //! ```
 //!
+//! | item | use |
+//! | --- | --- |
+//! | `Reader` | Decodes one stream into `Sample`s, with about 1 MiB of buffer and an index of a VDIF file's breaks, and counts its `Faults` |
+//! | `Player`, `real_to_complex` | Give complex samples from a chosen instant on |
+//! | `Writer` | Stores 8+8-bit samples as `.vdif` (EDV 1) or `.dada`, dated 2000-01-01 unless it is given a time. They read back exactly; the last VDIF frame is filled up with zeros |
+//! | `vdif::FrameHeader`, `vdif::Framer` | Parse, encode and unpack single frames, and cut samples into frames |
+//!
+//! `cargo run --release --example recording -- help` lists a tool that converts between recordings and bare
+//! samples, and times the decoder.
+//!
 //! The design is explained in `journal/decisions/recordings.md`.
 
 #![forbid(unsafe_code)]

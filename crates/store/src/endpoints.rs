@@ -1,4 +1,12 @@
 //! Spreading calls over equivalent servers, and failing over between them.
+//!
+//! A server that refuses a call is passed over at once. One that is silent keeps the call, in case it is only
+//! busy, while another is asked as well. Either is then asked last for 30 s. An S3 server that has not
+//! answered since then, or since the command started, must first answer an unsigned `HEAD /` within 0.3 s.
+//!
+//! A call that is throttled asks only one other server. When S3 fails a call, throttling included, the call
+//! pauses before it is tried again: for up to 50 ms, and twice as long after each failure in a row, up to 1.5
+//! s.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};

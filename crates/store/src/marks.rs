@@ -7,6 +7,9 @@
 //! A reader may see an append before that. It leaves an empty object `marks/COUNT-APPENDS`, with the version of etcd's key
 //! `appends`, which every append to any log puts. It changes nothing in etcd, so no copy of the store becomes too old.
 //!
+//! An object counts as saved only once the store has shown etcd's newest mark, and after that the object. So
+//! a bucket that is swapped for an older copy, and back, costs only time. Saving waits while etcd is silent.
+//!
 //! The design is explained in `journal/decisions/put-then-mark-then-object.md`.
 
 use std::sync::{Arc, Mutex, MutexGuard};

@@ -2,6 +2,12 @@
 //!
 //! Time alone cannot tell a put that is stuck, which a second copy would overtake, from one on a full link, which a
 //! second copy would only slow. So a call's limits count from when its bytes last moved.
+//!
+//! | call | gives up after |
+//! | --- | --- |
+//! | etcd | 5 s |
+//! | put | 30 s, plus 1 s for each MB; up to eight times that while puts are slow |
+//! | get, delete | 30 s, or 5 s of silence in a download |
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

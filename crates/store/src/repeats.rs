@@ -2,6 +2,13 @@
 //!
 //! A repeat helps when one call is stuck, and harms when the whole store is behind. So each costs a permit, which
 //! comes back only if the repeat has proved its worth, or slowly as other calls succeed.
+//!
+//! A call is made again once it has stood still for clearly longer than recent calls of its kind and size
+//! took: twice their mean, or the mean plus four deviations, and at least 0.25 s. A put is made again under
+//! another key, since a slow server holds up its keys through every address. A proxy that buffers puts hides
+//! their motion. So that an overloaded store behind one gets little more, a process has an allowance of two
+//! repeats. It earns one back with ten calls that succeed, or at once when a repeat overtakes its first
+//! attempt. With none left, one late call at a time is tried again every 10 s.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;

@@ -2,6 +2,10 @@
 //!
 //! The array's log says how far that has come, and holders keep every block from there on. So a gap waits on three
 //! disks until an event has it, and anybody can go on with the work.
+//!
+//! One worker copies them from the holders' disks every second, or every 10 ms for each worker in the map if
+//! that is longer. While an antenna stays dead, that slows to every 30 s. The disks keep the blocks until
+//! then, and a holder that is away is waited for until it is given up or left out of the map.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;

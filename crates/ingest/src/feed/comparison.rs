@@ -2,6 +2,8 @@
 //!
 //! Of freed bytes only checksums are left, and one cannot be compared with a part of its stretch. An input may begin
 //! within such a stretch, since a feeder may resume anywhere, but then all that follows must match, and something must.
+//!
+//! There are up to 96 stretches, which are shortest at the stream's end.
 
 use std::ops::Range;
 

@@ -3,6 +3,20 @@
 //! A gap cannot be taken back, so a jump in the timestamps is believed only once it has lasted as long as it is
 //! wide. A clock fault then costs about its own length. The machine's date can confirm what the packets say, but
 //! never sets the time.
+//!
+//! Until the packets' time is believed, a listener makes no gap and chooses no start, and their frames wait
+//! in memory.
+//!
+//! | the packets' time | is believed after |
+//! | --- | --- |
+//! | is within 2 s of this machine's date | 0.1 s of samples, or on a worker 0.5 s |
+//! | is the first that a capture hears, and the job has a start | as long as it is beyond the journal's end, and at most 10 s |
+//! | is the first heard, otherwise | 2 s if most stations follow it, or else 10 s. A short burst that nothing follows needs 0.7 s |
+//! | has jumped, for most stations | as long as the jump is wide |
+//!
+//! A worker that hears only one antenna, which is over 0.9 s off its date, asks other antennas' listeners. If
+//! most of those antennas are nearer the date, that antenna is a gap. Its frames wait in memory for the
+//! answer, and those that don't fit are a gap too.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;

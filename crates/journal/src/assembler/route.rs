@@ -3,6 +3,22 @@
 //! An arrival shows only the clock's error less the route's delay. But a clock that steps breaks the sequence of
 //! timestamps, and a route that changes does not. So frames are kept while they follow each other, and after a break
 //! only once the quickest of their [`Run`] comes when it is due.
+//!
+//! A listener measures each antenna's **delay** when it first hears it within `--lateness` of its other
+//! antennas, and a worker keeps that on its disk. Arrival times are the kernel's, so a listener that is held
+//! up judges alike.
+//!
+//! | what happens | result |
+//! | --- | --- |
+//! | timestamps stay consecutive, and come earlier or later | a change of route, or a sender that stalled. Nothing is lost |
+//! | timestamps break off, and the quickest frames after that come within 30 ms of a delay that the antenna has had | lost packets, or an antenna that was off. Its frames are kept |
+//! | they go on with any other delay | the antenna is **doubted**: a gap, whose event gives the offset. It ends when the clock is right again |
+//! | two antennas are first heard over 0.9 s apart, and only the slower fits the date | the other is doubted |
+//! | most of a listener's antennas step together | the listener's time follows them. One antenna alone cannot take it further from the date |
+//!
+//! After a break, an even sender's frames are kept at once. Those of a sender with bursts wait for about four
+//! bursts, but never past their deadline. A route that drops over 30 ms and returns with a new delay is
+//! doubted, since a stepped clock gives the very same packets.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;

@@ -1,4 +1,55 @@
 //! A machine's part in the journal.
+//!
+//! The rules keep two promises: a released block never changes, and no timeout decides that samples never
+//! existed.
+//!
+//! Each station has a log of **epochs**. An epoch names three holders, each by its process and its disk's id,
+//! and lasts until the next begins. Any holder or listener may begin the next, and the log picks the winner.
+//!
+//! # Where an epoch ended
+//!
+//! A released block is on all three disks, but two of them may come back old or empty, and a disk cannot know
+//! that it is old.
+//!
+//! 1. **A holder that has not restarted is a witness.** It stops acknowledging, and its word is enough.
+//! 2. **Otherwise all three must answer**, at least one with its own disk. A disk is sought at every address
+//!    of the map. Another disk at its address has no say, and stands for it only once every worker of the map
+//!    has answered.
+//! 3. **Their blocks must reach what the jobs' logs show as released.** If not, all three are old.
+//! 4. **Until then the stretch is in doubt.** After 5 s the next epoch begins at the present, if the last is
+//!    surely over: one of its holders has restarted, or the map names none of them. If the antennas are not
+//!    heard, the present is the workers' date, and that epoch is dropped again once the stretch is known.
+//!    Holders that are only silent are never replaced, since they may be at work behind a partition.
+//!
+//! The next holders are chosen after that. A side that lacks most of the listeners waits 3 s longer, so that
+//! the other side of a partition wins. After five changes in 10 s, each further one waits longer, up to 2 s.
+//!
+//! # What is a gap
+//!
+//! 5. **Every listener is asked before a gap is sealed**, whether or not it is a holder. So are the holders
+//!    that were just replaced, and the listeners that a new map has dropped since.
+//! 6. **A listener that is out of reach is waited for while it shows life.** One that is cut off from its
+//!    owner leaves signs in the store, and the machine of one that is paused or starting takes connections.
+//!    After 4 s of neither it is lost, and done without, unless the antenna may have been lost with it: a
+//!    silence is in doubt if it began within a second or so of that listener's loss, if no other listener was
+//!    running, or if most listeners are out of reach. Nothing waits for it where it can have no frame:
+//!    - in a silence that it had itself reported for a second, as of a dead antenna. Its signs carry that
+//!      report on, and the antenna's return ends it;
+//!    - after its process has ended, for as long as its address refuses every connection. So a firewall
+//!      between workers must drop packets, and not reset connections.
+//! 7. **A silence that ends over 5 s after the workers' date is in doubt**, until that date comes. If the
+//!    antennas return to the workers' date first, the epochs of the wrong time are dropped.
+//!
+//! # When a holder is replaced
+//!
+//! | what happens | result |
+//! | --- | --- |
+//! | a holder dies | another worker takes its place at once, and is sent every block. No gap, if another listener is up |
+//! | a holder is silent for 1 to 2 s, or syncs far slower than the others | the same. A slow one comes back once its disk is quick again |
+//! | a holder's machine is held up for 0.4 s three times in 40 s | the same, if the map has a fourth worker. It comes back once that has stopped |
+//! | an owner falls ever further behind for 10 s | the same |
+//! | a listener misses over half of its frames for seconds, and the others almost none | the same, if the map has a fourth worker. It comes back once it hears again |
+//! | a listener comes back | it is a holder again |
 
 mod alibi;
 mod answers;

@@ -1,3 +1,24 @@
+//! A polyphase filter bank, which turns a block of samples into channels.
+//!
+//! With `x` the previous 768 samples (zeros at first) followed by the block:
+//!
+//! ```text
+//! w(n)    = sinc((n - 511.5) / 256) * sin(pi (n + 0.5) / 1024)^2
+//! v[c][s] = sum(w(n) x[256 s + n] exp(-2 pi i n (c - 128) / 256) for n in 0..1024)
+//! ```
+//!
+//! It works in 16-bit fixed point, with an error of under 1.5 (root mean square) in each part; the
+//! documentation of `kahn_dsp::channelize` gives every step. With `N` channels, `N` takes the place of 256 in
+//! those two formulas, `v` is multiplied by `16 / sqrt(N)`, which keeps its noise the same, and the error is
+//! under 2.2. A digitizer's offset lands in the middle channel or in channel 0, so each of those loses its
+//! mean over the block, rounded with ties upwards. A mean with over twice the noise's power (`2 N / 256`
+//! times, with more channels) stays, and is flagged as interference.
+//!
+//! A block with 32 zero samples in a row is a **gap**, and all of its `v` are 0. The night's first 224
+//! samples do not count, as cables delay its start. A block is **saturated** if, going by every 64th run of
+//! 256 samples, more than 5% of the parts are at ±127 or beyond. A source's short block is filled up with
+//! zeros. With over 256 channels, a last block that lacks whole ones of those is left out.
+
 use bytemuck::{cast_slice, cast_slice_mut};
 use kahn_dsp::{Ci8, SPECTRA, channelize, history_samples};
 use kahn_process::prelude::*;

@@ -1,3 +1,12 @@
+//! Flagging interference by spectral kurtosis and by power.
+//!
+//! With `S1` and `S2` the sums of `|v|^2` and `|v|^4` over a channel's 1,024 spectra (in `f32`, in the order
+//! that `kahn_dsp::power_sums` gives), the kurtosis is `1025 / 1023 * (1024 S2 / S1^2 - 1)`, or 0 if `S1` is.
+//! A channel is **flagged** if that lies outside 0.75 to 1.35, or if `S1` is over `loudest` (10) times the
+//! band's level. That level is the median `S1` of the channels that are not masked, or a remembered one if
+//! that is lower. The remembered one starts at the first median, and moves towards each later one by at most
+//! a factor of `1 + (the block's seconds) / 10`.
+
 use std::ops::RangeInclusive;
 
 use bytemuck::cast_slice;

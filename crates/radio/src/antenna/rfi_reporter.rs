@@ -1,3 +1,11 @@
+//! Turning an antenna's flags into the events of `rfi_log`.
+//!
+//! An antenna's block is a *gap* if it has one or is saturated, a *storm* if a quarter or more of the
+//! channels are flagged, and otherwise *quiet*. A **spell** is a run of blocks of one class. A **narrowband**
+//! event is a run of quiet blocks in which one channel is flagged. Each is reported when it ends, before it
+//! has lasted 10 s (95 blocks; a new one then starts), or when the observation ends. Masked channels are not
+//! reported.
+
 use kahn_process::prelude::*;
 
 use crate::band::Band;

@@ -1,5 +1,15 @@
 //! Tells a pulse that is bright enough to be flagged from a burst of interference. Within one channel they look the
 //! same, but the pulse comes later in each lower channel.
+//!
+//! A bright pulse would be flagged too, so the flagged channels with a kurtosis of 0.75 or more are looked at
+//! again, in runs whose neighbours are at most 8 apart. A channel's time is the mean time of its 64 values,
+//! each weighted by how far it is above the middle of their range. A run of five or more is cleared if a line
+//! through its times is later at its lowest channel, by two values and by five standard errors. Several
+//! pulses in a block lie on no one line, so a run is also cleared if those weights repeat later in lower
+//! channels: at least eight pairs of channels that are 1, 4, 16 or up to 1,024 apart have a correlation of
+//! 0.5 at a lag of 2 to 24 values, and that is 0.25 more than with no lag or the opposite one. A repeating
+//! chirp that rises would pass too, so the run stays flagged if, in the nearest channels that show a
+//! direction, the shortest lag has the lower one early.
 
 use std::ops::RangeInclusive;
 

@@ -1,3 +1,19 @@
+//! Each channel's weight, and the factor by which the calibrator turns its voltages `v` into samples `q`.
+//!
+//! `q = round(v * conj(g) * (scale / |g|^2))` in `f32`, each part clipped to ±127, with
+//! `scale = 9 / (16 * 14.277)`. So raw noise of deviation `16 |g|` in each part becomes noise of deviation 9.
+//! `g` is 1 in integrations 0 and 1, and solution `n - 2` in integration `n`, times any given gain. `q` and
+//! the weight are 0 in a channel that is flagged or masked. A channel of a saturated block, or with over 50
+//! times that noise's power, is saturated: its weight and its first `q` are 0. The beamformer zeroes the
+//! rest, after it has used them if more than half of the antennas are saturated in that channel and block.
+//! Any other weight is that of the gain's quality.
+//!
+//! With cable delays `t`, an input is first delayed by `k = round((max(t) - t) * sample_rate)` samples, or by
+//! none unless the manifest says `wideband`. Its factor is then multiplied by
+//! `exp(2 pi i (centre * t + (f - centre) * (t + k / sample_rate - max(t))))`. With a phase centre `d0`, it
+//! is also multiplied by `conj(a(r, d0))`, as that is in the middle of the block. The sky model and the beams
+//! then have `d - d0` for each direction `d`.
+
 use bytemuck::Zeroable;
 use kahn_dsp::{NOISE_GAIN, SPECTRA};
 use kahn_process::prelude::*;

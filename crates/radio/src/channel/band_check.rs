@@ -1,6 +1,15 @@
 //! Hindsight over the whole band. One channel's fit may be too noisy to show that a gain has jumped, but all channels
 //! together show it at once.
 //!
+//! It averages the checks of `hindsight` over the band by their variances. Two of `N` antennas disagree if
+//! their means differ by over `0.2 N / (N - 1)`. They also do if the sum of their amplitudes' distances from
+//! 1 is over 0.14 beyond the range between all antennas' median distance and their mean one, in which each
+//! counts by the share of its checked channels whose own fits did not blame it. Either must also be over 3.5
+//! standard errors. Antennas are taken in order of their distance from amplitude 1 at the median phase. One
+//! is left out if it disagrees with one that was kept, or with itself if none was, or is five standard errors
+//! and over 0.7 from 1. Its channels then have no weight until their second next fit is applied, or the next
+//! one if this integration gave it and measured to 20%.
+//!
 //! The design is explained in `journal/decisions/gains-are-flagged-at-a-fixed-tolerance.md`.
 
 use bytemuck::{Pod, Zeroable};

@@ -1,3 +1,11 @@
+//! Forming one channel's beams.
+//!
+//! An antenna's weight in the beam towards `d` is `round(52 * conj(a(r, d)) * beam_weight / 256)`. A value is
+//! `|sum(weight * q)|^2`, summed exactly over 16 spectra and rounded to `f32`. Under a turning sky, `d` is
+//! taken in the middle of each run of 8 blocks. For an array whose default integration is under 32 blocks, a
+//! run is a quarter of that. With two polarisations, whose sums are `x` and `y`, I, Q, U and V are the sums
+//! of `|x|^2 + |y|^2`, `|x|^2 - |y|^2`, and twice the real and the imaginary part of `x conj(y)`.
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 

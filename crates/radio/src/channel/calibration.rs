@@ -1,4 +1,23 @@
 //! One polarisation of one channel, from its visibilities to what is known of its gains.
+//!
+//! **Faint calibrators.** Until three usable fits have a relative variance of 0.02 or less, the sums of one
+//! integration after another are added up and fitted together, for at most 300 s. An integration whose median
+//! misfit is over 4 is fitted alone. An array of over 128 antennas keeps no such sums, unless the model has a
+//! source that is faint enough to need them.
+//!
+//! # How well the errors are stated
+//!
+//! Over random arrays of 6 to 11 antennas (`cargo test -p kahn-radio calibration -- --nocapture`):
+//!
+//! | night | has weight | true errors over the bounds | over the forecasts |
+//! | --- | --- | --- | --- |
+//! | quiet | 100% | 0.17 | 0.7 |
+//! | one antenna jumps by up to 11°, every 20 integrations | 99.5% | 0.24 | 1.2 |
+//! | half the array jumps by up to 23°, as often | 94% | 0.34 | 1.5 |
+//! | all drift by up to 0.6° an integration | 99.7% | 0.32 | 1.0 |
+//! | drifts of up to 2.3° swing to and fro | 98% | 0.45 | 1.2 |
+//! | such drifts set in suddenly | 96% | 0.39 | 1.8 |
+//! | an unlisted source has up to 0.3 of the calibrator's flux, in one channel | 67% | 0.48 | 1.1 |
 
 use kahn_process::prelude::*;
 use num_complex::Complex32;

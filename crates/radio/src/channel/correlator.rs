@@ -1,3 +1,7 @@
+//! Summing `q_i conj(q_j)` over an integration, for every pair of inputs.
+//!
+//! Sums are exact integers, rounded once to `f32`. They are not divided by weights.
+
 use bytemuck::cast_slice_mut;
 use kahn_dsp::correlate::{accumulate, baseline_count, carries_len, read_out, scratch_bytes, sums_len};
 use kahn_process::prelude::*;

@@ -2,6 +2,13 @@
 //!
 //! A few noisy fits cannot tell which it does. So a Kalman filter follows each course that it may be on, each counts by
 //! how well it has foretold the fits, and what they disagree by is part of the error: interacting multiple models.
+//!
+//! There are four courses: it has long stood still, has lately stepped or stopped, drifts steadily, or has
+//! lately changed its rate. Between fits they pass into each other. The gain is their mean, in favour of the
+//! likeliest, and its variance includes what they disagree by. A fit that is four standard errors from all of
+//! them restarts them. The gain is read off in the middle of the integration that it will be applied to, and
+//! is what steps 3, 5 and 6 of `estimates` go by. While there is no fit it stands still, and its rate adds to
+//! the error.
 
 use bytemuck::{Pod, Zeroable};
 use num_complex::Complex32;

@@ -1,4 +1,38 @@
 //! What is known of one channel's gains, and how an integration's fit adds to it.
+//!
+//! The solver keeps a gain and a variance for each antenna. A gain that was usable at its last fit is
+//! *known*, and one whose error was up to 10% is *good*. An antenna that has had no block for 60 s becomes
+//! unknown. For drift, a gain's relative variance grows by 1e-5 a second, and by `(0.001 t)^2` after `t`
+//! seconds with no fit.
+//!
+//! 1. With under three usable fits, all are ignored.
+//! 2. So are those that interference has disturbed, for up to 300 s in a row. Either the usable fits' median
+//!    misfit is over 4, and over four times that of the last ones taken in. Or the antennas' median power has
+//!    risen, while `|gain| / sqrt(power)` has risen by 2% and two standard errors in the median.
+//! 3. The fits are turned by the phase that best matches the known gains, in which an antenna `s` variances
+//!    off counts `1 / ((16 + s) * relative variance)`.
+//! 4. Every fit counts, usable or not. A known gain follows it as told in `drift`. Into any other it is
+//!    averaged by their variances, but it takes the gain's place if it is four standard errors away, or if
+//!    the sum of such distances, in which each earlier one counts 0.8 of the next, is four of its own
+//!    standard errors.
+//! 5. Y is turned to hold its phase from X. Each antenna with two good gains is compared with the phase that
+//!    it first had, and the mean is held of those within four standard errors of the median. Any other counts
+//!    from where it now is.
+//! 6. The gains of both polarisations are turned together, by the phase that makes the sum of the known ones
+//!    real and positive. Each polarisation's first fits start that way.
+//!
+//! | estimate | saved gain | weight | beam weight |
+//! | --- | --- | --- | --- |
+//! | good | the estimate | 1 | by noise |
+//! | known, and within two standard errors of 1 | 1, with the distance added to its error | 1 | 256 |
+//! | otherwise known | the estimate | 0 | by noise |
+//! | unknown, where another antenna's is good | 1 | 0 | 0 |
+//! | unknown, where none is good | 1 | 1 | 256 |
+//!
+//! While step 2 ignores fits, a gain that was wrong, doubtful or a stray is saved with an infinite error, and
+//! with a beam weight of 0 if such gains are under half of those in the beams. It is judged again in each
+//! integration. In channel 0 the weight is always 0. By noise means
+//! `round(256 * min(1, 1.25 * median / noise))`, where an antenna's noise is its calibrated power.
 
 use bytemuck::{Pod, Zeroable};
 use kahn_process::prelude::*;

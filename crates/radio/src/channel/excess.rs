@@ -1,5 +1,10 @@
 //! What fits leave unexplained beyond their noise, as a source does that the model lacks. It is the same in one
 //! integration after another, so the error that it puts in a gain does not average down.
+//!
+//! The stated error adds the fits' **excess** of misfit over the `(1 - r)^2` that noise leaves, which doesn't
+//! average down. It counts beyond its own noise, as the variance that as much noise would give. That is
+//! multiplied by the height of the side lobe that the missing source lies in, which shows in how the
+//! antennas' excesses differ, and is raised for few antennas.
 
 use bytemuck::{Pod, Zeroable};
 

@@ -1,4 +1,15 @@
 //! Whether the gains that were applied to an integration were right, going by that integration's own fit.
+//!
+//! An applied gain that had weight 1 and a finite error was *wrong* if its integration's own fit, turned by
+//! the phase that the antennas share, differs from it by over 20% and by over five standard errors of the two
+//! together (seven, if its own error was over 10%). With under three usable fits, only amplitudes are
+//! compared. It is *doubtful* if the difference is over 10% and 3.5 errors (or seven) in quadrature. That
+//! takes its weight but keeps its visibilities.
+//!
+//! **The check** covers solved gains, unless the median misfit is over 4. It takes `u` with `e` at 1 for
+//! antennas that are solved and not doubtful, and at 0 for others. Its error includes the gain's stated one,
+//! and is at least a fifteenth of `|u - 1|`. The error is kept in eighths of an octave, and `u - 1` in
+//! eighths of the error. The **bound** is the two in quadrature.
 
 use num_complex::Complex32;
 

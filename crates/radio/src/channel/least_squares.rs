@@ -3,6 +3,31 @@
 //!
 //! Each round solves every antenna's gain with the others held fixed. Sums run in [`LANES`] fixed lanes, which
 //! the compiler may put in vectors of any width without changing a bit.
+//!
+//! **The fit** takes three antennas. An antenna's power is `p[i] = V[i][i] / (n[i][i] block_flux)`, and a
+//! baseline has the weight `W = 1 / (p[i] p[j])`. The residual gains `e` start at `sqrt(p)`, and go through
+//! rounds in `f32`, with sums over `j != i`:
+//!
+//! ```text
+//! D[i] = sum(W n[i][j] |M[i][j]|^2 |e[j]|^2)
+//! u[i] = sum(W V[i][j] conj(M[i][j]) e[j]) / D[i], or 0 if that divides by 0
+//! e    = u * (sum(|e|^2) / sum(|u|^2))^(1/4); from the eighth round on, the mean of that and e
+//! ```
+//!
+//! From the eighth round on, they end when `c = |u - e| / |e|` is under 1e-4, or after 32 to 1,000 rounds, by
+//! the array's size. With `N` antennas and `T = block_flux^2 / 1024`:
+//!
+//! ```text
+//! misfit[i]   = (sum(W |V[i][j]|^2 / n[i][j]) - |u[i]|^2 D[i]) / ((N - 3 + 1 / N) T)
+//! variance[i] = (max(misfit[i], 1) (1 + max(ratio[i] - 1, 0) (1 + x / 2)^2) + x) T / D[i] + |20 c u[i]|^2
+//! ```
+//!
+//! `x = (N - 2) r` is the noise that an antenna's baselines share. `r` is the sky's share of an antenna's
+//! power: the mean of `|u|^2 / p`, times `trace(M^3) / (trace(M^2) (N - 2) block_flux)`, where `M` has no
+//! diagonal and no losses.
+//!
+//! Multiplied by the gain that was applied, `u` is the antenna's fit. It is *usable* if its error is at most
+//! 25%, and if it would leave the antenna with at most 40 times the nominal noise.
 
 use std::array::from_fn;
 use std::cell::RefCell;

@@ -1,4 +1,13 @@
 //! What the catalogue's sources should add to one channel's visibilities.
+//!
+//! Let `n[i][j]` count the blocks of the integration in which both antennas had a sample that is not zero in
+//! this channel. Over the time from the first block that any antenna had to the last, the model is
+//! `M[i][j] = block_flux * sum(flux * a(r_i, d) * conj(a(r_j, d)) * sinc(turns) * coherence)`, with
+//! `block_flux = 2 * 9^2 * 1024`. The sum is over the sources that are above the horizon in the middle of
+//! that time. `turns` is how far the baseline's fringe turns meanwhile. `coherence` is the autocorrelation of
+//! the channelizer's `w` at the baseline's delay, or 1 unless the manifest says `wideband`. Both factors are
+//! left out for an array too small to lose 0.3%. With a phase centre, a third is the `sinc` of its own turns
+//! in one block. Each polarisation is solved by itself.
 
 use std::f32::consts::PI;
 use std::ops::Range;

@@ -1,5 +1,10 @@
 //! Antennas that no gain makes fit the model, as when two have changed places, or the sky has changed. Either spoils the
 //! fit of a small array, so they are told by what the applied gains leave of each baseline, which takes no fit.
+//!
+//! If the median misfit is over 4, each baseline of two solved gains is compared with the model. Its squared
+//! residual counts in units of its noise times the last misfit taken in (at least 1), plus the gains' stated
+//! variances. The antenna with the highest mean is left out, again and again, until no mean is over 4. Those
+//! left out have no weight, and keep their visibilities.
 
 use super::least_squares::Sums;
 use super::solution::Solution;

@@ -2,6 +2,15 @@
 //!
 //! The rounds of a fit hold all gains but one fixed. So they neither see nor mend an error that a cluster of antennas
 //! shares, when the model has little on the baselines that leave it. This solves for whole groups at once, in `f64`.
+//!
+//! The symbols are those of `least_squares`. `T / D[i]` holds the other gains fixed, and `ratio` is what
+//! their errors multiply it by. It comes from the inverse of the fit's normal matrices for phases and for
+//! amplitudes. Phases count from those of the antennas that are firmly tied to the one that is best known and
+//! best fitted. With over 64 antennas, those that are firmly tied to each other count as one. The same matrix
+//! turns clusters that the rounds have left over 0.001 radians from their best phase, and the rounds then run
+//! again. If the others add a relative variance `s` of over 0.16, the antenna has no fit. That is the case of
+//! a far cluster when the calibrator's delay leaves nothing between it and the rest. Otherwise, if `ratio` is
+//! over 2, `u` is multiplied by `1 + s / 2`, so that scattered phases average to the true gain.
 
 use num_complex::Complex64;
 

@@ -1,5 +1,20 @@
 //! Joins the stages into the observation's network. No channel states a capacity.
 //!
+//! | for each | processes | at full size |
+//! | --- | --- | --- |
+//! | antenna | `antenna`, `raw_fork`, `channelizer`, `rfi_filter`, `rfi_reporter`, `weigher`, `calibrator`, `gate`, `dump` | 10,800 |
+//! | `--packet-inputs` inputs | `packer` | 400 |
+//! | station | `station_solutions`, `station_gains`, `station_verdicts`, `station_weights`, `weight_mask`, `station_rfi`, `weights`, `summed` | 960 |
+//! | channel | `beamformer`, `correlator`, `solver`, `visibilities` | 1,024 |
+//! | beam | `assembler`, `beam`, `baseline`, `beam_fork`, `dedisperser`, 48 × `boxcars`, `verifier` | 1,728 |
+//! | array | 16 × `subband`, `sifter`, `verdict_fork`, `gain_table`, `block_fork`, `block_counter`, `rfi_merge`, `instrument` and seven sinks | 30 |
+//!
+//! With cable delays or other than 256 channels, an `aligner` follows each `antenna`.
+//!
+//! No channel states a capacity. Queues grow where the sky makes tokens wait: raw blocks wait for their
+//! verdict (28 to 57 blocks), weights wait until their integration is solved, and RFI events wait for the
+//! antenna that has been silent longest (up to 95 blocks).
+//!
 //! The design is explained in `journal/decisions/observation-graph.md`.
 
 use kahn_kinds::{Deal, Fork, Gather, Merge, Sink};

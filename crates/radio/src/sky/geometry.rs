@@ -1,4 +1,9 @@
 //! Where the antennas, sources and beams are, and the phases that follow from it.
+//!
+//! A wave from direction `d` reaches the antenna at `r` with the factor
+//! `a(r, d) = exp(2 pi i f (r . d) / 299792458)`. `f` is the channel's frequency if the manifest says
+//! `wideband`, and otherwise the centre frequency. With a `pole`, a direction turns about it by
+//! `-2 pi t / 86164.0905` after `t` seconds; without one it stays.
 
 use std::f64::consts::{PI, TAU};
 

@@ -1,4 +1,15 @@
 //! What a seed puts in the sky, and when: gains, interference and pulses.
+//!
+//! | part | what a seed gives |
+//! | --- | --- |
+//! | antennas | a spiral with neighbours about 6 m apart: 234 m across at full size |
+//! | noise | fresh for every antenna and sample, with a deviation of 16 in each part |
+//! | sources | three, with 12%, 6% and 3% of an antenna's noise power, 24° to 44° from the zenith |
+//! | beams | spread over the 14° about the zenith |
+//! | gains | amplitudes of 0.8 to 1.2 and phases within 36°, swinging by 5% and 14° every ten minutes |
+//! | background RFI | five tones, each at ten times its channel's noise, that hop every 8 to 28 blocks: 2% of the data |
+//! | storms | one in every 15 s. Bursts across the band reach the antennas in a circle of up to 16% of the array's area. Their lengths have a Pareto tail, from 0.6 s to 45 s |
+//! | pulses | one in every 20 s, from the middle of a beam, with a dispersion measure of 60 to 290 and about the same signal-to-noise ratio in any array. One in every minute has nine echoes, which hold its verdict for the full 6 s if `echo_gap` is set, as it is without an array file |
 
 use std::ops::Range;
 

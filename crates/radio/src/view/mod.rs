@@ -1,4 +1,13 @@
 //! What the web page shows of an observation, from the ends of its sinks.
+//!
+//! | figure | shows | red |
+//! | --- | --- | --- |
+//! | weights | the share of each antenna's data that has weight, in the last 96 blocks of `weights` (fewer with over 256 channels). Channel 0 and the channels masked from the start don't count | **without weight**: under half |
+//! | gaps | the share of each antenna's blocks that were missing, all zeros or saturated, in the last 20 s of `rfi_log` | **dead**: its latest gap has lasted 5 s |
+//! | flags | the share of its other data that was flagged as interference | over half |
+//! | gains | the median amplitude of its latest gains | under a quarter of its channels are solved, while another antenna's are |
+//! | spectrum, waterfall | the last 4,096 values (6.7 s) of the beam that you choose. The waterfall's colours run from 5% under a channel's usual power to 15% over it | |
+//! | pulses | the latest 50 that are confirmed, of the last 1,000 candidates, and how many are doubtful | |
 
 mod antennas;
 mod beam;
