@@ -1,4 +1,4 @@
-//! Finding deadlocks by following waits, and breaking the artificial ones. `docs/deadlocks.md` works one through.
+//! Finding deadlocks by following waits, and breaking the artificial ones.
 //!
 //! Each shard has a [`Detector`], which sees it only through [`Waits`] and [`Queues`]. A blocked process waits on
 //! one channel, so waits form chains. A *probe* follows a chain, and each wait is judged by positions at the far
@@ -13,6 +13,68 @@
 //!
 //! Messages between two shards must arrive, in order, for as long as an epoch lasts. Within one, no position goes
 //! back. A new one loses messages and sets a seat back, so every search begins again.
+//!
+//! # One deadlock, worked through
+//!
+//! A fork copies numbers to a zip along two branches, one of which drops its first three tokens. Every queue holds one
+//! token, and A, B and C are workers.
+//!
+//! ```text
+//!                        ┌──────────── early ────────────┐
+//! numbers ──► fork (A) ──┤                               ├──► zip (C) ──► sink
+//!                        └──► skip 3 (B) ───── late ─────┘
+//! ```
+//!
+//! The zip reads `late` first. The fork writes token 0 to both branches, and then token 1, which overfills `early`. Now
+//! nobody can move, and each worker sees only one wait:
+//!
+//! | process | waits | on | what it knows |
+//! | --- | --- | --- | --- |
+//! | fork | to write `early` | zip | "I have sent every token below 1, and have no credit for the next" |
+//! | zip | to read `late` | skip | "I need token 0" |
+//! | skip | to read its input | fork | "I need token 2" |
+//!
+//! 1. **A scout finds the cycle.** The fork is a *root*: it waits to write, and has another output. Every artificial
+//!    deadlock has one, so other waits start no search. After 5 ms it sends a scout, with the last column as evidence.
+//!    At C, token 0 has arrived and no credit admits token 1, so the wait *holds*. At B, the skip has written nothing,
+//!    and at A, the fork has not written token 2, so those hold too. Had a token or credit been on its way, the
+//!    positions would have differed, and the scout would have stopped.
+//! 2. **An old view is safe.** The three were seen at different times. Suppose that some have moved since, and take the
+//!    first. Its wait held against a sighting of the next process, which must therefore have moved earlier still. So
+//!    none has moved. That needs no clock, and a worker that is out of reach judges nothing, so a partition grows
+//!    nothing.
+//! 3. **A proof checks it.** Only another growth can end a wait without the next process moving. So a second lap must
+//!    find the very same waits, by a hash of their numbers. The cycle's least member runs one proof at a time, so one
+//!    deadlock grows one queue.
+//! 4. **One queue grows.** The only full one is `early`. It holds two tokens, and grows to four times that.
+//!
+//! If every wait is a read, the deadlock is *true*. It has no root, so a sink's inquiry finds it. Once the leader has
+//! logged it, its members drop their input and mark their outputs as stuck. A reader that reaches that point is stuck
+//! too.
+//!
+//! # When a worker is replaced
+//!
+//! - Probes: Each carries its epoch. An older one is dropped, and a newer one waits until its shard has the news.
+//! - Searches: At the news, a detector forgets its probes and proofs, and begins them again. The clocks of stalls and
+//!   starvation run on.
+//! - A reader that has not attached: Its writer waits on something outside. Nothing grows, and a stall names the
+//!   reader's worker.
+//! - A true deadlock: The order to stop names the epoch of the proof, and processes that were restored later ignore it.
+//!   They replay up to a stuck mark, or until the deadlock is proven again.
+//!
+//! # What it costs
+//!
+//! Time, messages and memory are linear in the graph.
+//!
+//! - Under backpressure, every wait looks like the start of a deadlock. Scouts are held to an allowance that a shard
+//!   earns by working: 0.5% of its time in firings, and 0.25% of the bytes that it sends. A message counts as 100 µs.
+//! - The allowance is spent when a deadlock comes. Each root has three free scouts, and gets them back when a proof
+//!   passes it. A root that stays blocked also sends an inquiry every 2 s.
+//! - A thousand sinks share one long chain. An inquiry goes only to the next *junction*: where the chain leaves the
+//!   shard, or after 64 waits. A junction asks onwards once, and gives everyone the answer.
+//! - A cycle has 100,000 members. Scouts and inquiries have a fixed size. A proof sends the members that it has passed
+//!   straight to the least one, and keeps only the best queues.
+//! - Thousands of probes leave at once. A shard sends one message to each other shard for all of them.
 //!
 //! The design is explained in `journal/decisions/detector.md`.
 

@@ -24,6 +24,30 @@
 //! A part takes what it reads as arguments. [`Shard`] only routes between them: orders here, news in `route`,
 //! and its own thread's work in `run` and `saving`.
 //!
+//! # A token, worked through
+//!
+//! `numbers` and `double` are on this shard, and `out` is on another. Each queue has room for two tokens, and `out` is
+//! slow.
+//!
+//! ```text
+//! numbers ──[a]──► double ──[b, writer's end]──┊──[b, reader's end]──► out
+//! ```
+//!
+//! 1. A process *reads*, which may block and changes nothing, and then *fires*, which never blocks. `numbers` writes
+//!    token 0 of `a`. A reader that has been given tokens runs next, while they are in cache, so `double` writes token
+//!    0 of `b`.
+//! 2. The reader's end of `b` has issued *credit* for its room. So tokens 0 and 1 go to the [`Outbox`], when `flush`
+//!    says that they have waited long enough. Whatever is sent has room, so a receiver always drains its socket.
+//! 3. Tokens 2 and 3 have no credit, and stay at the writer's end. Token 4 overfills it, since a firing cannot wait.
+//!    `double` now waits on `b`, and soon `numbers` on `a`. So a process always waits on exactly one channel, between
+//!    two firings: the detector can follow that wait, and a snapshot can be taken there.
+//! 4. `out` reads, credit comes back, and `double` goes on. An empty queue, or one whose reader is blocked on it,
+//!    always has credit for one more token.
+//!
+//! Now let a checkpoint find `double` at token 5 of `b`. It sends 5 as a *marker*. If `out` reads that far in time, the
+//! two snapshots are all that is saved. If it has only reached 3, tokens 3 and 4 are saved too. If it is already at 7,
+//! it drops 5 and 6 after a restore, and their checksum must match.
+//!
 //! The design is explained in `journal/decisions/shard.md`.
 
 #![forbid(unsafe_code)]

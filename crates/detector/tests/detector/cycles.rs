@@ -7,7 +7,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND};
 use crate::world::Step::*;
 use crate::world::World;
 
-/// The deadlock that `docs/deadlocks.md` works through.
+/// The deadlock that the crate's documentation works through.
 #[test]
 fn an_uneven_fork_grows_its_one_full_queue_once() {
     let mut world = World::new();

@@ -3,6 +3,12 @@
 //! A backlog whose writer can be rewound is in no checkpoint. So a job that runs out of memory gets such room back by
 //! trying again without loans, and it may come from the memory that other backlogs are promised.
 //!
+//! They go to forks' branches of which a worker has three or more alike, such as the observation's dump queues.
+//!
+//! - Once one has grown, it gets slack up to 128 tokens at once. It gets that again after a restart or a move, and
+//!   keeps it while it is nearly empty.
+//! - A prediction may give it as much as a deadlock could, so like queues don't grow one by one when memory is short.
+//!
 //! The design is explained in `journal/decisions/loans.md`.
 
 use kahn_protocol::budget::Claim;

@@ -1,6 +1,53 @@
 //! Each queue's share of its channel's capacity: how it is granted, raised and taken back.
 //!
 //! Whoever raises a share must then tell the queue's writer that there is room.
+//!
+//! # Grants
+//!
+//! Grants that no sink has been proved to need share the *discretionary part* of the budget
+//! (`docs/memory.md#capacities`).
+//!
+//! - No stated capacity: 32 KiB within a thread, and otherwise 512 KiB or two tokens, and less if the writer has many
+//!   outputs. If over three quarters of those go to other threads, the rest get as much. A busy channel gets more: 0.3
+//!   ms of its traffic within a thread, up to 128 KiB, and otherwise 30 ms, up to 16 MiB. If together they would pass
+//!   half of the discretionary part, or an eighth of what is free, those times are shortened, and then the largest get
+//!   less.
+//! - A stated capacity: As stated, while together they fit in three quarters of what is left of that part. The largest
+//!   start smaller, and get the rest when a deadlock or a starved sink needs it, with no `grow` event. With
+//!   `--no-detection` nothing could grow them, so placement counts them in full, and a job is refused if they do not
+//!   fit.
+//! - Slack: Only from the discretionary part, while half of the budget is free.
+//! - A loan: Slack until three eighths of the budget are left, and predicted growth as for a deadlock that a sink waits
+//!   on.
+//! - Output that waits for a slow store, beyond the fortieth: Up to half of the discretionary part.
+//! - A deadlock that no sink is known to wait on: Only from the discretionary part. In a run that only repeats for a
+//!   mend, every deadlock counts as one that a sink waits on.
+//! - A starved queue: Until a quarter of the budget is left. After 30 s unread it is treated as a deadlock that a sink
+//!   waits on, unless its reader waits for a quiet source.
+//! - A predicted queue: Until an eighth is left, in fair parts for like queues.
+//! - A deadlock that a sink waits on: All that is free, and then an overdraft.
+//!
+//! # Growth and decay
+//!
+//! A queue grows fourfold while the discretionary part lasts, and then by a sixth, or by half if its worker has many
+//! like it. Of several full queues in a row, the one grows in which the backlog takes the fewest bytes, to within a
+//! tenth, at whichever end has more room. So it lies before a stage that expands its tokens, and before a fork whose
+//! branches would each hold a copy.
+//!
+//! Queues that grow side by side, as a fork's branches do, get equal parts of the room. For 0.1 s none is cut below
+//! twice such a part, and for twice as long after each growth that it had no chance to use.
+//!
+//! When memory comes back, and how much:
+//!
+//! - A growth finds memory short: Every other unused grant on that worker, of any job. If a sink waits, full queues
+//!   also drain to 64 KiB, unless they have not been read since they grew. Starting capacities return once half of the
+//!   budget is free.
+//! - A grown queue has stayed under a quarter full for 10 s: All but twice its highest fill, unless it has a loan.
+//! - A grown queue is read, but its writer keeps it full: Half of it, every 10 s, unless it is of use as slack.
+//! - A queue's reader has ended: Its grant, and its reservation once the writer has ended too.
+//!
+//! A queue remembers what it had, and one deadlock brings that back, up to half of the free memory. It then waits twice
+//! as long before it shrinks again.
 
 mod contest;
 mod growth;

@@ -8,6 +8,13 @@
 //! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, and `older`
 //! the way around large backlogs.
 //!
+//! - A shard waits for its markers until 1 s after its sources have taken theirs, plus the time that saving its backlog
+//!   would take, and 120 s at most. That time is reckoned at 10 MiB/s, or at its measured share of 100 MiB/s for the
+//!   whole job if that is less. The reader then saves the tokens that it has, and the writer the rest.
+//! - Nobody waits for the marker of a feedback channel. Its reader saves what arrives until the marker does, and has
+//!   the writer take its snapshot at once if that passes 16 KiB.
+//! - If a reader ends between its snapshot and the saving of its input, the checkpoint is abandoned.
+//!
 //! The design is explained in `journal/decisions/checkpoints.md`.
 
 mod older;

@@ -3,6 +3,13 @@
 //! While a [rewindable](super::rewindable) process feeds a backlog, it and all those upstream are saved twice a
 //! second. A checkpoint then takes a snapshot from before the reader's position. All the other readers are ahead of
 //! that, which is always allowed. Writers in other shards are told beforehand how far back to go.
+//!
+//! It applies if the writer and everything upstream each declare under 63 KiB of state and lie on no loop. None may be
+//! a kind of your own, a Python stage or a command, since this replay is not compared by checksum. An antenna's raw
+//! blocks, which wait up to 6 s for a verdict, are such a backlog.
+//!
+//! The snapshots are kept for 20 s, or for up to two minutes if the backlog is that old. A checkpoint never goes back
+//! further than the one before it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

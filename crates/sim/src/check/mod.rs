@@ -14,6 +14,47 @@
 //! - `floors`: the floors are always a checkpoint, and nothing that one needs is released.
 //! - `lives`: which life of each seat counts.
 //! - `tokens`: which tokens a checkpoint must hold.
+//!
+//! # The checks and their limits
+//!
+//! - Right output: every saved byte, each sink's ending and the job's final state are those of the reference executor.
+//! - Nothing saved changes: no object is overwritten; at the end the whole history reads back with no gap or overlap.
+//! - Checkpoints: every committed one has each process and each unread token, with the right bytes for its index, and
+//!   is not ahead of the saved output. Nothing that it needs is deleted or trimmed.
+//! - Restores: a run is given exactly the pieces of one run's floors, or those of the durable checkpoint.
+//! - Releases: nothing is released that a usable floor would read, or before another worker holds that floor. With
+//!   ample memory, no life finds kept tokens gone. Kept tokens are paid for, and a restored floor reads no freed input.
+//! - Stops and changes: no floor has read a token that a `stop` or a `set` alters.
+//! - Lives: each restores a floor of its seat, and no position goes back within one.
+//! - Fencing: a deposed leader appends nothing, and a run that is over changes nothing.
+//! - True deadlocks: each one that a sink waits on is reported, and none that is false.
+//! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle. A `starvation` growth needs a queue
+//!   that had stopped moving, and a `predicted` one three like it. No stated capacity is passed without an event. No
+//!   queue loses its growth unused, and grows again, over 16 times in a row.
+//! - 5 seconds: no artificial deadlock lasts 5 s and no queue starves a sink for 5 s, if there is memory to grow. A
+//!   starved queue may leave a quarter free for 35 s, or behind a quiet source, and a cycle that no sink waits on gets
+//!   a tenth. Only faults of threads, messages and disks stop that clock. A true deadlock's report also waits for the
+//!   log.
+//! - Stalls: no sink waits 6 s on something still without a `stall` event, and one in the status. A fault of the store
+//!   alone is no excuse.
+//! - The detector's cost: while nothing moves, at most 40 probes a second cross between shards for each process. Of
+//!   many deadlocks in one run, most are broken within a few laps.
+//! - Outages: a job that the store keeps from saving is `paused` with a cause within 5 s, and no longer 6 s after that
+//!   ends. Only the checkpoint before a failure may take longer: for a long firing, or for up to 60 s while the job
+//!   gets on with it.
+//! - Availability: no run is lost to a slow store, machine or path, or to the death of a leader that runs none of it,
+//!   whose run is adopted within 2 s. The death of a follower rolls back only the jobs that it ran, or is given before
+//!   that is known. Workers are not left idle while a job needs them, each job gets going if memory is ample, and an
+//!   outage is logged at its full length.
+//! - Memory: each queue's tokens fit what is reserved for it, that is taken from the budget, and all of it comes back.
+//! - Threads: no code of a kind runs in a call that another thread may make for its lane.
+//! - Used input: a job that finishes frees all that every reader of a live source took, by the positions of their
+//!   queues, whatever faults it had. That is the whole journal, if they took all of an ended stream.
+//! - Out of memory: a run is lost for memory only if that was seen to be short. When a job stops for it, every sink was
+//!   over or behind a cycle with no room to grow, and the workers could not have held twice its needed backlog, or all
+//!   of its tokens where that is unknown.
+//!
+//! Any other panic or failed job also fails the seed.
 
 mod availability;
 mod causes;

@@ -1,4 +1,10 @@
 //! Scenarios that are set up by hand, since a seed would hardly draw them. Every check of a seed applies.
+//!
+//! `lives.rs` aims faults at floors and lives: a second death during a replay, a dead keeper or leader, a replaced
+//! worker that runs on, and a death during a `set`, a `stop`, a mend, a proof or a spill. Each runs with spares, and
+//! with none, so that the whole job restarts. `KAHN_SEEDS=N` runs more seeds, and `TRACE=N` traces one. `nights.rs` has
+//! eight faults in a row beside one spare, and watches which sinks pause. `planted.rs` turns on each wrong rule of
+//! `protocol/src/planted.rs`, and expects a drill to fail. It needs debug assertions.
 
 mod delays;
 mod detection;

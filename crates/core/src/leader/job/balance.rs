@@ -3,6 +3,43 @@
 //! A move is a rollback. It is made once the imbalance has cost as much as the move will: never more than twice as
 //! bad as knowing how long the imbalance would last.
 //!
+//! The leader measures each process's time and each channel's traffic. A worker is slow if like processes take longer
+//! there than elsewhere. A worker that has a thread for every core also reports its whole machine's idle time. What the
+//! usual machine spends outside its firings is then the price of a byte between workers, and what one machine spends
+//! beyond that is its own slowness. Until it is measured, a byte between machines is priced at 10 ns, as on small
+//! virtual ones.
+//!
+//! Nothing is judged until a run's pace has stopped rising. On separate machines it also waits twelve times as long as
+//! the run took to start, up to 30 s, for paths to open.
+//!
+//! The leader moves when all of these hold:
+//!
+//! - The busiest thread or machine works 75% of the time, or 97% if paced and live sources keep up. A one-core machine
+//!   must work 97%, or 90% if they are late: otherwise something else sets the pace.
+//! - A new placement, with what its crossings cost, would save 8% of the time: one heavy process cannot be spread.
+//! - The imbalance has already cost as much as the move will: a short burst is not worth it. The price is the restart,
+//!   and the time for which the mean thread has worked since the checkpoint began.
+//! - Each recent move doubles that price; time in balance undoes it: so that it never flaps.
+//! - The new placement has been planned, and fits with the checkpoint's backlog: so that a move never runs a job out of
+//!   memory.
+//!
+//! It prefers the smallest change that works:
+//!
+//! 1. Spares take the whole shares of the busiest workers that are slower than usual, several at once. Those become
+//!    spares themselves, and are chosen last for ten minutes.
+//! 2. A few clusters move off the busiest workers. This needs a quarter of each worker's memory to be free, and must
+//!    save 30% more than spares would.
+//! 3. Everything is placed afresh, if that is clearly better still.
+//!
+//! A slow machine also holds up the checkpoint. If waiting for it would cost more than replaying, the move goes back to
+//! the last one.
+//!
+//! After a move of the second or third sort, the leader compares the job's pace with the one before. If it has lost a
+//! tenth, the move is undone, and all later ones must promise twice as much, unless a machine slows.
+//!
+//! A recovery or a drain leaves the others' processes where they are, unless that makes the busiest thread 15% busier
+//! than new places would.
+//!
 //! The design is explained in `journal/decisions/balancing.md`.
 
 use kahn_network::Graph;

@@ -1,4 +1,11 @@
 //! How fast each worker can be expected to run a job.
+//!
+//! A starting worker spends about 10 ms timing samples of work: plain arithmetic, and the correlator's kernel with the
+//! instruction set that it will use. Workers with the same processor and instruction set get their median.
+//!
+//! Unless it listens on loopback, it also keeps all its threads busy for 0.2 to 0.8 s. A machine that keeps up less
+//! than 40% of its model's pace, because of a quota or other programs, counts as that much slower. Smaller differences
+//! are noise at that moment. They, and a machine that slows down later, are found while the job runs.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

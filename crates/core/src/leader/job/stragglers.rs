@@ -1,5 +1,9 @@
 //! Finding the seat whose machine has become too slow for it.
 //!
+//! The usual speed is that of like processes on the median worker. A process that has no like on two other workers is
+//! compared with its own past. A share that seems as slow on its next worker waits four times as long for each further
+//! move.
+//!
 //! The design is explained in `journal/decisions/stragglers.md`.
 
 use std::collections::BTreeMap;
