@@ -6,4 +6,4 @@
 - **Fix:** It looks for a new epoch after each failure, and forgets a helper that has failed. The simulation's job now falls 9 to 10 s behind.
 - **Test:** `a_reader_follows_the_holders_that_replace_two_silent_ones` in `crates/journal/src/sim/drills.rs`.
 - **Cost:** One more read of the station's log for each holder that fails a reader.
-- **What stays:** The 7 s are by design: 3 s of silence, and [3 s more](../../../docs/holders.md#where-an-epoch-ended) for a side that lacks most listeners. That this was the cause in that rehearsal is likely, but was not shown.
+- **What stays:** The 7 s are by design: 3 s of silence, and [3 s more](../../../crates/journal/src/holder/mod.rs) for a side that lacks most listeners. That this was the cause in that rehearsal is likely, but was not shown.
