@@ -298,7 +298,10 @@ fn choose_threads(
         }
     }
     let on_host = |(worker, host): (usize, &Host)| {
-        spread(&local_tasks[worker], &local_links[worker], &vec![1.0; host.threads as usize])
+        let (tasks, links) = (&local_tasks[worker], &local_links[worker]);
+        let mut threads = spread(tasks, links, &vec![1.0; host.threads as usize]);
+        refine::rejoin(tasks, links, &mut threads);
+        threads
     };
     let threads: Vec<_> = hosts.iter().enumerate().map(on_host).collect();
     let slot = |(&worker, index): (&usize, usize)| Slot {

@@ -93,6 +93,22 @@ pub(super) fn refine(
     (before, after)
 }
 
+/// Moves each task to a neighbour's bin, if that leaves every bin with no more to do: the link costs more than the task.
+/// Cuts go by work alone, so they may part such a task from its writer.
+pub(super) fn rejoin(tasks: &[Task], links: &[Link], bin_of: &mut [usize]) {
+    let mut neighbours = vec![Vec::new(); tasks.len()];
+    for link in links.iter().filter(|link| link.from != link.to) {
+        neighbours[link.from].push((link.to, link.work));
+        neighbours[link.to].push((link.from, link.work));
+    }
+    for (index, (task, neighbours)) in tasks.iter().zip(neighbours).enumerate() {
+        let all: f64 = neighbours.iter().map(|link| link.1).sum();
+        if let Some(&(other, _)) = neighbours.iter().find(|link| link.1 - all / 2.0 > task.work) {
+            bin_of[index] = bin_of[other];
+        }
+    }
+}
+
 impl<'a> Search<'a> {
     fn new(units: Vec<Unit>, speeds: &'a [f64]) -> Self {
         let mut members = vec![vec![]; speeds.len()];

@@ -136,6 +136,15 @@ fn busiest_in_live_night(machines: u32, polarisations: usize) -> f64 {
         assert_eq!(listeners.iter().filter(is_home).count(), heard.len(), "{stage}");
     }
 
+    // A dump queue between two threads gets no loan, and one such queue sets the whole array's pace.
+    for threads in [2, 3, 4] {
+        let hosts = Vec::from_iter(hosts.iter().map(|host| Host { threads, ..host.clone() }));
+        let slots = place(&graph, &memory, &hosts).unwrap();
+        let slot = |stage: &str, n: usize| slots[graph.find(&format!("{stage}_{n}")).unwrap() as usize];
+        let apart = Vec::from_iter((0..heard.len()).filter(|&n| slot("raw_fork", n) != slot("gate", n)));
+        assert!(apart.is_empty(), "{apart:?} on {threads} threads");
+    }
+
     // A spare takes an owner's place.
     hosts[worker(&slots, "antenna_21".into())].listening = Listening::default();
     assert!(!is_on_holders(&graph, &slots, &hosts));
