@@ -250,5 +250,5 @@ that is taken for noise. The run of 125 minutes, on 4945f33, found that a dead r
 ([stray output](../decisions/stray-output.md)); the rule missed that at the end, because most of it came early. With that mended, 3.6 MB stayed in the
 run of 101 minutes, from a spell in which the machine was overloaded. What they were was not looked into.
 
-A run of 122 minutes at 9bbd9cb then had its faults throughout. It [stayed flat](../../docs/performance.md#soaks) by the same rule, and left at most 0.3 MB
+A run of 122 minutes at 9bbd9cb then had its faults throughout. It [stayed flat](performance-before.md#soaks) by the same rule, and left at most 0.3 MB
 that no record named. No run has lasted a 12-hour night.
