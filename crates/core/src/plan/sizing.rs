@@ -19,9 +19,10 @@ const BUSY_REMOTE: (f64, u64) = (30e-3, 16 << 20);
 /// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
 const WRITER_TOKENS: u64 = 1 << 18;
 const PORT_TOKENS: u64 = 2048;
-/// The most bytes in them, but for each at least so many tokens. Those of a paced job come a few at a time.
+/// The most bytes in them, but for each at least so many tokens. A wide writer gathers about a dozen for a write, and credit
+/// returns for half a window, so with fewer it would wait for its slowest reader all the time.
 const WRITER_BYTES: u64 = 32 << 20;
-const LEAST_PORT_TOKENS: u64 = 20;
+const LEAST_PORT_TOKENS: u64 = 48;
 
 /// No worker has so much, and sums of many still fit.
 pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
