@@ -32,8 +32,11 @@ I had expected a tenth from packets, but the runtime is too small a part with AV
 Two polarisations made 30.0 MB/s a core, in 50 s. Their correlator takes 97 ms for a block, which is 4.06 times the 24 of one, so its 23 MB of sums cost nothing more.
 
 The cores are idle for 12% of the run. Second by second that is 2 to 20% throughout, on all workers alike, with any size of packet, and also with four threads a
-worker. Starting and ending are about a quarter of it. One worker uses a fifth of a core more than the rest; whether that is only the leader's work, or a lane that
-holds the others back, was not found out. Even with no idle time the gain would be 1.2, and less if virtual cores share real ones.
+worker. Starting and ending are about a quarter of it. One worker uses a fifth of a core more than the rest. That is only the leader's work: in a later run of 75 s, every lane ran for 62 to 66 s.
+In nearly every second some lane was full, and another at 45 to 85%. Even with no idle time the gain would be 1.2, and less if virtual cores share real ones.
+
+I guessed that larger first queues would let the lanes run apart. With nine tenths of the discretionary memory, in place of an eighth of the room, the idle time rose from 10 to 18%,
+and the key number fell from 52.2 to 49.8, in one run each. The first run on a fresh virtual machine spends a tenth of its time clearing pages, so it should be discarded.
 
 ## Listening
 
@@ -54,3 +57,8 @@ and the thread is flat: the kernel has about two fifths, and no function of ours
 | zeros at once for rows that are all padding | the slow path for them was about 8% of the stages' time with 24 antennas. The gain was not timed; the full array has no such rows |
 
 Packing with AVX-512 was left as a prototype. At 0.11 ns a byte it would save under one of the live array's 79 cores.
+
+## `map` at 4 KiB: missed
+
+In one profile, making and summing the token took 38%. The four calls that take it from one queue and put it in the next took 29%, the firing loop 9%, and the scheduler and its clock 12%.
+Twice the peer needs 30% less time, which is all of those calls. Short tokens avoid them by leasing a page of the queue. A lease for long ones was not built.
