@@ -11,7 +11,8 @@ though with larger writes too.
 
 ## The changes
 
-- **A port starts with room for 48 tokens,** and not 20, within the same eighth of a worker's memory. 64 would let the channels' queues hold 40 GB, which a checkpoint's markers must cross.
+- **A port starts with room for up to 48 tokens,** and not 20, as far as the same eighth of a worker's memory allows. A worker of 2 GiB with a packer and a channel has room for about 30, by reckoning.
+  My first version asked for 48 outright, which would have cut that worker's other queues down to the same 200 kB. 64 would let the channels' queues hold 40 GB, which a checkpoint's markers must cross.
 - **Each worker writes to its peers in an order of its own.** All packers follow the antennas' clock, and all began with the same reader. This follows from the code, and **its gain was not measured:** loopback has no link to overfill.
 
 ## Writes, counted

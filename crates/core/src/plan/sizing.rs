@@ -19,10 +19,12 @@ const BUSY_REMOTE: (f64, u64) = (30e-3, 16 << 20);
 /// The most tokens in those remote capacities: for all of a writer's ports, but for each at least the second.
 const WRITER_TOKENS: u64 = 1 << 18;
 const PORT_TOKENS: u64 = 2048;
-/// The most bytes in them, but for each at least so many tokens. A wide writer gathers about a dozen for a write, and credit
-/// returns for half a window, so with fewer it would wait for its slowest reader all the time.
+/// The most bytes in them, but for each at least so many tokens. Those of a paced job come a few at a time.
 const WRITER_BYTES: u64 = 32 << 20;
-const LEAST_PORT_TOKENS: u64 = 48;
+const LEAST_PORT_TOKENS: u64 = 20;
+/// A wide writer gathers about a dozen for a write, and credit returns for half a window. So it needs this many to ride out
+/// a late reader, and gets them as far as no other channel is cut down for that.
+const AMPLE_PORT_TOKENS: u64 = 48;
 
 /// No worker has so much, and sums of many still fit.
 pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
@@ -108,7 +110,8 @@ impl Planner<'_> {
             most.min((channel().traffic * seconds * percent as f64 / 100.0) as u64)
         };
         let remote = || {
-            REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(ports.limits[end.channel as usize])
+            let limit = ports.limits[end.channel as usize].max(AMPLE_PORT_TOKENS * percent / 100 * heaviest);
+            REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(limit)
         };
         match end.beyond {
             Beyond::Store { .. } | Beyond::Journal { .. } => None,
