@@ -446,6 +446,7 @@ impl Shard {
         }
         self.review_spills();
         self.check_permitted();
+        self.make_room_to_catch_up();
         // No sink need wait for a writer that is behind its reader, but the next checkpoint does.
         let is_behind = self.channels.keeps() && self.channels.behind() == Behind::Writing;
         self.detection.detector.need_every_cycle(is_behind || self.as_repeating().is_some());
