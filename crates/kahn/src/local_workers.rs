@@ -1,5 +1,6 @@
 //! Worker processes on this machine, which never outlive the process that started them.
 
+use std::collections::BTreeSet;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 
@@ -19,7 +20,7 @@ impl LocalWorkers {
         memory: u64,
         store: &str,
         job: &Submission,
-        allows_programs: bool,
+        allowed_kinds: &BTreeSet<String>,
     ) -> Result<Self> {
         let mut workers = Self(Vec::new());
         for (number, flags) in (1..).zip(flags) {
@@ -32,9 +33,7 @@ impl LocalWorkers {
                 format!("--only-job={}", job.folder),
                 format!("--parent={}", std::process::id()),
             ]);
-            if allows_programs {
-                command.arg("--allow-programs");
-            }
+            command.args(allowed_kinds.iter().map(|kind| format!("--allow-kind={kind}")));
             // In groups of their own they miss Ctrl-C, so that it is never taken for a crash.
             command.args(flags).stdin(Stdio::null()).process_group(0);
             workers.0.push(command.spawn().with_context(|| format!("worker {number} cannot be started"))?);

@@ -161,10 +161,11 @@ impl Registry {
         self.get(kind).is_some_and(|kind| !kind.is_trusted || is_later)
     }
 
-    /// Takes out the kinds that have an [`Environment`], for a worker that must not lend its machine to jobs.
-    pub fn remove_environments(&mut self) {
-        let environments = std::mem::take(&mut self.environments);
-        self.kinds.retain(|name, _| !environments.contains_key(name));
+    /// Takes out the other kinds that have an [`Environment`], for a worker that must not lend its machine to any job.
+    pub fn retain_environments(&mut self, is_kept: impl Fn(&str) -> bool) {
+        for (name, _) in self.environments.extract_if(.., |name, _| !is_kept(name)) {
+            self.kinds.remove(name);
+        }
     }
 
     /// Whether a kind has an [`Environment`].

@@ -1,5 +1,6 @@
 //! The cluster that `run` and `observe` start for one job, and their account of how it went.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -101,10 +102,11 @@ impl LocalCluster {
         (1..=count).map(flag).collect()
     }
 
-    /// Only a directory store is private to its owner. Workers that allow programs start Python to see what it has,
-    /// which takes a moment, so they do only for a job that needs it.
-    fn allows_programs(&self, graph: &Graph, registry: &Registry) -> Result<bool> {
-        match graph.processes.iter().find(|process| registry.has_environment(&process.kind)) {
+    /// Only a directory store is private to its owner. Workers that allow Python stages start Python to see what it has,
+    /// which takes a moment, so they allow only the kinds that the job has.
+    fn allowed_kinds(&self, graph: &Graph, registry: &Registry) -> Result<BTreeSet<String>> {
+        let users = graph.processes.iter().filter(|process| registry.has_environment(&process.kind));
+        match users.clone().next() {
             Some(process) if !self.allow_programs && self.store.location.contains("://") => {
                 Err(bad_input(format!(
                     "process `{}` uses this machine's programs or files, and whoever can write to {} could then use them \
@@ -112,7 +114,7 @@ impl LocalCluster {
                     process.name, self.store.location
                 )))
             }
-            found => Ok(found.is_some()),
+            _ => Ok(users.map(|process| process.kind.clone()).collect()),
         }
     }
 
@@ -131,7 +133,7 @@ impl LocalCluster {
         played: Option<Played<'_>>,
     ) -> Result<Outcome> {
         let (name, start, (count, threads)) = (&network.name, Instant::now(), self.shape());
-        let allows_programs = self.allows_programs(graph, registry)?;
+        let allowed_kinds = self.allowed_kinds(graph, registry)?;
         let mut client = Client::open_or_create_for(&self.store.location, &network.name).await?;
         let server = self.http.start(&self.store.location)?;
         let flags = self.worker_flags(client.store().cluster_id(), count);
@@ -145,9 +147,9 @@ impl LocalCluster {
             }
             None => (None, flags),
         };
-        let start_workers = |job: &Job, allows_programs| {
+        let start_workers = |job: &Job, allowed_kinds: &BTreeSet<String>| {
             let (memory, store) = (self.size.memory(), &self.store.location);
-            LocalWorkers::start(flags.clone(), threads, memory, store, &job.submission, allows_programs)
+            LocalWorkers::start(flags.clone(), threads, memory, store, &job.submission, allowed_kinds)
         };
         // A mend may need a replay. Workers that came before it asks would take the old network further.
         let can_replay = client.job(name).is_ok_and(|job| is_of_this_build(job, registry));
@@ -160,7 +162,7 @@ impl LocalCluster {
             let job = watcher.job(name)?;
             let old_graph = job.submission.resolve(&watcher.network(job).await?, registry)?;
             replayers =
-                Some(start_workers(job, allows_programs || self.allows_programs(&old_graph, registry)?)?);
+                Some(start_workers(job, &(&allowed_kinds | &self.allowed_kinds(&old_graph, registry)?))?);
             std::future::pending().await
         };
         let submit = async {
@@ -184,7 +186,7 @@ impl LocalCluster {
                 counted(threads.into(), "thread")
             ));
             let mut interrupts = signal(SignalKind::interrupt())?;
-            let mut workers = replayers.map_or_else(|| start_workers(job, allows_programs), Ok)?;
+            let mut workers = replayers.map_or_else(|| start_workers(job, &allowed_kinds), Ok)?;
             let folder = job.submission.folder.clone();
             #[cfg(feature = "radio")]
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {

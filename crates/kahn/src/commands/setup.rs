@@ -157,13 +157,16 @@ pub struct Worker {
     /// Run only the job that has this folder in the store
     #[arg(long, value_name = "FOLDER", hide = true)]
     only_job: Option<String>,
+    /// As --allow-programs, for this kind alone
+    #[arg(long, value_name = "KIND", hide = true)]
+    allow_kind: Vec<String>,
 }
 
 impl Worker {
     pub fn run(self, mut registry: Registry) -> Result<()> {
         self.parent.map_or(Ok(()), die_with)?;
         if !self.allow_programs {
-            registry.remove_environments();
+            registry.retain_environments(|kind| self.allow_kind.iter().any(|it| it == kind));
         }
         if !self.listen.ip().is_loopback() && is_log_cached(&self.store.location) {
             let cause = "the store's log is on NFS or SMB, whose caches can lose its records if several machines \
