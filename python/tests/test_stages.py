@@ -170,8 +170,6 @@ class Faulty(kahn.Stage):
                 ctypes.pythonapi.Py_IncRef(ctypes.py_object(np.ones(1 << 17)))
             case "gorges":
                 np.ones(1 << 28).sum()
-            case "hoards":
-                state.all = [*getattr(state, "all", []), words]
             case "drifts":
                 words += np.random.default_rng().integers(1 << 60, dtype=np.uint64)
             case "converts":
@@ -192,8 +190,7 @@ class Faulty(kahn.Stage):
         ("exits", ["exit status: 7"]),
         ("kills_itself", ["SIGKILL"]),
         ("leaks", ["look for a leak"]),
-        ("gorges", ["raise `memory`"]),
-        ("hoards", ["set `state_bytes`", "test_stages.py, line"]),
+        ("gorges", ["more `--memory`", 'test_stages.py", line']),
         ("drifts", ["firing 3 did something else", "test_stages.py, line"]),
         ("converts", ["`out` is declared as uint64, but was given float64", "self.out.write(words)"]),
         ("forgets", ["keep it in `state.seen`", "self.seen = words[0]"]),

@@ -6,6 +6,8 @@ use std::fs::File;
 use std::io::Write;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus, Stdio};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Once, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -77,6 +79,8 @@ struct Family {
     started: Instant,
     scope: Scope,
     limit: u64,
+    /// What it has resident beyond the limit, if it may pass that while its worker has room.
+    beyond: Option<Arc<AtomicU64>>,
     fate: Option<Fate>,
 }
 
@@ -103,7 +107,8 @@ impl Child {
         _ = guard.stdin.as_ref().map(|mut input| input.write_all(format!("{}\n", program.id()).as_bytes()));
         let (mut descendants, started) = (Descendants::default(), Instant::now());
         descendants.add(Pid::from_child(&program));
-        let family = Family { program, guard, descendants, messages, started, scope, limit, fate: None };
+        let family =
+            Family { program, guard, descendants, messages, started, scope, limit, beyond: None, fate: None };
         let family = Arc::new(Mutex::new(family));
         static WATCHER: Once = Once::new();
         WATCHER.call_once(|| {
@@ -119,6 +124,11 @@ impl Child {
 
     pub fn set_limit(&self, limit: u64) {
         lock(&self.0).limit = limit;
+    }
+
+    /// Lets it pass its limit while its worker has room. Returns the count of the bytes by which it does.
+    pub fn let_grow(&self) -> Arc<AtomicU64> {
+        lock(&self.0).beyond.get_or_insert_default().clone()
     }
 
     /// Waits for the end of a program that has closed its output.
@@ -171,12 +181,24 @@ impl Family {
         }
         if self.scope.has_ended() {
             self.end(Fate::Unwanted);
+        } else if let Some(beyond) = &self.beyond {
+            beyond.store(resident.saturating_sub(self.limit), Relaxed);
         } else if resident > self.limit {
+            self.end_as_too_large(resident);
+        }
+        resident
+    }
+
+    fn beyond(&self) -> u64 {
+        self.beyond.as_ref().filter(|_| self.fate.is_none()).map_or(0, |beyond| beyond.load(Relaxed))
+    }
+
+    fn end_as_too_large(&mut self, resident: u64) {
+        if self.fate.is_none() {
             _ = kill_process(Pid::from_child(&self.program), Signal::USR1);
             std::thread::sleep(LAST_WORDS);
             self.end(Fate::TooLarge(ByteSize(resident)));
         }
-        resident
     }
 
     fn end(&mut self, fate: Fate) {
@@ -213,6 +235,16 @@ fn watch() {
             (processes, searched) = (groups(), Instant::now());
         }
         heap::note_children(living().map(|it| lock(&it).review(&processes)).sum());
+        if let undeclared @ 1.. = living().map(|it| lock(&it).beyond()).sum()
+            && !heap::has_room_for_children(undeclared)
+            && let Some(furthest) = living().max_by_key(|it| lock(it).beyond())
+        {
+            let mut furthest = lock(&furthest);
+            let resident = furthest.limit.saturating_add(furthest.beyond());
+            if resident > furthest.limit {
+                furthest.end_as_too_large(resident);
+            }
+        }
         std::thread::sleep(WATCH_GAP);
     }
 }

@@ -127,6 +127,12 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         None
     }
 
+    /// For a kind that [runs other code](Kind::RUNS_OTHER_CODE): the memory that this has taken beyond its declaration.
+    #[doc(hidden)]
+    fn undeclared_bytes(&self) -> u64 {
+        0
+    }
+
     /// Whether a state holds nothing, though it is not saved as the first one is.
     #[doc(hidden)]
     fn is_blank(&self, _state: &Self::State) -> bool {

@@ -7,6 +7,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::anyhow;
@@ -66,7 +68,8 @@ enum Call<'a> {
     Describe { file: &'a Path, name: Option<&'a str>, parameters: &'a Params },
     IsAlike { old: &'a str, new: &'a str },
     ReordersASet { old: &'a str, new: &'a str },
-    Open { process: u64, code: &'a str, needs: &'a [String], state_bytes: u64, kept_bytes: u64 },
+    Open { process: u64, code: &'a str, needs: &'a [String], kept_bytes: u64 },
+    Close { process: u64 },
     Fire { process: u64, inputs: &'a [Span], free: usize },
     Save { process: u64 },
     Restore { process: u64 },
@@ -85,12 +88,22 @@ struct Reply<T> {
     bytes: u64,
 }
 
+/// One of an interpreter's processes. Once this is dropped, the next to be opened takes its place.
+pub struct Member {
+    pub number: u64,
+    /// Its part of what the interpreter holds beyond its processes' declarations.
+    share: AtomicU64,
+}
+
 pub struct Interpreter {
     child: Child,
     link: BufReader<UnixStream>,
     memory: MmapMut,
     settings: BTreeMap<String, String>,
     processes: u64,
+    /// Each with its [`Program::kept_bytes`].
+    members: BTreeMap<u64, (Weak<Member>, u64)>,
+    undeclared: Arc<AtomicU64>,
     /// A checksum of their code.
     code: u32,
     shared_bytes: u64,
@@ -128,7 +141,19 @@ impl Interpreter {
             Child::start(command, None, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
         std::thread::Builder::new().name("prints".into()).spawn(move || io::copy(&mut prints, &mut Log))?;
         let (link, settings) = (BufReader::new(link), settings.clone());
-        Ok(Self { child, link, memory, settings, processes: 0, code: 0, shared_bytes: 0, kept_bytes: 0 })
+        let (members, undeclared) = (BTreeMap::new(), child.let_grow());
+        Ok(Self {
+            child,
+            link,
+            memory,
+            settings,
+            processes: 0,
+            members,
+            undeclared,
+            code: 0,
+            shared_bytes: 0,
+            kept_bytes: 0,
+        })
     }
 
     /// The one for the processes that are being opened: those of one job on one thread.
@@ -165,17 +190,36 @@ impl Interpreter {
         Ok(self.call(Call::ReordersASet { old, new }, &[])?.0)
     }
 
-    /// Makes a process in its first state, and returns its number.
-    pub fn open(&mut self, program: &Program) -> Result<u64> {
-        let (Program { code, needs, state_bytes, .. }, kept_bytes) = (program, program.kept_bytes());
+    /// Makes a process in its first state.
+    pub fn open(&mut self, program: &Program) -> Result<Arc<Member>> {
+        let gone = Vec::from_iter(self.members.extract_if(.., |_, (member, _)| member.strong_count() == 0));
+        for (process, (_, kept_bytes)) in gone {
+            self.call::<()>(Call::Close { process }, &[])?;
+            self.kept_bytes = self.kept_bytes.saturating_sub(kept_bytes);
+        }
+        let (Program { code, needs, .. }, kept_bytes) = (program, program.kept_bytes());
         (self.processes, self.code) =
             (self.processes + 1, self.code.wrapping_add(crc32fast::hash(code.as_bytes())));
         self.shared_bytes = self.shared_bytes.max(program.shared_bytes());
         self.kept_bytes = self.kept_bytes.saturating_add(kept_bytes);
         self.child.set_limit(self.limit());
         let process = self.processes;
-        self.call::<()>(Call::Open { process, code, needs, state_bytes: *state_bytes, kept_bytes }, &[])?;
-        Ok(process)
+        self.call::<()>(Call::Open { process, code, needs, kept_bytes }, &[])?;
+        let member = Arc::new(Member { number: process, share: AtomicU64::new(0) });
+        self.members.insert(process, (Arc::downgrade(&member), kept_bytes));
+        Ok(member)
+    }
+
+    /// Gives a process that has just run all the undeclared memory that is no other's share, and returns that.
+    pub fn share_of(&self, member: &Member) -> u64 {
+        let mut share = self.undeclared.load(Relaxed);
+        if share > 0 {
+            let others = self.members.values().filter_map(|(other, _)| other.upgrade());
+            let others = others.filter(|other| other.number != member.number);
+            share = share.saturating_sub(others.map(|other| other.share.load(Relaxed)).sum());
+        }
+        member.share.store(share, Relaxed);
+        share
     }
 
     pub fn fire(
@@ -245,8 +289,8 @@ impl Interpreter {
             }
             Fate::Ended(status) => format!("Python ended with {status}"),
             Fate::TooLarge(held) => format!(
-                "Python took {held}, but this thread's stages declared {}; look for a leak, or raise `memory` \
-                 or `state_bytes` in the class",
+                "Python took {held}, but this thread's stages declared {}, and its worker has no room for more; look for a \
+                 leak, or give the workers more `--memory` and submit it again",
                 ByteSize(self.limit())
             ),
             Fate::Unwanted => "Python was killed, since its run has stopped".into(),

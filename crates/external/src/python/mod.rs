@@ -103,6 +103,9 @@ pub struct Python {
     remote: Option<Remote>,
     #[serde(skip)]
     has_fired: bool,
+    /// What it holds beyond its declaration in Python, and in the worker as its last pickle.
+    #[serde(skip)]
+    undeclared: (u64, u64),
 }
 
 impl Python {
@@ -144,6 +147,7 @@ impl Kind for Python {
         let program = self.program.insert(program);
         let interpreter = Interpreter::of_this_scope(&program.settings)?;
         let process = lock(&interpreter).open(program)?;
+        self.undeclared.0 = lock(&interpreter).share_of(&process);
         self.remote = Some(Remote { interpreter, process });
         Ok(())
     }
@@ -151,7 +155,7 @@ impl Kind for Python {
     fn start(&mut self, state: &State, _: Start) -> Result<()> {
         if let State::Saved(_, pickle, present) = state {
             let (_, remote) = self.opened();
-            _ = present.set(lock(&remote.interpreter).restore(remote.process, pickle)?);
+            _ = present.set(lock(&remote.interpreter).restore(remote.process.number, pickle)?);
         }
         Ok(())
     }
@@ -182,17 +186,22 @@ impl Kind for Python {
         let mut interpreter = lock(&remote.interpreter);
         match std::mem::take(state) {
             State::Saved(_, pickle, given) if given.get().is_none() => {
-                _ = interpreter.restore(remote.process, &pickle)?
+                _ = interpreter.restore(remote.process.number, &pickle)?
             }
             // An audit tries the first firing twice.
             State::First if self.has_fired => remote.process = interpreter.open(program)?,
             _ => {}
         }
-        let reads = interpreter.fire(remote.process, tokens, writes)?;
+        let reads = interpreter.fire(remote.process.number, tokens, writes)?;
+        self.undeclared.0 = interpreter.share_of(&remote.process);
         drop(interpreter);
         (self.has_fired, self.remote) = (true, Some(remote.clone()));
         *state = State::InPython(reads, remote, Default::default());
         Ok(())
+    }
+
+    fn undeclared_bytes(&self) -> u64 {
+        self.undeclared.0 + self.undeclared.1
     }
 
     fn is_blank(&self, state: &State) -> bool {
@@ -201,6 +210,10 @@ impl Kind for Python {
 
     /// Fetches the state here, since an error from serializing it would lose its message.
     fn sync(&mut self, state: &State) -> Result<()> {
-        state.stored().map(drop)
+        let pickled = state.stored()?.map_or(0, |(_, pickle)| pickle.len() as u64);
+        let (program, remote) = self.opened();
+        let share = lock(&remote.interpreter).share_of(&remote.process);
+        self.undeclared = (share, pickled.saturating_sub(program.state_bytes));
+        Ok(())
     }
 }

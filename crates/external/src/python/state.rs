@@ -7,7 +7,7 @@ use kahn_process::prelude::*;
 use serde::{Deserializer, Serializer, ser};
 use serde_bytes::ByteBuf;
 
-use super::interpreter::Interpreter;
+use super::interpreter::{Interpreter, Member};
 use super::program::NextReads;
 use crate::child::lock;
 
@@ -15,7 +15,7 @@ use crate::child::lock;
 #[derive(Clone)]
 pub struct Remote {
     pub interpreter: Arc<Mutex<Interpreter>>,
-    pub process: u64,
+    pub process: Arc<Member>,
 }
 
 /// It is stored as what the next firing reads and the pickle, or as nothing before the first firing.
@@ -43,7 +43,7 @@ impl State {
             Self::Saved(reads, pickle, _) => Some((reads, pickle)),
             Self::InPython(reads, remote, pickle) => {
                 if pickle.get().is_none() {
-                    _ = pickle.set(lock(&remote.interpreter).save(remote.process)?.into());
+                    _ = pickle.set(lock(&remote.interpreter).save(remote.process.number)?.into());
                 }
                 pickle.get().map(|pickle| (reads, pickle))
             }

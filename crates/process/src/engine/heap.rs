@@ -7,6 +7,7 @@
 //! The design is explained in `journal/decisions/heaps.md`.
 
 use std::cell::Cell;
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -28,6 +29,18 @@ pub fn note_children(bytes: u64) {
 /// What [`note_children`] was last told. It counts against the worker's memory.
 pub fn children() -> u64 {
     CHILDREN.load(Relaxed)
+}
+
+static HAS_ROOM: OnceLock<fn(u64) -> bool> = OnceLock::new();
+
+/// Sets the function that answers [`has_room_for_children`].
+pub fn set_room_for_children(has_room: fn(u64) -> bool) {
+    _ = HAS_ROOM.set(has_room);
+}
+
+/// Whether kinds' programs may together hold so much more than was declared. Outside a worker they always may.
+pub fn has_room_for_children(undeclared: u64) -> bool {
+    HAS_ROOM.get().is_none_or(|has_room| has_room(undeclared))
 }
 
 /// Tells this thread's count of bytes that were allocated, or freed if they are negative.

@@ -128,7 +128,7 @@ pub trait Process: Send {
     /// Replaces the state with a saved one.
     fn restore(&mut self, saved: &[u8]) -> Result<()>;
 
-    /// The bytes of its [heap](super::heap::Heap), if that is measured.
+    /// The bytes of its [heap](super::heap::Heap), if that is measured, and otherwise [`Kind::undeclared_bytes`].
     fn heap_bytes(&self) -> u64 {
         0
     }
@@ -338,6 +338,10 @@ impl<K: Kind> Process for Instance<K> {
         self.state = K::State::default();
         self.state = decode(saved)?;
         Ok(())
+    }
+
+    fn heap_bytes(&self) -> u64 {
+        self.kind.undeclared_bytes()
     }
 }
 

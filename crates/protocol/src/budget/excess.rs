@@ -14,6 +14,7 @@ use super::{Budget, MIB};
 pub struct Excess {
     budget: Arc<Budget>,
     declared: u64,
+    is_program: bool,
     charged: u64,
     /// Room for its state to double, or to be copied. Processes take turns at that, so only the worker's largest is reserved.
     headroom: u64,
@@ -24,7 +25,21 @@ pub struct Excess {
 impl Excess {
     /// For a process that has declared so many bytes.
     pub fn new(budget: &Arc<Budget>, declared: u64) -> Self {
-        Self { budget: budget.clone(), declared, charged: 0, headroom: 0, review_at: tolerated(declared) }
+        Self {
+            budget: budget.clone(),
+            declared,
+            is_program: false,
+            charged: 0,
+            headroom: 0,
+            review_at: tolerated(declared),
+        }
+    }
+
+    /// For a process that runs a program, and counts only what that holds beyond its declaration.
+    pub fn of_program(budget: &Arc<Budget>) -> Self {
+        let mut excess = Self::new(budget, 0);
+        excess.is_program = true;
+        excess
     }
 
     /// The count beyond which spare capacity cannot explain a process's heap.
@@ -32,9 +47,9 @@ impl Excess {
         declared.saturating_mul(2).saturating_add(MIB)
     }
 
-    /// What the process declared.
-    pub fn declared(&self) -> u64 {
-        self.declared
+    /// What the process declared, if its count includes that.
+    pub fn declared(&self) -> Option<u64> {
+        (!self.is_program).then_some(self.declared)
     }
 
     /// What it is charged.
@@ -103,6 +118,13 @@ impl Excess {
     fn charge_for(&self, held: u64) -> u64 {
         let is_far_past = held > Self::limit(self.declared);
         held.saturating_sub(if is_far_past { self.declared } else { tolerated(self.declared) })
+    }
+}
+
+impl Budget {
+    /// The most that all processes could hold beyond their declarations, with what they hold now.
+    pub fn room_for_undeclared(&self) -> u64 {
+        self.room() + self.floors() + self.undeclared.load(SeqCst)
     }
 }
 

@@ -223,6 +223,14 @@ pub(crate) fn configure(memory: u64, budget: Arc<Budget>) {
         collect(true);
         with_gauge(|gauge| _ = gauge.look(0));
     });
+    heap::set_room_for_children(|undeclared| {
+        let mut has_room = true;
+        with_gauge(|gauge| {
+            has_room = undeclared <= gauge.budget.room_for_undeclared()
+                && gauge.look(0).is_none_or(|resident| resident <= gauge.memory);
+        });
+        has_room
+    });
     match Gauge::open(memory, budget) {
         Some(gauge) => _ = GAUGE.set(Mutex::new(gauge)),
         None => tracing::warn!("/proc/self cannot be read, so the resident size may pass --memory"),

@@ -22,14 +22,23 @@ const DAMAGE_FACTOR: u64 = 10;
 #[derive(Debug)]
 pub(crate) struct Outgrown {
     pub held: u64,
-    declared: u64,
+    /// `None` if it is a program, of which only what was not declared is counted.
+    declared: Option<u64>,
 }
 
 impl std::error::Error for Outgrown {}
 
 impl std::fmt::Display for Outgrown {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let [held, declared] = [self.held, self.declared].map(|bytes| bytes as f64 / f64::from(1 << 20));
+        let [held, declared] =
+            [self.held, self.declared.unwrap_or(0)].map(|bytes| bytes as f64 / f64::from(1 << 20));
+        if self.declared.is_none() {
+            return write!(
+                f,
+                "its program holds {held:.1} MiB more than the stages in it declared, and its worker has no room for more; \
+                 look for a leak, or give the workers more `--memory` and submit it again"
+            );
+        }
         write!(
             f,
             "it holds {held:.1} MiB of memory, but declared {declared:.1} MiB, and its worker has no room for more. Give \
@@ -94,7 +103,10 @@ impl Processes {
         self.all[index].runs_users_code = !kind.is_trusted || kind.runs_other_code;
         self.all[index].left_outside =
             (self.all[index].is_sink && registry.may_write_outside(&plan.kind)).into();
-        self.all[index].excess = (!kind.is_trusted).then(|| Box::new(Excess::new(budget, plan.heap_bytes)));
+        self.all[index].excess = match kind.is_trusted {
+            true => kind.runs_other_code.then(|| Box::new(Excess::of_program(budget))),
+            false => Some(Box::new(Excess::new(budget, plan.heap_bytes))),
+        };
         self.review_heap(index, true)
     }
 

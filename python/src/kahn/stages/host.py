@@ -65,13 +65,13 @@ class Lent:
 class Hosted:
     """One process."""
 
-    def __init__(self, memory: mmap.mmap, code: str, state_bytes: int, may_try: bool) -> None:
+    def __init__(self, memory: mmap.mmap, code: str, may_try: bool) -> None:
         began = time.monotonic()
-        self.memory, self.code, self.state_bytes = memory, code, state_bytes
+        self.memory, self.code = memory, code
         self.instance = self._opened()
         self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = False, 0
-        self._is_restored, self._is_checked, self._saved_bytes = False, False, 0
+        self._is_checked = False
         self._outside: Outside | None = None
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
@@ -85,15 +85,11 @@ class Hosted:
         return instance
 
     def fire(self, inputs: list[Span], free: int) -> list[Span]:
-        self.instance.check_size(self._saved_bytes, self.state_bytes)
         self._firings += 1
         read = sum(size for _, _, size in inputs) if self.is_tried else 0
         if not (self.is_tried and self._firings in TRIED_FIRINGS and self._has_room(read)):
             return self._fire(inputs, free)
         saved = self._checked_save()
-        # After a restore, this would fail sooner than the run that is being repeated.
-        if not self._is_restored:
-            self.instance.check_size(len(saved), self.state_bytes)
         tokens, began = self._copies(inputs), time.monotonic()
         writes = self._fire(inputs, free)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
@@ -111,15 +107,10 @@ class Hosted:
         return writes
 
     def save(self) -> bytes:
-        """A state that is too large fails the next firing, so that a checkpoint can still be taken for a mend."""
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
-        self._is_checked, self._saved_bytes = True, len(saved)
+        self._is_checked = True
         return saved
-
-    def restore(self, saved: bytes) -> None:
-        self.instance.restore(saved)
-        self._is_restored, self._saved_bytes = True, 0
 
     def _check_outside(self) -> None:
         if self._outside and self.instance.reads is not None and (name := self._outside.changed()):
@@ -189,14 +180,18 @@ class Host:
     def reorders_a_set(self, old: str, new: str) -> bool:
         return likeness.reorders_a_set(old, new)
 
-    def open(self, process: int, code: str, needs: list[str], state_bytes: int, kept_bytes: int) -> None:
+    def open(self, process: int, code: str, needs: list[str], kept_bytes: int) -> None:
         if lacking := environment.lacking(needs):
             raise StageError(
                 f"{sys.executable} lacks what the job was submitted with: {', '.join(lacking)}; install the same"
             )
-        hosted = self._processes[process] = Hosted(self._memory, code, state_bytes, kept_bytes <= TRIED_BYTES)
+        hosted = self._processes[process] = Hosted(self._memory, code, kept_bytes <= TRIED_BYTES)
         self._opened[hosted.instance.name] += 1
         hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
+
+    def close(self, process: int) -> None:
+        del self._processes[process]
+        gc.collect()
 
     def fire(self, process: int, inputs: list[Span], free: int) -> object:
         hosted = self._processes[process]
@@ -207,7 +202,7 @@ class Host:
 
     def restore(self, process: int, state: bytes) -> object:
         hosted = self._processes[process]
-        hosted.restore(state)
+        hosted.instance.restore(state)
         return hosted.instance.reads
 
 

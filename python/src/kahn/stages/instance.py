@@ -234,11 +234,6 @@ class Instance:
         _Measurer(file := io.BytesIO()).dump((vars(self.state), 0, self.reads))
         return max(saved_bytes // 2, file.tell())
 
-    def check_size(self, size: int, declared: int) -> None:
-        if size > declared:
-            fix = "set `state_bytes` in the class to the most that it can reach"
-            raise self.mistake(f"its state takes {size} bytes, but may take {declared}; {fix}")
-
     def check_saved(self, saved: bytes) -> None:
         """That the state, which has just been saved so, would come back as it is."""
         restored, *_ = self._load(saved)

@@ -20,9 +20,10 @@ class Stage:
     """
 
     memory: int = 128 << 20
-    """The most bytes that Python takes with this stage's imports, during a firing. It is reserved once a thread."""
+    """What is reserved, once a thread, for Python with this stage's imports during a firing. Like the next two, it may
+    be passed while the worker has room."""
     state_bytes: int | None = None
-    """The most that the state takes. By default, twice what it does after `start`, and 4 KiB."""
+    """What is reserved for the state. By default, twice what it takes after `start`, and 4 KiB."""
     table_bytes: int = 0
     """What `open` keeps."""
     cost: float | None = None

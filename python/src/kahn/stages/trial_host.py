@@ -36,7 +36,6 @@ def _firings(
         firings.append(instance.fire_apart(tokens))
         if restores:
             saved = instance.save()
-            instance.check_size(len(saved), program["state_bytes"])
             instance.check_saved(saved)
             instance = _opened(program)
             instance.restore(saved)
