@@ -17,6 +17,7 @@ from collections import deque
 from collections.abc import Iterator
 from typing import Any, Self, cast
 
+from . import logs
 from .errors import BadInput, KahnError
 
 PathLike = str | os.PathLike[str]
@@ -60,6 +61,8 @@ class Command:
     def _listen(self, level: int) -> None:
         with io.TextIOWrapper(cast(io.FileIO, self._process.stderr), "utf-8", "replace") as notes:
             for line in map(str.rstrip, notes):
+                if logs.pass_on(line):
+                    continue
                 if line.startswith("error: "):
                     # The rest becomes the exception's message.
                     level = logging.DEBUG

@@ -65,14 +65,40 @@ type Span = (usize, usize, usize);
 #[serde(tag = "call", rename_all = "snake_case")]
 enum Call<'a> {
     Offer,
-    Describe { file: &'a Path, name: Option<&'a str>, parameters: &'a Params },
-    IsAlike { old: &'a str, new: &'a str },
-    ReordersASet { old: &'a str, new: &'a str },
-    Open { process: u64, code: &'a str, needs: &'a [String], kept_bytes: u64 },
-    Close { process: u64 },
-    Fire { process: u64, inputs: &'a [Span], free: usize },
-    Save { process: u64 },
-    Restore { process: u64 },
+    Describe {
+        file: &'a Path,
+        name: Option<&'a str>,
+        parameters: &'a Params,
+    },
+    IsAlike {
+        old: &'a str,
+        new: &'a str,
+    },
+    ReordersASet {
+        old: &'a str,
+        new: &'a str,
+    },
+    Open {
+        process: u64,
+        code: &'a str,
+        needs: &'a [String],
+        kept_bytes: u64,
+        log_levels: &'a BTreeMap<String, i32>,
+    },
+    Close {
+        process: u64,
+    },
+    Fire {
+        process: u64,
+        inputs: &'a [Span],
+        free: usize,
+    },
+    Save {
+        process: u64,
+    },
+    Restore {
+        process: u64,
+    },
 }
 
 #[derive(Serialize)]
@@ -197,14 +223,14 @@ impl Interpreter {
             self.call::<()>(Call::Close { process }, &[])?;
             self.kept_bytes = self.kept_bytes.saturating_sub(kept_bytes);
         }
-        let (Program { code, needs, .. }, kept_bytes) = (program, program.kept_bytes());
+        let (Program { code, needs, log_levels, .. }, kept_bytes) = (program, program.kept_bytes());
         (self.processes, self.code) =
             (self.processes + 1, self.code.wrapping_add(crc32fast::hash(code.as_bytes())));
         self.shared_bytes = self.shared_bytes.max(program.shared_bytes());
         self.kept_bytes = self.kept_bytes.saturating_add(kept_bytes);
         self.child.set_limit(self.limit());
         let process = self.processes;
-        self.call::<()>(Call::Open { process, code, needs, kept_bytes }, &[])?;
+        self.call::<()>(Call::Open { process, code, needs, kept_bytes, log_levels }, &[])?;
         let member = Arc::new(Member { number: process, share: AtomicU64::new(0) });
         self.members.insert(process, (Arc::downgrade(&member), kept_bytes));
         Ok(member)

@@ -25,6 +25,9 @@ pub struct Program {
     pub needs: Vec<String>,
     /// Variables that make NumPy choose the same code on every processor that has those.
     pub settings: BTreeMap<String, String>,
+    /// By logger, as the script had set them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub log_levels: BTreeMap<String, i32>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

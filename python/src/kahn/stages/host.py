@@ -22,6 +22,7 @@ from typing import Any, BinaryIO
 
 import numpy as np
 
+from .. import logs
 from ..errors import StageError
 from . import environment, likeness, shipping
 from .instance import Array, Instance
@@ -65,9 +66,9 @@ class Lent:
 class Hosted:
     """One process."""
 
-    def __init__(self, memory: mmap.mmap, code: str, may_try: bool) -> None:
+    def __init__(self, memory: mmap.mmap, code: str, may_try: bool, log_levels: logs.Levels) -> None:
         began = time.monotonic()
-        self.memory, self.code = memory, code
+        self.memory, self.code, self._log_levels = memory, code, log_levels
         self.instance = self._opened()
         self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = False, 0
@@ -81,6 +82,8 @@ class Hosted:
 
     def _opened(self) -> Instance:
         instance = Instance(self.code)
+        # A package may give its logger a class of its own as it is imported.
+        logs.adopt(self._log_levels)
         instance.open()
         return instance
 
@@ -180,12 +183,14 @@ class Host:
     def reorders_a_set(self, old: str, new: str) -> bool:
         return likeness.reorders_a_set(old, new)
 
-    def open(self, process: int, code: str, needs: list[str], kept_bytes: int) -> None:
+    def open(
+        self, process: int, code: str, needs: list[str], kept_bytes: int, log_levels: logs.Levels
+    ) -> None:
         if lacking := environment.lacking(needs):
             raise StageError(
                 f"{sys.executable} lacks what the job was submitted with: {', '.join(lacking)}; install the same"
             )
-        hosted = self._processes[process] = Hosted(self._memory, code, kept_bytes <= TRIED_BYTES)
+        hosted = self._processes[process] = Hosted(self._memory, code, kept_bytes <= TRIED_BYTES, log_levels)
         self._opened[hosted.instance.name] += 1
         hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
 
@@ -271,6 +276,7 @@ def main() -> None:
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
     sys.stdout = sys.stderr = sys.__stderr__
+    logs.write_to_standard_error()
     faulthandler.enable(shared, all_threads=False)
     faulthandler.register(signal.SIGUSR1, shared, all_threads=False, chain=True)
     # A service manager sends this to a worker's children too, while the worker still needs them to drain.

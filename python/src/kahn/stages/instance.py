@@ -226,7 +226,16 @@ class Instance:
             return saving.dumps(whole, self.code, self._constants)
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
-            raise self.mistake(f"its state cannot be saved ({error}); {fix}") from None
+            name = next((name for name, it in vars(self.state).items() if not self._can_save(it)), None)
+            cause = f"`state.{name}`: {error}" if name else error
+            raise self.mistake(f"its state cannot be saved ({cause}); {fix}") from None
+
+    def _can_save(self, value: object) -> bool:
+        try:
+            saving.dumps(value, self.code, self._constants)
+        except Exception:  # noqa: BLE001
+            return False
+        return True
 
     def first_bytes(self) -> int:
         """The measure of the state for the default `state_bytes`, with any code that it refers to."""

@@ -9,6 +9,7 @@ import importlib.machinery
 import importlib.util
 import inspect
 import io
+import logging
 import os
 import pickle
 import random
@@ -24,8 +25,9 @@ from typing import Any, TypeVar
 import cloudpickle
 import numpy as np
 
+from .. import logs
 from ..errors import StageError
-from . import environment, likeness, nans, settings
+from . import blame, decorators, environment, likeness, nans, settings
 from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
@@ -39,6 +41,8 @@ SPARE_STATE_BYTES = 4096
 MOST_CODE_BYTES = 4 << 20
 TWINS = 32
 
+_cached = decorators.cached
+
 
 def process_of(stage: Stage) -> dict[str, Any]:
     """The keys of a process in a network file, with the stage's code and its attributes as they are now."""
@@ -47,7 +51,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
             f"write `{stage.__name__}()`" if inspect.isclass(stage) else "make its class extend `kahn.Stage`"
         )
         raise StageError(f"{stage!r} is no instance of a stage; {fix}")
-    code, modules = pack(stage)
+    code, modules, log_levels = pack(stage)
     instance = _started(code)
     needs, variables = environment.needed(modules | instance.imports, stage.avx512)
     notes_bytes = instance.code.sets.most_note_bytes()
@@ -71,6 +75,8 @@ def process_of(stage: Stage) -> dict[str, Any]:
         "needs": needs,
         "settings": variables,
     }
+    if log_levels:
+        program["log_levels"] = log_levels
     return {"kind": "python", "program": program}
 
 
@@ -152,10 +158,10 @@ def _stages_in(file: str) -> dict[str, type[Stage]]:
     return {name: it for name, it in classes.items() if issubclass(it, Stage) and hasattr(it, "fire")}
 
 
-def pack(stage: Stage) -> tuple[str, set[str]]:
-    """The stage as text, and the installed modules that it uses. The same stage gives a text that `is_alike`."""
+def pack(stage: Stage) -> tuple[str, set[str], logs.Levels]:
+    """The stage as text, and the installed modules and loggers that it uses. The same stage gives a text that `is_alike`."""
     pickled, packer = _packed(stage, f"`{type(stage).__name__}`", texts_of(stage))
-    modules, makes_text = packer.modules, packer.makes_text
+    modules, makes_text, log_levels = packer.modules, packer.makes_text, logs.levels_of(packer.loggers)
     if changed := settings.changed(modules, makes_text):
         more, packer = _packed(changed, "a setting of the script's", set())
         pickled, modules = pickled + more, modules | packer.modules
@@ -167,7 +173,7 @@ def pack(stage: Stage) -> tuple[str, set[str]]:
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
             f"uses, and the most is {MOST_CODE_BYTES}; build or read large tables in `open`"
         )
-    return base64.b64encode(compressed).decode(), modules
+    return base64.b64encode(compressed).decode(), modules, log_levels
 
 
 def _packed(value: object, title: str, texts: set[str]) -> tuple[bytes, "_Packer"]:
@@ -238,13 +244,17 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
         self.values: bytes | None = None
         """As in `Scripted`. Until it is known, sets are packed without the script's order."""
         self.makes_text = False
+        self.loggers: list[logging.Logger] = []
+        self._latest: object = None
 
     def pack(self, value: object, title: str) -> bytes:
         try:
             self.dump(value)
         except (TypeError, pickle.PicklingError) as error:
             fix = "make files, connections and the like in `open`, not in `__init__` or as globals"
-            raise StageError(f"{title} cannot be sent to workers ({error}); {fix}") from None
+            place = blame.place_of(self._latest, value, self.memo.copy())
+            cause = f"`{place}`: {error}" if place and isinstance(value, Stage) else error
+            raise StageError(f"{title} cannot be sent to workers ({cause}); {fix}") from None
         finally:
             for module in self._own:
                 cloudpickle.unregister_pickle_by_value(module)
@@ -262,6 +272,7 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, value: object) -> object:
         """The only hook that sees a set, whose own order differs from one run of a script to the next."""
+        self._latest = value
         self.makes_text = self.makes_text or settings.may_make_text(value)
         if type(value) not in (set, frozenset):
             return nans.STAND_INS.get(id(value)) or self._nans.bits(value) if nans.is_nan(value) else None
@@ -302,8 +313,10 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             self._note(value.__name__)
         elif callable(value) and isinstance(module := getattr(value, "__module__", None), str):
             self._note(module)
-        if isinstance(value, functools._lru_cache_wrapper) and self._is_by_value(value.__wrapped__):
-            return _cached, (value.__wrapped__, value.cache_parameters())
+        if isinstance(value, logging.Logger):
+            self.loggers.append(value)
+        if decorated := decorators.reduce(value, self._is_by_value):
+            return decorated
         if _is_numbas(value):
             # Numba gives each function a random name.
             number = self._compiled.setdefault(id(value), len(self._compiled))
@@ -374,7 +387,3 @@ class _SortedSet:
     def __reduce__(self) -> tuple[Any, ...]:
         items = in_steady_order(self._items)
         return (set, (), items, None, None, set.update) if type(self._items) is set else (frozenset, (items,))
-
-
-def _cached(function: FunctionType, parameters: dict[str, Any]) -> object:
-    return functools.lru_cache(**parameters)(function)
