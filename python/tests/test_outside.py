@@ -68,7 +68,7 @@ class Own(kahn.Stage):
 def fire_and_save(folder, line, firings, may_try):
     (folder / "own.py").write_text(STAGE.replace("LINE", line))
     names = runpy.run_path(str(folder / "own.py"), run_name="own")
-    hosted = Hosted(mmap.mmap(-1, 4096), pack(names["Own"]())[0], 1 << 20, may_try)
+    hosted = Hosted(mmap.mmap(-1, 4096), pack(names["Own"]())[0], may_try, {}, {})
     hosted.is_tried = may_try
     for _ in range(firings):
         hosted.fire([], 0)

@@ -84,6 +84,22 @@ impl Client {
         self.free(name, archived.keeping(needed)).await
     }
 
+    /// Frees each of these sinks below its offset, for a reader that has no more use for those bytes.
+    pub async fn free_below(&mut self, name: &str, offsets: BTreeMap<ProcessId, u64>) -> Result<Freed> {
+        let job = self.job(name)?.clone();
+        for (sink, &offset) in offsets.iter().map(|(sink, offset)| (&job.sinks[sink], offset)) {
+            let (name, saved) = (&sink.name, sink.position.bytes);
+            if sink.is_tail() {
+                return Err(bad_input(format!("`{name}` is a tail, which frees itself")));
+            } else if offset > saved {
+                return Err(bad_input(format!(
+                    "`{name}` has saved {saved} bytes, so {offset} cannot be freed"
+                )));
+            }
+        }
+        self.free(name, Archived { job, exported: 0, damage: Damage::default(), offsets }).await
+    }
+
     /// The first half of [`Client::export_and_free`], for the job as it was last read.
     pub async fn archive(&self, name: &str, selection: Selection, directory: &Path) -> Result<Archived> {
         let job = self.job(name)?.clone();

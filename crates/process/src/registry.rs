@@ -155,10 +155,10 @@ impl Registry {
         self
     }
 
-    /// Whether a kind is a user's own.
+    /// Whether a kind is a user's own, or runs a user's code.
     pub fn is_own(&self, kind: &str) -> bool {
         let is_later = self.built_in.as_ref().is_some_and(|names| !names.contains(kind));
-        self.get(kind).is_some_and(|kind| !kind.is_trusted || is_later)
+        self.get(kind).is_some_and(|kind| !kind.is_trusted || kind.runs_other_code || is_later)
     }
 
     /// Takes out the other kinds that have an [`Environment`], for a worker that must not lend its machine to any job.

@@ -9,8 +9,9 @@ from .feeder import Feeder
 from .job import Job
 from .network import Network
 from .stages.ports import In, Out
+from .stages.setting import Setting
 from .stages.shipping import process_of
-from .stages.stage import End, Stage
+from .stages.stage import End, Sink, Stage, Temporary
 from .stages.trial import Trial
 from .status import Event, SinkStatus, State, Status
 
@@ -26,11 +27,14 @@ __all__ = [
     "KahnError",
     "Network",
     "Out",
+    "Setting",
+    "Sink",
     "SinkStatus",
     "Stage",
     "StageError",
     "State",
     "Status",
+    "Temporary",
     "Trial",
     "process_of",
 ]

@@ -3,7 +3,7 @@
 import json
 import os
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -54,6 +54,16 @@ class Cluster:
         """
         with _file_of(network) as path:
             self.binary.call("submit", path, store=self.store, workers=workers, expendable=expendable)
+        return self.job(network.name)
+
+    def mend(
+        self, network: Network, *, afresh: Iterable[str] | str = (), keep_state: Iterable[str] | str = ()
+    ) -> Job:
+        """Has the job of the network's name go on with that network, as `kahn submit --mend` does with these flags."""
+        flags = {"afresh": afresh, "keep_state": keep_state}
+        names = {flag: [it] if isinstance(it, str) else list(it) for flag, it in flags.items()}
+        with _file_of(network) as path:
+            self.binary.call("submit", path, store=self.store, mend=True, **names)
         return self.job(network.name)
 
     def run(

@@ -179,6 +179,10 @@ class Job:
         if (left_over := filled % row.itemsize) and self.status().sinks[sink].ended:
             raise _partial_row(sink, row, left_over)
 
+    def free(self, sink: str, dtype: DTypeLike, stop: int) -> None:
+        """Deletes a sink's rows before `stop` for good. Later rows keep their numbers."""
+        self._call("free", sink, below=operator.index(stop) * _row_type(dtype).itemsize)
+
     def export(
         self,
         directory: PathLike,

@@ -58,6 +58,8 @@ const SECRETS: [&str; 8] = [
     "KAHN_TOKEN",
 ];
 
+static ALL: Mutex<Vec<(Scope, Weak<Mutex<Interpreter>>)>> = Mutex::new(Vec::new());
+
 /// A token's port, and its start and length in the shared memory.
 type Span = (usize, usize, usize);
 
@@ -84,6 +86,15 @@ enum Call<'a> {
         needs: &'a [String],
         kept_bytes: u64,
         log_levels: &'a BTreeMap<String, i32>,
+        values: &'a Params,
+    },
+    Connect {
+        process: u64,
+        is_fresh: bool,
+        run: u64,
+    },
+    Sync {
+        process: u64,
     },
     Close {
         process: u64,
@@ -110,7 +121,8 @@ struct Request<'a> {
 
 #[derive(Deserialize)]
 struct Reply<T> {
-    answer: Result<T, String>,
+    /// With an error comes whether it is temporary.
+    answer: Result<T, (String, bool)>,
     bytes: u64,
 }
 
@@ -184,17 +196,19 @@ impl Interpreter {
 
     /// The one for the processes that are being opened: those of one job on one thread.
     pub fn of_this_scope(settings: &BTreeMap<String, String>) -> Result<Arc<Mutex<Self>>> {
-        static ALL: Mutex<Vec<(Scope, Weak<Mutex<Interpreter>>)>> = Mutex::new(Vec::new());
-        let (scope, mut all) = (Scope::current(), lock(&ALL));
-        all.retain(|(_, interpreter)| interpreter.strong_count() > 0);
-        let mut own =
-            all.iter().filter(|(other, _)| other.is_same(&scope)).filter_map(|(_, it)| it.upgrade());
+        let (scope, mut own) = (Scope::current(), Self::all_of_this_scope().into_iter());
         if let Some(found) = own.find(|interpreter| lock(interpreter).settings == *settings) {
             return Ok(found);
         }
         let interpreter = Arc::new(Mutex::new(Self::start(settings, scope.clone())?));
-        all.push((scope, Arc::downgrade(&interpreter)));
+        lock(&ALL).push((scope, Arc::downgrade(&interpreter)));
         Ok(interpreter)
+    }
+
+    pub fn all_of_this_scope() -> Vec<Arc<Mutex<Self>>> {
+        let (scope, mut all) = (Scope::current(), lock(&ALL));
+        all.retain(|(_, interpreter)| interpreter.strong_count() > 0);
+        all.iter().filter(|(other, _)| other.is_same(&scope)).filter_map(|(_, it)| it.upgrade()).collect()
     }
 
     /// What this Python has, in the words of [`Program::needs`].
@@ -217,7 +231,7 @@ impl Interpreter {
     }
 
     /// Makes a process in its first state.
-    pub fn open(&mut self, program: &Program) -> Result<Arc<Member>> {
+    pub fn open(&mut self, program: &Program, values: &Params) -> Result<Arc<Member>> {
         let gone = Vec::from_iter(self.members.extract_if(.., |_, (member, _)| member.strong_count() == 0));
         for (process, (_, kept_bytes)) in gone {
             self.call::<()>(Call::Close { process }, &[])?;
@@ -230,7 +244,7 @@ impl Interpreter {
         self.kept_bytes = self.kept_bytes.saturating_add(kept_bytes);
         self.child.set_limit(self.limit());
         let process = self.processes;
-        self.call::<()>(Call::Open { process, code, needs, kept_bytes, log_levels }, &[])?;
+        self.call::<()>(Call::Open { process, code, needs, kept_bytes, log_levels, values }, &[])?;
         let member = Arc::new(Member { number: process, share: AtomicU64::new(0) });
         self.members.insert(process, (Arc::downgrade(&member), kept_bytes));
         Ok(member)
@@ -269,6 +283,16 @@ impl Interpreter {
         Ok(reads)
     }
 
+    /// Has a sink open its output.
+    pub fn connect(&mut self, process: u64, is_fresh: bool, run: u64) -> Result<()> {
+        Ok(self.call(Call::Connect { process, is_fresh, run }, &[])?.0)
+    }
+
+    /// Has a sink make its output durable.
+    pub fn sync(&mut self, process: u64) -> Result<()> {
+        Ok(self.call(Call::Sync { process }, &[])?.0)
+    }
+
     pub fn save(&mut self, process: u64) -> Result<Vec<u8>> {
         Ok(self.call::<()>(Call::Save { process }, &[])?.1)
     }
@@ -289,7 +313,11 @@ impl Interpreter {
         let reply: Reply<T> = serde_json::from_slice(&line).context("Python's reply makes no sense")?;
         let mut state = vec![0; reply.bytes as usize];
         self.link.read_exact(&mut state).map_err(|_| self.explain_death())?;
-        Ok((reply.answer.map_err(|message| anyhow!(message))?, state))
+        match reply.answer {
+            Ok(answer) => Ok((answer, state)),
+            Err((message, true)) => Err(anyhow!(message).context(Temporary)),
+            Err((message, false)) => Err(anyhow!(message)),
+        }
     }
 
     /// Sends a line, and puts the reply in its place.

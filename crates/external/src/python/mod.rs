@@ -11,11 +11,11 @@ mod state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use kahn_process::engine::Scope;
 use kahn_process::prelude::*;
-use kahn_process::{Environment, Params};
+use kahn_process::{Environment, Params, SAVED};
 use serde::de::DeserializeOwned;
 
 use self::interpreter::Interpreter;
@@ -97,6 +97,9 @@ pub struct Python {
     /// The arguments of the class, by name.
     #[serde(default)]
     pub parameters: Params,
+    /// The values of the class's `kahn.Setting`s, by name. They are filled in when the job is submitted.
+    #[serde(default, skip_serializing_if = "Params::is_empty")]
+    settings: Params,
     /// The stage's code and declarations. It is filled in when the job is submitted.
     #[schemars(with = "Option<Params>")]
     program: Option<Program>,
@@ -104,12 +107,23 @@ pub struct Python {
     remote: Option<Remote>,
     #[serde(skip)]
     has_fired: bool,
+    /// At a change of settings the old process is dropped before this one is opened. This keeps its Python running.
+    #[serde(skip, default = "Interpreter::all_of_this_scope")]
+    inherited: Vec<Arc<Mutex<Interpreter>>>,
+    #[serde(skip)]
+    run: u64,
+    /// In `kahn reference` a sink only saves what it reads.
+    #[serde(skip)]
+    is_stand_in: bool,
     /// What it holds beyond its declaration in Python, and in the worker as its last pickle.
     #[serde(skip)]
     undeclared: (u64, u64),
 }
 
 impl Python {
+    /// The parameter in which a stage's settings lie.
+    pub const SETTINGS_TABLE: &str = "settings";
+
     /// Asks Python, unless the job has been submitted.
     fn program(&self) -> Result<Program> {
         if let Some(program) = &self.program {
@@ -131,12 +145,18 @@ impl Python {
 impl Kind for Python {
     const NAME: &str = "python";
     const RUNS_OTHER_CODE: bool = true;
+    const SETTINGS: Settings = Settings::named(&[Self::SETTINGS_TABLE]);
     type State = State;
     type Input = Vec<(usize, Token)>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let program = self.program()?;
-        program.declare(declare);
+        program.declare(declare)?;
+        program.check_settings(&self.settings)?;
+        if !program.settable.is_empty() {
+            let values = program.settable.iter().map(|(name, it)| (name.clone(), it.first.clone()));
+            declare.pinned.insert(Self::SETTINGS_TABLE.into(), values.collect());
+        }
         if self.program.is_none() {
             declare.pinned.insert("program".into(), serde_json::to_value(program)?);
         }
@@ -147,16 +167,23 @@ impl Kind for Python {
         let program = self.program()?;
         let program = self.program.insert(program);
         let interpreter = Interpreter::of_this_scope(&program.settings)?;
-        let process = lock(&interpreter).open(program)?;
+        let process = lock(&interpreter).open(program, &self.settings)?;
+        self.inherited.clear();
+        self.run = Scope::current().run().number;
         self.undeclared.0 = lock(&interpreter).share_of(&process);
         self.remote = Some(Remote { interpreter, process });
         Ok(())
     }
 
-    fn start(&mut self, state: &State, _: Start) -> Result<()> {
+    fn start(&mut self, state: &State, start: Start) -> Result<()> {
+        let (program, remote) = self.opened();
         if let State::Saved(_, pickle, present) = state {
-            let (_, remote) = self.opened();
             _ = present.set(lock(&remote.interpreter).restore(remote.process.number, pickle)?);
+        }
+        if program.is_sink && start == Start::Reference {
+            self.is_stand_in = true;
+        } else if program.is_sink {
+            lock(&remote.interpreter).connect(remote.process.number, start == Start::Fresh, self.run)?;
         }
         Ok(())
     }
@@ -178,10 +205,14 @@ impl Kind for Python {
                 None => break,
             }
         }
-        Ok(tokens)
+        if self.is_stand_in && tokens.is_empty() { reads.end() } else { Ok(tokens) }
     }
 
     fn fire(&mut self, state: &mut State, tokens: Self::Input, writes: &mut Writes) -> Result<()> {
+        if self.is_stand_in {
+            tokens.into_iter().for_each(|(_, token)| writes.write(SAVED, token));
+            return Ok(());
+        }
         let (program, remote) = self.opened();
         let mut remote = remote.clone();
         let mut interpreter = lock(&remote.interpreter);
@@ -190,7 +221,7 @@ impl Kind for Python {
                 _ = interpreter.restore(remote.process.number, &pickle)?
             }
             // An audit tries the first firing twice.
-            State::First if self.has_fired => remote.process = interpreter.open(program)?,
+            State::First if self.has_fired => remote.process = interpreter.open(program, &self.settings)?,
             _ => {}
         }
         let reads = interpreter.fire(remote.process.number, tokens, writes)?;
@@ -211,8 +242,11 @@ impl Kind for Python {
 
     /// Fetches the state here, since an error from serializing it would lose its message.
     fn sync(&mut self, state: &State) -> Result<()> {
-        let pickled = state.stored()?.map_or(0, |(_, pickle)| pickle.len() as u64);
         let (program, remote) = self.opened();
+        if program.is_sink && !self.is_stand_in {
+            lock(&remote.interpreter).sync(remote.process.number)?;
+        }
+        let pickled = state.stored()?.map_or(0, |(_, pickle)| pickle.len() as u64);
         let share = lock(&remote.interpreter).share_of(&remote.process);
         self.undeclared = (share, pickled.saturating_sub(program.state_bytes));
         Ok(())

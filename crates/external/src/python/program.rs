@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use kahn_process::prelude::*;
-use kahn_process::{InputDeclaration, OutputDeclaration};
+use kahn_process::{InputDeclaration, OutputDeclaration, Params};
+use serde_json::Value;
 
 use crate::child::lock;
 
@@ -28,6 +29,37 @@ pub struct Program {
     /// By logger, as the script had set them.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub log_levels: BTreeMap<String, i32>,
+    /// Whether it writes to another system. It then has one input, and no output.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_sink: bool,
+    /// The attributes that `kahn set` may change.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub settable: BTreeMap<String, Setting>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setting {
+    pub first: Value,
+    low: Option<f64>,
+    high: Option<f64>,
+}
+
+impl Setting {
+    fn check(&self, value: &Value) -> Result<()> {
+        let (is_alike, wanted) = match &self.first {
+            Value::Bool(_) => (value.is_boolean(), "true or false"),
+            Value::String(_) => (value.is_string(), "a text"),
+            first if first.is_f64() => (value.is_number(), "a number"),
+            _ => (value.is_number() && !value.is_f64(), "a whole number"),
+        };
+        ensure!(is_alike, "{value} is not {wanted}");
+        let (low, high) = (self.low.unwrap_or(f64::NEG_INFINITY), self.high.unwrap_or(f64::INFINITY));
+        ensure!(
+            value.as_f64().is_none_or(|it| (low..=high).contains(&it)),
+            "{value} is not from {low} to {high}"
+        );
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,7 +81,7 @@ pub struct Output {
 }
 
 impl Program {
-    pub fn declare(&self, declare: &mut Declaration) {
+    pub fn declare(&self, declare: &mut Declaration) -> Result<()> {
         declare.inputs.extend(self.inputs.iter().enumerate().map(|(first, port)| InputDeclaration {
             first,
             row: None,
@@ -70,12 +102,33 @@ impl Program {
             tokens: port.tokens,
             traffic: None,
         }));
+        if self.is_sink {
+            ensure!(self.inputs.len() == 1 && self.outputs.is_empty(), "a sink has one input, and no output");
+            declare.sink(Size::LikeInputs { first: 0 }).tokens(self.inputs[0].tokens);
+        }
         let reads: usize = self.inputs.iter().map(|port| port.tokens as usize).sum();
         // The state is in Python, and this worker keeps its last pickle.
         declare.state_bytes = (self.state_bytes as usize).saturating_add(reads * size_of::<usize>());
         declare.table_bytes = self.kept_bytes() as usize;
         declare.scratch_bytes = self.shared_bytes() as usize;
         declare.cost = self.cost;
+        Ok(())
+    }
+
+    /// That its settings may have their first values, and these.
+    pub fn check_settings(&self, values: &Params) -> Result<()> {
+        for (name, value) in self.settable.iter().map(|(name, it)| (name, &it.first)).chain(values) {
+            let Some(setting) = self.settable.get(name) else {
+                let names = Vec::from_iter(self.settable.keys().map(String::as_str)).join("`, `");
+                ensure!(
+                    !names.is_empty(),
+                    "it has no settings; declare `{name}` as a `kahn.Setting` in its class"
+                );
+                bail!("`{name}` is not one of its settings, which are `{names}`");
+            };
+            setting.check(value).with_context(|| format!("the setting `{name}`"))?;
+        }
+        Ok(())
     }
 
     /// What each process adds to its interpreter.

@@ -127,6 +127,8 @@ pub enum Command {
     Cat(output::Cat),
     /// Write each sink's saved bytes to DIR/NAME.bin
     Export(output::Export),
+    /// Delete the start of a sink's output, once you have read it
+    Free(output::Free),
 
     /// Check a network file without running it
     Check(NetworkFile),
@@ -182,6 +184,7 @@ impl Command {
             Self::Why(why) => block_on(why.run()),
             Self::Cat(cat) => block_on(cat.run()),
             Self::Export(export) => block_on(export.run()),
+            Self::Free(free) => block_on(free.run()),
             Self::Check(file) => describe::check(&file, &registry),
             Self::Graph(picture) => picture.run(&registry),
             Self::Kinds(kinds) => kinds.run(&registry),

@@ -212,3 +212,26 @@ impl Export {
         Ok(())
     }
 }
+
+#[derive(Args)]
+pub struct Free {
+    #[command(flatten)]
+    job: JobArgument,
+    /// The sink's name
+    sink: String,
+    /// Free the bytes before this offset. No copy is kept
+    #[arg(long, value_name = "SIZE")]
+    below: ByteSize,
+}
+
+impl Free {
+    pub async fn run(self) -> Result<()> {
+        let mut client = self.job.open().await?;
+        let sinks = Selection::named(client.job(&self.job.name)?, &[&self.sink])?.sinks;
+        if sinks.len() > 1 {
+            return Err(bad_input(format!("`{}` is several sinks; name one", self.sink)));
+        }
+        let offsets = sinks.into_iter().map(|sink| (sink, self.below.0)).collect();
+        client.free_below(&self.job.name, offsets).await.map(drop)
+    }
+}

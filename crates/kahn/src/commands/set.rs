@@ -6,9 +6,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use kahn_client::{NO_WORKER, bad_input};
+use kahn_external::Python;
 use kahn_network::Network;
 use kahn_network::changes::SettingChange;
-use kahn_process::{Params, Registry};
+use kahn_process::{Kind, Params, Registry};
 use serde::Deserialize;
 
 use super::JobArgument;
@@ -67,14 +68,23 @@ impl Set {
             Ok((key.into(), serde_json::from_str(text).unwrap_or(text.into())))
         };
         let values: Params = self.values.iter().map(value).collect::<Result<_>>()?;
-        let changes = Vec::from_iter(
-            self.processes.clone().map(|processes| SettingChange::new(processes, values, None)),
-        );
+        let change = self.processes.clone().map(|processes| SettingChange::new(processes, values, None));
+        let changes = Vec::from_iter(change.map(|change| with_full_keys(change, network)));
         #[cfg(feature = "radio")]
         let changes = [changes, self.observation.changes(network)?].concat();
         ensure!(!changes.is_empty(), "nothing is to be changed; see `kahn set --help`");
         Ok(changes)
     }
+}
+
+/// A Python stage's settings lie in a table, whose name need not be typed.
+fn with_full_keys(mut change: SettingChange, network: &Network) -> SettingChange {
+    if network.processes.iter().any(|it| it.kind == Python::NAME && change.is_for(&it.name)) {
+        let table = format!("{}.", Python::SETTINGS_TABLE);
+        let full = |key: &str| format!("{table}{}", key.strip_prefix(&table).unwrap_or(key));
+        change.values = change.values.into_iter().map(|(key, value)| (full(&key), value)).collect();
+    }
+    change
 }
 
 /// The changes that the reference executor makes.

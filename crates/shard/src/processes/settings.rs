@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use kahn_process::engine::heap::Heap;
-use kahn_process::engine::{Queue, guarded};
+use kahn_process::engine::{Queue, Scope, guarded};
 use kahn_process::{KindEntry, Params, Schedule, Start};
 use kahn_protocol::budget::Excess;
 use kahn_protocol::plan::ProcessPlan;
@@ -14,6 +14,8 @@ pub(super) struct Settable {
     kind: KindEntry,
     heap_bytes: u64,
     schedule: Schedule,
+    /// Its later instances are opened in that of its first.
+    scope: Scope,
     /// It waits here while the leader chooses where changes take effect, up to the one with this number.
     hold: Option<(u64, u32)>,
 }
@@ -22,7 +24,13 @@ impl Settable {
     pub fn new(kind: &KindEntry, plan: &ProcessPlan) -> Option<Box<Self>> {
         let schedule =
             (!kind.settings.names.is_empty()).then(|| Schedule::new(kind.settings, plan.params.clone()))?;
-        Some(Box::new(Self { kind: *kind, heap_bytes: plan.heap_bytes, schedule, hold: None }))
+        Some(Box::new(Self {
+            kind: *kind,
+            heap_bytes: plan.heap_bytes,
+            schedule,
+            scope: Scope::current(),
+            hold: None,
+        }))
     }
 }
 
@@ -105,7 +113,7 @@ impl Processes {
             // It is being saved, which holds it anyway.
             return Ok(true);
         }
-        let Settable { kind, heap_bytes, schedule, .. } =
+        let Settable { kind, heap_bytes, schedule, scope, .. } =
             &mut **process.settable.as_mut().expect("it has settings");
         let (position, _) = schedule.position(&process.ports, queues);
         if schedule.next().is_some_and(|next| next <= position) {
@@ -113,7 +121,7 @@ impl Processes {
             let make = |params| {
                 kahn_network::instantiate_checked(kind, params, Heap::new(Excess::limit(*heap_bytes)))
             };
-            guarded(|| schedule.catch_up(instance, (position, Start::Restored), make))?;
+            scope.enter(|| guarded(|| schedule.catch_up(instance, (position, Start::Restored), make)))?;
         }
         process.note_next_setting();
         Ok(process.firings_before_setting(queues) > 0)

@@ -27,6 +27,7 @@ from ..errors import StageError
 from . import environment, likeness, shipping
 from .instance import Array, Instance
 from .outside import Outside, Scratch
+from .stage import Temporary
 
 ALIGNMENT = 64
 REMEMBERED_REQUESTS = 256
@@ -66,12 +67,14 @@ class Lent:
 class Hosted:
     """One process."""
 
-    def __init__(self, memory: mmap.mmap, code: str, may_try: bool, log_levels: logs.Levels) -> None:
+    def __init__(
+        self, memory: mmap.mmap, code: str, may_try: bool, log_levels: logs.Levels, values: dict[str, Any]
+    ) -> None:
         began = time.monotonic()
-        self.memory, self.code, self._log_levels = memory, code, log_levels
+        self.memory, self.code, self._log_levels, self._values = memory, code, log_levels, values
         self.instance = self._opened()
-        self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
-        self._keeps_inputs, self._firings = False, 0
+        self.is_tried = may_try and not self.instance.is_sink and time.monotonic() - began < TRIED_SECONDS
+        self._keeps_inputs, self._firings = self.instance.is_sink, 0
         self._is_checked = False
         self._outside: Outside | None = None
         self._lent = Lent(memory, self.instance, [])
@@ -81,7 +84,7 @@ class Hosted:
         self._places: dict[int, tuple[int, Array]] = {}
 
     def _opened(self) -> Instance:
-        instance = Instance(self.code)
+        instance = Instance(self.code, self._values)
         # A package may give its logger a class of its own as it is imported.
         logs.adopt(self._log_levels)
         instance.open()
@@ -150,7 +153,7 @@ class Hosted:
         lent, self._writes, self._free = self._lent, [], free
         give = np.ndarray.copy if self._keeps_inputs else np.ndarray.view
         self.instance.fire(lent.numbers, list(map(give, lent.arrays)), self._allocate)
-        if self._outside is None:
+        if self._outside is None and not self.instance.is_sink:
             # Every instance has a first firing, in which it may still build tables.
             self._outside = Outside(self.instance.code, vars(self.instance.state))
         if lent.is_kept():
@@ -184,15 +187,29 @@ class Host:
         return likeness.reorders_a_set(old, new)
 
     def open(
-        self, process: int, code: str, needs: list[str], kept_bytes: int, log_levels: logs.Levels
+        self,
+        process: int,
+        code: str,
+        needs: list[str],
+        kept_bytes: int,
+        log_levels: logs.Levels,
+        values: dict[str, Any],
     ) -> None:
         if lacking := environment.lacking(needs):
             raise StageError(
                 f"{sys.executable} lacks what the job was submitted with: {', '.join(lacking)}; install the same"
             )
-        hosted = self._processes[process] = Hosted(self._memory, code, kept_bytes <= TRIED_BYTES, log_levels)
+        hosted = self._processes[process] = Hosted(
+            self._memory, code, kept_bytes <= TRIED_BYTES, log_levels, values
+        )
         self._opened[hosted.instance.name] += 1
         hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
+
+    def connect(self, process: int, is_fresh: bool, run: int) -> None:
+        self._processes[process].instance.connect(is_fresh, run)
+
+    def sync(self, process: int) -> None:
+        self._processes[process].instance.sync()
 
     def close(self, process: int) -> None:
         del self._processes[process]
@@ -253,7 +270,7 @@ def serve(host: Host, requests: BinaryIO, replies: BinaryIO) -> None:
                 # The same signal has probably ended a child of the stage's. The worker forgives this death.
                 _end_at_sigterm()
                 signal.raise_signal(signal.SIGTERM)
-            replies.write(encode({"Err": explain(error)}))
+            replies.write(encode({"Err": [explain(error), isinstance(error, Temporary)]}))
         replies.flush()
 
 

@@ -17,7 +17,8 @@ from . import saving, script_sets, settings
 from .code import Code
 from .constants import Constants
 from .ports import Bytes, In, Out, Port
-from .stage import End, Stage, State
+from .setting import declared_by
+from .stage import End, Sink, Stage, State
 
 Array = NDArray[Any]
 
@@ -36,8 +37,9 @@ class _Measurer(cloudpickle.Pickler):  # type: ignore[misc]
 class Instance:
     """Unpacks a stage, which gets ports of its own, and gives it its first state."""
 
-    def __init__(self, code: str) -> None:
-        self._text = code
+    def __init__(self, code: str, values: dict[str, Any] | None = None) -> None:
+        """Its settings get these values when it is opened."""
+        self._text, self._values = code, values or {}
         self._unpack({})
 
     def _unpack(self, notes: script_sets.Notes | None) -> None:
@@ -45,6 +47,7 @@ class Instance:
         self.code.sets.follow(notes)
         stage, self.imports = self.code.stage, self.code.imports
         self.stage, self.name = stage, type(stage).__name__
+        self.is_sink = isinstance(stage, Sink)
         self._call = settings.caller(self.code.settings)
         self.inputs: list[In] = []
         self.outputs: list[Out] = []
@@ -96,8 +99,11 @@ class Instance:
         return port
 
     def _check_form(self) -> None:
-        if not self.outputs:
-            raise self.mistake("it has no output; declare a `kahn.Out`, and connect it to a `sink`", "fire")
+        if self.is_sink:
+            self._check_sink()
+        elif not self.outputs:
+            fix = "declare a `kahn.Out` and connect it to a `sink`, or extend `kahn.Sink`"
+            raise self.mistake(f"it has no output; {fix}", "fire")
         for port in self.outputs:
             if port.most_bytes is None and not self.inputs:
                 raise self.mistake(f"`{port.name}` has no greatest size; give it a shape, or `most`", "fire")
@@ -116,10 +122,35 @@ class Instance:
                 fix = "declare the inputs in the order of `fire`'s parameters, and submit it as a new job"
                 raise self.mistake(f"its parameter `{parameter}` would get the input `{name}`; {fix}", "fire")
 
+    def _check_sink(self) -> None:
+        if self.outputs or len(self.inputs) != 1 or type(self.stage).reads is not Stage.reads:
+            raise self.mistake(
+                "a sink has one input, and no output or `reads`; put a stage before it", "fire"
+            )
+        if not hasattr(self.stage, "connect"):
+            fix = (
+                "it needs a method `def connect(self, state, fresh)`, which clears earlier output if `fresh`"
+            )
+            raise self.mistake(fix, "fire")
+
     def open(self) -> None:
+        for name, setting in declared_by(self.stage).items():
+            setattr(
+                self.stage, name, type(setting.default)(self._values.get(name, getattr(self.stage, name)))
+            )
         self._call(self.stage.open)
-        self.stage._is_running = True
+        # A sink keeps its connection, and what it has yet to send, on `self`.
+        self.stage._is_running = not self.is_sink
         self._constants = Constants(self.code)
+
+    def connect(self, is_fresh: bool, run_number: int) -> None:
+        if isinstance(self.stage, Sink):
+            self.stage.run_number = run_number
+            self._call(self.stage.connect, self.state, is_fresh)
+
+    def sync(self) -> None:
+        if isinstance(self.stage, Sink):
+            self._call(self.stage.sync, self.state)
 
     def _next_reads(self) -> list[int] | None:
         if not self._chooses:
@@ -154,7 +185,11 @@ class Instance:
             is_usual = self._is_plain and len(tokens) == len(self.reads)
             arguments = tokens if is_usual else self._arrange(self.reads, numbers, tokens)
             if self._call(self.stage.fire, self.state, *arguments) is not None:
-                fix = f"call `self.{self.outputs[0].name}.write(...)` instead"
+                fix = (
+                    "it must not"
+                    if self.is_sink
+                    else f"call `self.{self.outputs[0].name}.write(...)` instead"
+                )
                 raise self.mistake(f"`fire` returned or yielded something; {fix}", "fire")
             if self._chooses:
                 self.reads = self._next_reads()

@@ -35,6 +35,7 @@ from .outside import checksums
 from .reflection import reflected, texts_of
 from .script_sets import Scripted, in_steady_order
 from .sets import Ordered, is_hashed_alike
+from .setting import described
 from .stage import Stage
 
 SPARE_STATE_BYTES = 4096
@@ -56,7 +57,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
     needs, variables = environment.needed(modules | instance.imports, stage.avx512)
     notes_bytes = instance.code.sets.most_note_bytes()
     usual_state_bytes = 2 * instance.first_bytes() + notes_bytes + SPARE_STATE_BYTES
-    program = {
+    program: dict[str, Any] = {
         "code": code,
         "inputs": [
             {"name": port.name, "element": port.element, "tokens": port.tokens, "may_end": port.may_end}
@@ -75,9 +76,14 @@ def process_of(stage: Stage) -> dict[str, Any]:
         "needs": needs,
         "settings": variables,
     }
-    if log_levels:
-        program["log_levels"] = log_levels
-    return {"kind": "python", "program": program}
+    later = {
+        "log_levels": log_levels,
+        "is_sink": instance.is_sink,
+        "settable": (settable := described(stage)),
+    }
+    program |= {key: value for key, value in later.items() if value}
+    values = {name: setting["first"] for name, setting in settable.items()}
+    return {"kind": "python", "program": program, **({"settings": values} if values else {})}
 
 
 def _started(code: str) -> Instance:

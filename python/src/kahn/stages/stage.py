@@ -13,6 +13,10 @@ class End(Exception):
     """Raised in `fire`, it ends the stage and its outputs. What has been written is still sent."""
 
 
+class Temporary(Exception):
+    """An error that waiting may mend. The job logs a `stall`, and goes on from its checkpoint, as often as it takes."""
+
+
 class Stage:
     """A process of a network. Its ports are its attributes of type `In` and `Out`, or lists of them.
 
@@ -54,3 +58,21 @@ class Stage:
         if self._is_running and getattr(self, name, self) is not value:
             raise StageError(f"`self.{name}` would be lost in a recovery; keep it in `state.{name}`")
         super().__setattr__(name, value)
+
+
+class Sink(Stage):
+    """A stage with one input and no output, which writes to another system.
+
+    After a failure it is given the same tokens again, from its checkpoint on. So keep a position in `state`, and write
+    at that position; never append.
+    """
+
+    run_number: int = 0
+    """Set before `connect`. It is higher than that of any earlier run in the store."""
+
+    connect: Callable[..., object]
+    """`connect(self, state, fresh)` opens the output, each time that the sink starts on a worker. If `fresh`, what is
+    there is from another job or attempt, and should be cleared away."""
+
+    def sync(self, state: State) -> None:
+        """Makes all that was written durable. What came before its return may never be given again."""

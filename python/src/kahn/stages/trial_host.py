@@ -25,6 +25,7 @@ def _firings(
     program: dict[str, Any], fed: list[list[bytes]], most_firings: int, restores: bool
 ) -> list[Written]:
     instance, queues = _opened(program), [deque(tokens) for tokens in fed]
+    instance.connect(True, 0)
     firings: list[Written] = []
     while instance.reads is not None and len(firings) < most_firings:
         tokens = []
@@ -35,10 +36,13 @@ def _firings(
                 break
         firings.append(instance.fire_apart(tokens))
         if restores:
+            instance.sync()
             saved = instance.save()
             instance.check_saved(saved)
             instance = _opened(program)
             instance.restore(saved)
+            instance.connect(False, 0)
+    instance.sync()
     return firings
 
 
