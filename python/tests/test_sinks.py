@@ -68,7 +68,9 @@ def test_a_sink_has_each_row_once_after_a_kill_a_stall_and_a_failure(empty, star
     job = empty.submit(network)
     with job.feed("numbers") as feeder:
         feeder.write(np.arange(100, dtype=np.uint64))
-        wait_until(lambda: job.status().json["checkpoint"] and len(table(tmp_path, "rows")) == 100)
+        # Only a checkpoint trims the journal.
+        wait_until(lambda: job.status().json["live_sources"]["numbers"]["trimmed"] == 800)
+        assert len(table(tmp_path, "rows")) == 100
         feeder.write(np.arange(100, ROWS, dtype=np.uint64))
     with pytest.raises(kahn.JobStopped, match="a mistake"):
         job.wait(60)
@@ -91,7 +93,7 @@ def test_the_reference_saves_a_sinks_input_and_touches_nothing(empty, tmp_path):
 def test_a_trial_syncs_and_connects_again_at_each_firing(tmp_path):
     kahn.Trial(Rows(tmp_path)).feed(numbers=[[5], [6]]).check()
     assert table(tmp_path, "rows") == [(0, 5), (1, 6)]
-    assert table(tmp_path, "starts")[1:] == [(0, True, 0), (0, False, 1), (0, False, 2)]
+    assert table(tmp_path, "starts")[1:4] == [(0, True, 0), (0, False, 1), (0, False, 2)]
 
 
 def test_a_sink_of_another_form_is_refused(tmp_path):

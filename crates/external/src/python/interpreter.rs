@@ -285,12 +285,12 @@ impl Interpreter {
 
     /// Has a sink open its output.
     pub fn connect(&mut self, process: u64, is_fresh: bool, run: u64) -> Result<()> {
-        Ok(self.call(Call::Connect { process, is_fresh, run }, &[])?.0)
+        self.call::<()>(Call::Connect { process, is_fresh, run }, &[]).map(drop)
     }
 
     /// Has a sink make its output durable.
     pub fn sync(&mut self, process: u64) -> Result<()> {
-        Ok(self.call(Call::Sync { process }, &[])?.0)
+        self.call::<()>(Call::Sync { process }, &[]).map(drop)
     }
 
     pub fn save(&mut self, process: u64) -> Result<Vec<u8>> {
