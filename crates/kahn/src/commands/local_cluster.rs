@@ -8,8 +8,9 @@ use anyhow::{Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::ledger::{Job, JobOptions};
 use kahn_client::{Client, bad_input};
+use kahn_external::Python;
 use kahn_network::{ByteSize, Graph, Network};
-use kahn_process::Registry;
+use kahn_process::{Kind, Registry};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::StoreArgument;
@@ -103,7 +104,7 @@ impl LocalCluster {
     }
 
     /// Only a directory store is private to its owner. Workers that allow Python stages start Python to see what it has,
-    /// which takes a moment, so they allow only the kinds that the job has.
+    /// which takes a moment, so they do only for a job that has one.
     fn allowed_kinds(&self, graph: &Graph, registry: &Registry) -> Result<BTreeSet<String>> {
         let users = graph.processes.iter().filter(|process| registry.has_environment(&process.kind));
         match users.clone().next() {
@@ -114,7 +115,13 @@ impl LocalCluster {
                     process.name, self.store.location
                 )))
             }
-            _ => Ok(users.map(|process| process.kind.clone()).collect()),
+            Some(_) => {
+                let has_python = users.clone().any(|process| process.kind == Python::NAME);
+                let kinds =
+                    registry.iter().map(|kind| kind.name).filter(|kind| registry.has_environment(kind));
+                Ok(kinds.filter(|&kind| has_python || kind != Python::NAME).map(String::from).collect())
+            }
+            None => Ok(BTreeSet::new()),
         }
     }
 
