@@ -1,5 +1,6 @@
 """Python stages on real workers."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -59,7 +60,14 @@ def is_alive(pid):
 def shared(tmp_path_factory):
     """One thread, which every job must share."""
     cluster = kahn.Cluster(tmp_path_factory.mktemp("shared") / "store")
+
+    def is_up():
+        # The worker makes the store.
+        with contextlib.suppress(kahn.BadInput):
+            return cluster.workers()
+
     with cluster.local_workers(1, memory="1GiB"):
+        wait_until(is_up)
         yield cluster
 
 

@@ -20,6 +20,8 @@ class Gains(kahn.Stage):
 
     def fire(self, state, values):
         state.gains = self.table[:, int(values[0])]COPY
+        # It would be allowed to pass its declaration, so it checks that itself.
+        assert int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) >> 10 <= 128 + 160
         self.total.write(state.gains.sum())
 """
 

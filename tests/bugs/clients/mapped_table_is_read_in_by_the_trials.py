@@ -19,6 +19,8 @@ class LookUp(kahn.Stage):
         self.table = np.memmap("PATH", np.uint32, "r")
 
     def fire(self, state, values):
+        # It would be allowed to pass its declaration, so it checks that itself.
+        assert int(open("/proc/self/status").read().split("VmHWM:")[1].split()[0]) >> 10 <= 128
         self.result.write(int(self.table[values[0]]))
 """
 

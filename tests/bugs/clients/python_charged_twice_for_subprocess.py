@@ -36,7 +36,10 @@ def attempt(scratch_mib):
                 "out": {"kind": "sink"},
             },
         )
-        code = site.kahn("run", network, "--workers", 1, timeout=140).returncode
+        # The worker has no room for twice as much.
+        code = site.kahn(
+            "run", network, "--workers", 1, "--threads", 1, "--memory", "176MiB", timeout=140
+        ).returncode
         print(
             f"{scratch_mib} MiB of scratch: exit {code}", (site.status("job")["cause"] or "").split("\n")[0]
         )

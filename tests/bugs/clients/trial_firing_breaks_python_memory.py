@@ -42,7 +42,7 @@ def attempt(table_bytes):
             f"table_bytes={table_bytes}: exit {code};",
             (site.status("job")["cause"] or f"its peak was {peak} MiB").split("\n")[0],
         )
-        return code != 0
+        return code != 0 or peak > 128 + (table_bytes >> 20)
 
 
 # A stage that declares over 8 MiB of tables has no trial firings.
