@@ -5,7 +5,7 @@
 A live night of 1,200 antennas used under half of its 800 cores, yet made good a delay at only 1.1 to 1.3 times real time. In [an earlier night](../measurements/lives-at-full-size.md) the queues before the packers were full,
 and the slowest beamformer was 1.7 s behind the mean packer.
 
-A packer's window for a channel held 21 blocks, which is 2.2 s. A write gathers up to 12 of them, and credit returns for half a window. So one reader that is a second late stops every packer.
+A packer's window for a channel held 21 blocks, which is 2.2 s. A write gathers up to 12 of them, and credit returns for half a window. So, by the code, one reader that is a second late stops every packer.
 Windows [widen](slack.md#windows) only while three quarters of the discretionary memory are free, and by reckoning a packer's three dump queues take half. A bare program had made 0.97, 1.67 and 2.09 times real time with windows of 8, 24 and 64 blocks,
 though with larger writes too.
 
@@ -45,7 +45,18 @@ Halving the floors' rate should save about 15 of the machines' cores. It was not
 
 I put the creeping lag down to windows and to small messages. The nights' events showed a plainer cause: two dump queues of 1,200 had no [loan](loans.md), and set the pace.
 
-## Not tried
+The wider window **gained no lag that could be measured** on one machine, even with one worker after another stopped for 0.6 s. The median was 1.73, 1.71 and 1.78 s with 21 blocks, and 1.75, 1.79 and 1.73 with 30.
+It rests on the bare program's figures alone.
 
-Above, beamformers wrote 1.0 s after packers, which is the whole of the longest wait. Packers presumably begin their waits in different rounds, so that some packer always holds a block for all of it.
-Ending waits at whole seconds of the job's clock should halve that for about as many writes, but would send 4.6 GB at one instant.
+## Waits that end together: not kept, and the next thing to try
+
+Above, beamformers wrote 1.0 s after packers, which is the whole of the longest wait: some packer always holds a block for all of it. So a throwaway build ended every wait of a second at the clock's next whole second,
+in `Flush::schedule`. These ran by turns, as above, with windows of 30 blocks, and saved the same bytes.
+
+| waits end | median lag, s | slowest 1% | all writes a second |
+| --- | --- | --- | --- |
+| a second after they began | 1.43, 1.43, 1.44 | 1.96, 1.75, 1.64 | 4,702, 4,467, 4,774 |
+| at whole seconds | 0.98, 0.95, 0.97 | 1.45, 1.66, 1.46 | 3,766, 3,575, 3,746 |
+
+The narrow channels' writes halve. But the full array would send 4.6 GB at one instant, from machines that drop antennas' frames when they are full. Loopback cannot show that, and
+[the last change of this rule](own-waits.md) won here and lost there. It needs a run on separate machines first, and the job's clock in place of the date.
