@@ -24,7 +24,8 @@ pub struct Load {
     pub processes: Vec<(ProcessId, ProcessLoad)>,
     /// The weight written to each channel that it writes.
     pub written: Vec<(ChannelId, u64)>,
-    /// The seats whose floors need tokens that it has dropped.
+    /// The seats that could not start from their floors: others that need tokens which it has dropped, and its own if
+    /// its floor is from before a sink's end.
     pub unserved: BTreeSet<Seat>,
 }
 

@@ -33,6 +33,8 @@ pub(crate) fn measure(shard: &Shard) -> Load {
     };
     let is_late = shard.processes.iter().filter_map(is_late).max();
     let busy = elapsed.saturating_sub(shard.agenda.idle_time(now));
+    let own = shard.slot.worker;
+    let unserved = shard.channels.unserved().filter(|&seat| seat != own);
     Load {
         slot: shard.slot,
         elapsed,
@@ -40,6 +42,8 @@ pub(crate) fn measure(shard: &Shard) -> Load {
         is_late,
         processes,
         written,
-        unserved: shard.channels.unserved().collect(),
+        unserved: unserved
+            .chain(shard.floors.is_before_a_sinks_end(&shard.processes).then_some(own))
+            .collect(),
     }
 }

@@ -38,8 +38,8 @@ pub struct Meter {
     pub spent: Time,
     /// The run that is firing.
     pub run: RunId,
-    /// Whether the machine that is firing is slow.
-    pub is_slow: bool,
+    /// The part of its time that the machine which is firing does not get.
+    pub withheld: f64,
     /// The next process to finish a read phase panics there.
     pub has_mishap: bool,
     /// Whether a thread other than the lane's may be the one that is calling the shard.
@@ -102,7 +102,7 @@ impl<K> Timed<K> {
         check_thread();
         METER.with_borrow_mut(|meter| {
             meter.spent +=
-                meter.paces[self.id[0]][self.id[1]].fire(meter.run) * if meter.is_slow { 4 } else { 1 }
+                (meter.paces[self.id[0]][self.id[1]].fire(meter.run) as f64 / (1.0 - meter.withheld)) as Time
         });
     }
 }

@@ -392,6 +392,16 @@ impl Members {
         self.iter().filter(is_silent).map(|(link, _)| link).collect()
     }
 
+    /// Whether the leader has lately stopped hearing anybody, and has yet to give them up.
+    pub fn may_be_cut_off(&self, now: Time) -> bool {
+        let others = self.iter().filter(|(link, _)| *link != Link::Own);
+        now < self.deaf_until
+            && others
+                .map(|(_, member)| now.saturating_sub(member.heard_at))
+                .min()
+                .is_some_and(|silence| (LEADER_DOUBT..LEADER_DOUBT + SILENCE).contains(&silence))
+    }
+
     /// Sends them if they are due, or there is a new standby. That worker and the leader's own try the store
     /// if `heartbeat` asks for that.
     pub fn send_heartbeats(

@@ -326,6 +326,10 @@ impl Leader {
         self.late_puts.advance(io, self.log.ledger());
         // A leader that can run nothing lets its heartbeat in the log lapse, so that workers cut off from it can try.
         let is_idle = self.jobs.values().any(Job::is_held) && !self.jobs.values().any(Job::is_placed);
+        // One that hears nobody writes nothing. If they live, the standby then takes over before this one gives them up.
+        if self.members.may_be_cut_off(io.now) {
+            return io.now + TICK;
+        }
         let due = self.log.advance(io, self.is_able(io.now) && !is_idle);
         let is_resting = self.jobs.is_empty() && io.now >= self.members.changed_at() + REST_AFTER;
         if is_resting { io.now + RESTING_TICK } else { due.min(io.now + TICK) }

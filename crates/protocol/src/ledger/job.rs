@@ -499,7 +499,7 @@ impl Job {
             RunChange::Light(_) | RunChange::DropEarlierLives(_) => {}
             RunChange::Standing => {
                 self.pause.iter_mut().for_each(|pause| pause.is_ready = true);
-                self.apply_in_run(&RunChange::Hold("it stands still, to be mended".into()), time);
+                self.apply_in_run(&RunChange::Hold("it is paused, to be mended".into()), time);
             }
             RunChange::Dropped(offsets) => {
                 for (number, offset) in offsets {

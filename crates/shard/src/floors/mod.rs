@@ -86,6 +86,14 @@ impl Floors {
         })
     }
 
+    pub fn is_before_a_sinks_end(&self, processes: &Processes) -> bool {
+        self.histories.iter().zip(processes.iter()).any(|(history, process)| {
+            process.is_sink
+                && process.ending().is_some()
+                && history.candidates.front().is_none_or(|floor| floor.snapshot.ending.is_none())
+        })
+    }
+
     pub fn urge(&mut self) {
         self.is_urged = true;
     }

@@ -5,6 +5,7 @@ use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::{GrowthReason, RunId};
+use kahn_protocol::lives::Lives;
 use kahn_protocol::plan::Footprint;
 use kahn_protocol::time::Time;
 
@@ -20,7 +21,8 @@ const PEER_BYTES: u64 = 320 << 10;
 const MOST_REGROWTHS: u32 = 16;
 
 impl Checker<'_> {
-    pub fn judge(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, finding: &Finding) {
+    /// The shard that finds it knows of these `lives`.
+    pub fn judge(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, lives: &Lives, finding: &Finding) {
         trace!(self.trace, now, "run {run} FINDS {finding:?}");
         let picture = self.runs.get_mut(&run).expect("the run has started");
         match finding {
@@ -28,7 +30,12 @@ impl Checker<'_> {
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
                     self.tally.add("spills", u64::from(grew.has_spilled));
-                    self.tally.add(judge_growth(picture, grew, &growths[..index]), 1);
+                    let mut hosts = grew.cycle.iter().flat_map(|&id| &picture.processes[id as usize].host);
+                    let sort = match hosts.any(|(slot, _)| picture.seats.is_past(slot.worker, lives)) {
+                        true => "growths on a cycle through a replaced life",
+                        false => judge_growth(picture, grew, &growths[..index]),
+                    };
+                    self.tally.add(sort, 1);
                 }
             }
             Finding::Deadlock(cycle) => {

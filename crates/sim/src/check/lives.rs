@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::WorkerId;
-use kahn_protocol::lives::{Epoch, Seat};
+use kahn_protocol::lives::{Epoch, Lives, Seat};
 
 use super::Checker;
 
@@ -26,6 +26,11 @@ impl Seats {
     /// Whether no later life of its seat is going.
     pub fn is_watched(&self, id: FloorId) -> bool {
         self.going.get(&id.slot.worker).is_none_or(|&(life, _)| life <= id.life)
+    }
+
+    /// Whether a shard that knows only these lives still talks to one of this seat that is no longer watched.
+    pub fn is_past(&self, seat: Seat, known: &Lives) -> bool {
+        self.going.get(&seat).is_some_and(|&(life, _)| life > known.of(seat))
     }
 
     /// Whether it is the life of its seat that is going.

@@ -25,6 +25,8 @@ pub(super) struct Outage {
     saved: (Vec<SinkPosition>, Time),
     /// When a shard was last told to go.
     pub started_at: Time,
+    /// How many tokens earlier runs had written that this one has not, and when that last fell.
+    to_replay: (u64, Time),
     /// When each sink last saved.
     saved_at: BTreeMap<ProcessId, Time>,
 }
@@ -58,6 +60,15 @@ impl Checker<'_> {
         !self.job().state.has_stopped() && self.runs.get(&self.job().run).is_some_and(|run| run.is_running())
     }
 
+    fn tokens_to_replay(&self) -> u64 {
+        let present = &self.runs[&self.job().run];
+        let alike = self.runs.values().filter(|run| std::ptr::eq(run.graph, present.graph));
+        let channels = alike.flat_map(|run| run.channels.iter().zip(&present.channels));
+        channels
+            .map(|(then, now)| then.ends[0].pushed.saturating_sub(now.ends[0].pushed))
+            .fold(0, u64::saturating_add)
+    }
+
     pub fn audit_outage(&mut self, now: Time, calm_since: Time) {
         let saved: Vec<_> = self.job().sinks.values().map(|sink| sink.position).collect();
         if saved != self.outage.saved.0 {
@@ -82,8 +93,10 @@ impl Checker<'_> {
         let is_overdue = now >= calm_since.max(self.outage.started_at) + CLEARING_LIMIT;
         // The checkpoint before a failure cannot be taken in the middle of a firing. A job is also given the time
         // to replay up to there, while it gets on with that.
+        let (left, (before, fell_at)) = (self.tokens_to_replay(), self.outage.to_replay);
+        self.outage.to_replay = (left, if left < before { now } else { fell_at });
         let (job, picture) = (self.job(), &self.runs[&self.job().run]);
-        let is_replaying = now < self.outage.started_at + LONGEST_PAUSE
+        let is_replaying = now < self.outage.started_at.max(self.outage.to_replay.1) + LONGEST_PAUSE
             && now < picture.changed_at.max(picture.saved_at) + TELLING_LIMIT;
         let is_rescued = (is_replaying || now < self.naps.end + SECOND)
             && job.cause.as_ref().is_some_and(|cause| cause.reason == Reason::Rescue);

@@ -30,3 +30,13 @@ fn a_panic_is_timed_from_when_it_happens() {
         run(seed, 3, AMPLE_MEMORY, vec![draft.finish(&[source], 1, MICROSECOND, 2)], &traps);
     }
 }
+
+/// The second of two deaths at once ends the run before the log has counted the first.
+#[test]
+fn two_deaths_at_once_count_once_against_each_process() {
+    super::lives::repeat(|_| {
+        let third = Trap { occasion: Occasion::Ready, skips: 3, ..after(0, Fault::SeatCrash, 2) };
+        let traps = [after(3, Fault::CrashWithKeeper, 2), third];
+        super::scenario(8, (AMPLE_MEMORY, 0), vec![Pipelines::light(4, 6).workload(0)], &traps)
+    });
+}

@@ -5,11 +5,13 @@ mod detection;
 mod domains;
 mod growth;
 mod input;
+mod known;
 mod lives;
 mod mends;
 mod misjudged;
 mod moves;
 mod nights;
+mod noise;
 mod own_sinks;
 #[cfg(debug_assertions)]
 mod planted;

@@ -63,6 +63,8 @@ fn no_sink_pauses_for_half_a_second_when_a_worker_or_the_leader_is_killed() {
 
 /// Its connections come back one by one.
 #[test]
-fn a_leader_that_was_cut_off_for_four_seconds_restarts_nothing() {
-    pauses(Fault::DeafLeader, 4);
+fn a_leader_that_is_cut_off_restarts_nothing_however_long_that_lasts() {
+    for seconds in [2, 3, 4, 5, 7, 12] {
+        pauses(Fault::DeafLeader, seconds);
+    }
 }

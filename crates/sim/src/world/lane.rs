@@ -99,7 +99,12 @@ fn on_own_thread<T>(call: impl FnOnce() -> T) -> T {
 
 impl World<'_> {
     pub(super) fn post(&mut self, worker: usize, thread: u32, mail: Mail) {
-        self.worker(worker).lanes[thread as usize].inbox.push(mail);
+        let warm_at = self.now + self.weather.cold_start;
+        let lane = &mut self.worker(worker).lanes[thread as usize];
+        if matches!(mail, Mail::Start(Tenure { life: 1.., .. }, ..)) {
+            lane.busy_until = lane.busy_until.max(warm_at);
+        }
+        lane.inbox.push(mail);
         let delay = self.random.u64(..50 * MICROSECOND);
         self.wake_lane(worker, thread as usize, self.now + delay);
     }
@@ -184,12 +189,12 @@ impl World<'_> {
     }
 
     fn run_shard(&mut self, worker: usize, run: RunId, shard: &mut Shard, clock: &LaneClock) -> Turn {
-        let is_doomed = Some(self.worker(worker).machine) == self.mishaps.doomed;
-        let is_slow = self.mishaps.slow_machine.0
-            == self.workers[worker].as_ref().map(|worker| worker.machine)
-            && self.now < self.mishaps.slow_machine.1;
+        let machine = self.worker(worker).machine;
+        let is_doomed = Some(machine) == self.mishaps.doomed;
+        let is_slow = self.mishaps.slow_machine.0 == Some(machine) && self.now < self.mishaps.slow_machine.1;
+        let speed = if is_slow { 0.25 } else { self.weather.speed(machine, self.now) };
         METER.with_borrow_mut(|meter| {
-            (meter.run, meter.has_mishap, meter.is_slow) = (run, is_doomed, is_slow)
+            (meter.run, meter.has_mishap, meter.withheld) = (run, is_doomed, 1.0 - speed)
         });
         let turn = on_own_thread(|| shard.run(clock, |_| {}));
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
@@ -329,7 +334,7 @@ impl World<'_> {
                 }
                 Report::Notice(Notice::Finding(finding)) => {
                     let now = self.now;
-                    self.checker(run).judge(now, *id, finding);
+                    self.checker(run).judge(now, *id, lives, finding);
                     if matches!(finding, Finding::Grew(_)) {
                         self.occasion(Occasion::Growth, Some(index));
                     }

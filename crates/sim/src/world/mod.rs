@@ -7,6 +7,7 @@ mod mending;
 mod mishaps;
 mod renumbering;
 mod storage;
+mod weather;
 mod wires;
 mod worker;
 
@@ -20,6 +21,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 pub use self::mending::Habit;
 use self::mishaps::Mishaps;
 use self::storage::Storage;
+pub use self::weather::Weather;
 use self::wires::Connection;
 use self::worker::Worker;
 use crate::check::{Availability, Checker};
@@ -108,6 +110,7 @@ pub struct World<'a> {
     /// By job: what a user is about to change, the next last.
     mends: BTreeMap<usize, Vec<mending::Wish<'a>>>,
     pub habit: Habit,
+    pub weather: Weather,
     /// By job.
     checkers: Vec<Checker<'a>>,
     availability: Availability,
@@ -146,6 +149,7 @@ impl<'a> World<'a> {
             mishaps: Mishaps::new(scenario),
             mends: BTreeMap::new(),
             habit: Habit::Pauses,
+            weather: Weather::default(),
             checkers: scenario
                 .workloads
                 .iter()
@@ -205,6 +209,7 @@ impl<'a> World<'a> {
                 let jobs = self.checkers.iter().map(|checker| (checker.job(), is_placed(checker.job().run)));
                 let staying = self.workers.iter().flatten().filter(|worker| worker.absence.is_none()).count();
                 let is_draining = self.workers.iter().flatten().any(|worker| worker.absence.is_some());
+                self.tally.add("quarters of a second in which a worker drains", is_draining.into());
                 self.availability.audit(self.now, calm_since, is_draining.then_some(staying), jobs);
                 for checker in &mut self.checkers {
                     checker.audit(self.now, self.mishaps.calm);

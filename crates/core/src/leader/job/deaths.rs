@@ -4,7 +4,7 @@
 //! worker it is on. So deaths are counted for each process, and the more one has had, the more seldom its job is tried.
 
 use kahn_network::{Graph, ProcessId};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::ledger::{JobChange, RunId, WorkerId};
 use kahn_protocol::time::{SECOND, Time, scramble};
 
 use super::wait::Wait;
@@ -22,18 +22,29 @@ const MOST_NAMED: usize = 4;
 pub(super) struct Deaths {
     /// By process, in the present series of deaths: how far its count is below the job's.
     behind: Vec<u32>,
+    /// The last worker whose death has raised the job's count, though the log may not have that yet.
+    counted: Option<WorkerId>,
     /// When the job was last placed, or this leader took it up.
     pub tried_at: Time,
 }
 
 impl Deaths {
     pub fn new(now: Time) -> Self {
-        Self { behind: vec![], tried_at: now }
+        Self { behind: vec![], counted: None, tried_at: now }
     }
 
-    /// Takes whether each process was on a worker that has died. Returns whether the job's count rises.
-    pub fn note(&mut self, so_far: u32, is_hit: &[bool]) -> bool {
-        if so_far == 0 {
+    /// Takes whether each process was on a worker that has died.
+    pub fn log(&mut self, scope: &mut Scope, worker: WorkerId, is_hit: &[bool]) {
+        let is_log_behind = self.counted.is_some_and(|last| !scope.job.dead.contains(&last));
+        if self.note(scope.job.deaths == 0 && !is_log_behind, is_hit) {
+            self.counted = Some(worker);
+            scope.commits.push(scope.name, JobChange::Died(worker));
+        }
+    }
+
+    /// Returns whether the job's count rises.
+    fn note(&mut self, is_first: bool, is_hit: &[bool]) -> bool {
+        if is_first {
             self.behind.clear();
         }
         self.behind.resize(is_hit.len(), 0);
@@ -82,7 +93,7 @@ mod tests {
         let (mut deaths, mut count) = (Deaths::new(0), 0);
         for victim in victims {
             let is_hit = Vec::from_iter((0..6).map(|process| victim.contains(&process)));
-            count += u32::from(deaths.note(count, &is_hit));
+            count += u32::from(deaths.note(count == 0, &is_hit));
         }
         (count, deaths.suspects().collect())
     }

@@ -161,7 +161,7 @@ impl Job {
             }
             Outcome::OutOfMemory(_) if run.findings.exhaustion.wants_retry => {
                 placement.order.change(scope.job);
-                let cause = "its queues do not fit with every branch grown alike, so it tries another order";
+                let cause = "its queues do not fit, so it restarts to grow them in another order";
                 self.restart(scope, Interruption::Failure(Reason::QueuesTooLarge.saying(cause)));
             }
             Outcome::OutOfMemory(_) if has_had_more(scope, &run.roster.layout.workers) => self.await_workers(

@@ -89,10 +89,8 @@ impl Seats {
     ) -> bool {
         let mut workers = roster.layout.workers.clone();
         workers[seat as usize] = spare;
-        let lacks_tokens =
-            self.unserved.iter().any(|(slot, seats)| slot.worker != seat && seats.contains(&seat));
         !self.with_endings.contains(&seat)
-            && !lacks_tokens
+            && !self.unserved.values().any(|seats| seats.contains(&seat))
             && plan_lives(scope, placement, (roster, &workers), &[seat], &[]).is_ok()
     }
 

@@ -191,10 +191,8 @@ impl Job {
         }
         let dead = interruption.dead();
         self.lifecycle.interrupt(scope, interruption);
-        // The log has yet to count those that have died just before.
-        let unlogged = self.placed().map_or(0, |run| run.seats.unlogged.saturating_sub(1) as u32);
-        if !dead.is_empty() && self.deaths.note(scope.job.deaths + unlogged, is_hit) {
-            scope.commits.push(scope.name, JobChange::Died(dead[0].id));
+        if let Some(dead) = dead.first() {
+            self.deaths.log(scope, dead.id, is_hit);
         }
     }
 }

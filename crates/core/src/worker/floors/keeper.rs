@@ -83,6 +83,9 @@ impl Keeper {
         self.forget(id)?;
         if !floor.entries.is_empty() {
             self.held.insert(id, Held { floor, is_copy, is_sealed: false });
+        } else if floor.height > 1 {
+            // This life will now release what the floors of earlier ones would read. Its first report is of where it began.
+            self.held.retain(|other, _| FloorId { life: id.life, ..*other } != id || other.life > id.life);
         }
         Ok(())
     }

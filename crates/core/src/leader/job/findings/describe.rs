@@ -92,11 +92,11 @@ impl Describer<'_> {
     /// The words, and for how many seconds they have held, if they leave that to be added.
     fn cause(&self, end: ChainEnd) -> (String, Option<f64>) {
         let words = match end {
-            ChainEnd::InFlight => "tokens or credit are on their way".into(),
+            ChainEnd::InFlight => "data or an acknowledgement is still in transit".into(),
             ChainEnd::Cycle(process) => {
-                format!("the waits come round to `{}`", self.name(process))
+                format!("the waits form a cycle through `{}`", self.name(process))
             }
-            ChainEnd::Moving => "the processes on the way are moving".into(),
+            ChainEnd::Moving => "the processes that it depends on are still making progress".into(),
             ChainEnd::Unknown => "a worker that it depends on cannot be reached or doesn't answer".into(),
             ChainEnd::Process(process, activity, time) => {
                 let (name, seconds) = (self.name(process), time as f64 / SECOND as f64);

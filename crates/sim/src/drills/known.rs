@@ -1,0 +1,74 @@
+//! Open bugs, each of which is a line of `docs/known-issues.md`.
+
+use kahn_network::ByteSize;
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use serde_json::json;
+
+use super::lives::{draft, repeat};
+use super::{Pipelines, after, scenario};
+use crate::backlogs::Draft;
+use crate::faults::{Fault, Occasion, Trap};
+use crate::networks::Feed;
+use crate::scenario::AMPLE_MEMORY;
+
+#[test]
+#[should_panic(expected = "the job restarted")]
+fn two_deaths_at_once_restart_nothing() {
+    let (_, tally) = repeat(|_| {
+        let workload = Pipelines::light(4, 6).workload(0);
+        scenario(7, (AMPLE_MEMORY, 0), vec![workload], &[after(3, Fault::CrashWithKeeper, 6)])
+    });
+    assert_eq!(tally.count("restarts"), 0, "the job restarted");
+}
+
+/// Its queues are full, and too heavy for a floor to hold.
+#[test]
+#[should_panic(expected = "not all had fresh floors")]
+fn a_job_that_has_fallen_behind_restarts_from_fresh_floors() {
+    let (seeds, tally) = repeat(|_| {
+        let mut draft = draft(Some(1 << 20));
+        let source = draft.add("count", json!({ "tokens": 300, "rate": 50, "size": 40_000 }), &[]);
+        let passed = (0..3).fold(source, |stream, _| draft.add("slice", json!({}), &[stream]));
+        let many = draft.add("repeat", json!({ "times": 4 }), &[passed]);
+        let last = draft.add("slice", json!({ "skip": 1199 }), &[many]);
+        let workload = draft.finish(&[last], 1, 40 * MILLISECOND, 3);
+        scenario(3, (AMPLE_MEMORY, 0), vec![workload], &[after(40, Fault::SeatCrash, 1)])
+    });
+    let counts = ["restores of floors", "floors restored that were over 5 s old"];
+    assert_eq!(counts.map(|count| tally.count(count)), [seeds, 0], "not all had fresh floors:\n{tally}");
+}
+
+#[test]
+#[should_panic(expected = "the drain is slow")]
+fn an_unpaced_job_with_full_queues_is_drained_within_two_seconds() {
+    let (seeds, tally) = repeat(|_| {
+        let mut draft = draft(Some(1 << 20));
+        let source = draft.add("count", json!({ "tokens": 200, "size": 40_000 }), &[]);
+        let passed = (0..3).fold(source, |stream, _| draft.add("slice", json!({}), &[stream]));
+        let many = draft.add("repeat", json!({ "times": 4 }), &[passed]);
+        let last = draft.add("slice", json!({ "skip": 799 }), &[many]);
+        let workload = draft.finish(&[last], 1, 40 * MILLISECOND, 3);
+        scenario(3, (24 << 20, 0), vec![workload], &[after(20, Fault::Drain, 1)])
+    });
+    let quarters = tally.count("quarters of a second in which a worker drains");
+    println!("QQ {quarters}");
+    assert!(quarters <= 8 * seeds, "the drain is slow: {} ms", 250 * quarters / seeds);
+}
+
+/// A checkpoint has the source's end, and only a floor has its reader's.
+#[test]
+#[should_panic(expected = "but kept from")]
+fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
+    repeat(|random| {
+        let mut draft = Draft::new(["1", "1", "1", "0", "0", "0"].map(|group| Some(group.into())).into());
+        draft.network.capacity = Some(ByteSize(4 * 1024));
+        let live = draft.add("live", json!({ "size": 1024 }), &[]);
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 1024 * 20], arrivals: vec![(0, 1024 * 20)] });
+        let added = (0..2).fold(live, |stream, _| draft.add("add", json!({}), &[stream]));
+        let clock = draft.add("count", json!({ "tokens": 21, "rate": 0.5 }), &[]);
+        let workload = draft.finish(&[added, clock], 1, 20 * MICROSECOND, 2);
+        let (occasion, delay) = (Occasion::Over, random.u64(SECOND / 2..2 * SECOND));
+        let death = Trap { occasion, skips: 1, delay, ..after(0, Fault::SeatCrash, 1) };
+        scenario(2, (AMPLE_MEMORY, 0), vec![workload], &[after(0, Fault::Mend, 0), death])
+    });
+}

@@ -1,0 +1,21 @@
+//! What shared hosts do to machines all night, beside any fault.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kahn_protocol::time::Time;
+
+#[derive(Clone, Default)]
+pub struct Weather {
+    /// By machine: when it has only some part of its speed.
+    pub spells: BTreeMap<usize, Vec<(Range<Time>, f64)>>,
+    /// How long a new life's shards take to start.
+    pub cold_start: Time,
+}
+
+impl Weather {
+    pub fn speed(&self, machine: usize, now: Time) -> f64 {
+        let spells = self.spells.get(&machine).into_iter().flatten();
+        spells.filter(|(span, _)| span.contains(&now)).map(|&(_, speed)| speed).fold(1.0, f64::min)
+    }
+}
