@@ -9,7 +9,8 @@ use super::{Pipelines, after, scenario};
 use crate::backlogs::Draft;
 use crate::faults::{Fault, Occasion, Trap};
 use crate::networks::Feed;
-use crate::scenario::AMPLE_MEMORY;
+use crate::scenario::{AMPLE_MEMORY, Scenario};
+fn k(n: &str, d: u64) -> u64 { std::env::var(format!("K{n}")).map_or(d, |v| v.parse().unwrap()) }
 
 #[test]
 #[should_panic(expected = "the job restarted")]
@@ -44,11 +45,12 @@ fn an_unpaced_job_with_full_queues_is_drained_within_two_seconds() {
     let (seeds, tally) = repeat(|_| {
         let mut draft = draft(Some(1 << 20));
         let source = draft.add("count", json!({ "tokens": 200, "size": 40_000 }), &[]);
+        let source = draft.add("users_fork", json!({}), &[source]) + ".0";
         let passed = (0..3).fold(source, |stream, _| draft.add("slice", json!({}), &[stream]));
         let many = draft.add("repeat", json!({ "times": 4 }), &[passed]);
         let last = draft.add("slice", json!({ "skip": 799 }), &[many]);
         let workload = draft.finish(&[last], 1, 40 * MILLISECOND, 3);
-        scenario(3, (24 << 20, 0), vec![workload], &[after(20, Fault::Drain, 1)])
+        scenario(3, (k("M", 24) << 20, 0), vec![workload], &[after(20, Fault::Drain, 1)])
     });
     let quarters = tally.count("quarters of a second in which a worker drains");
     println!("QQ {quarters}");
@@ -59,16 +61,19 @@ fn an_unpaced_job_with_full_queues_is_drained_within_two_seconds() {
 #[test]
 #[should_panic(expected = "but kept from")]
 fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
-    repeat(|random| {
+    let drill = |random: &mut fastrand::Rng| {
         let mut draft = Draft::new(["1", "1", "1", "0", "0", "0"].map(|group| Some(group.into())).into());
         draft.network.capacity = Some(ByteSize(4 * 1024));
         let live = draft.add("live", json!({ "size": 1024 }), &[]);
-        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 1024 * 20], arrivals: vec![(0, 1024 * 20)] });
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 1024 * 20], arrivals: vec![(0, 1024 * 10), (k("A", 5) * SECOND, 1024 * 20)] });
         let added = (0..2).fold(live, |stream, _| draft.add("add", json!({}), &[stream]));
         let clock = draft.add("count", json!({ "tokens": 21, "rate": 0.5 }), &[]);
         let workload = draft.finish(&[added, clock], 1, 20 * MICROSECOND, 2);
-        let (occasion, delay) = (Occasion::Over, random.u64(SECOND / 2..2 * SECOND));
-        let death = Trap { occasion, skips: 1, delay, ..after(0, Fault::SeatCrash, 1) };
-        scenario(2, (AMPLE_MEMORY, 0), vec![workload], &[after(0, Fault::Mend, 0), death])
-    });
+        let (occasion, delay) = (Occasion::Over, random.u64(k("D", 600) * MILLISECOND..k("E", 1200) * MILLISECOND));
+        let death = Trap { occasion, skips: k("S", 1), delay, ..after(0, Fault::SeatCrash, 1) };
+        let scenario = scenario(2, (AMPLE_MEMORY, 0), vec![workload], &[after(0, Fault::Mend, 0), death]);
+        Scenario { store_time: k("T", 10) * MILLISECOND, ..scenario }
+    };
+    println!("QQ {}", (0..24).filter(|&seed| super::lives::attempt(drill, seed).is_err()).count());
+    repeat(drill);
 }
