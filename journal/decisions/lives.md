@@ -83,12 +83,29 @@ since a process that keeps its shard would hold it up.
 A slow worker now keeps its seat unless the plan fits, and until a checkpoint has followed the seat's last ending. Floors are checked only once they are
 sealed, so that can still happen, but seldom.
 
-**Open.** A leader that is cut off while it tells of a new life leaves some workers with the old one. The simulator watches only the new life,
-and so once in 40,000 seeds took a growth among the others for needless.
+**A growth without a deadlock** was the checker's mistake. A worker that is cut off just as it is told of a new life stays with the old one, which the checker no longer watches.
+It now judges no growth whose cycle passes through such a life.
 
 **A leader that had been cut off for 2.3 s restarted a job.** It waited while most workers were silent. But their connections came back one by one, and once a quarter
 had, it gave up the other 11 of 14. They now get 3 s from then, and 9 s in all.
-A cut of 5 s or more still restarts it, since the links themselves then time out.
+A cut of 5 s or more still restarted it, since the links themselves then time out.
+
+| option | outcome |
+| --- | --- |
+| keep a member whose link has timed out | Not built. Nothing is saved for as long as the cut lasts |
+| the leader steps down | Not built. It would find its own name in the log, and claim the lead again |
+| a leader that hears none of three or more others writes nothing from 1 s to 4 s of that silence (chosen) | The standby takes over at 3 s, by the usual rule. Real workers had 160 cuts of 7 s and no restart. If the others are really dead, only its own output waits |
 
 **Seeds.** Of 50,000 fresh ones at cfccf312, four failed, none on its output. In three a move found that a neighbour no longer had its kept tokens, and the job restarted with no fault.
-Each shard's load now names the seats for which it has dropped tokens, and those are not moved for slowness. In the other (3010991) the floors lacked tokens, which is open.
+Each shard's load now names the seats for which it has dropped tokens, and those are not moved for slowness. In the other (3010991) the floors lacked tokens.
+
+Of 100,000 more at 1edd21fb, six failed, and a later batch added a sixth kind. None had wrong bytes.
+
+| what | cause | change |
+| --- | --- | --- |
+| a growth without a deadlock, twice | see above | the checker |
+| a move restarted a job | a checkpoint had passed a sink's end, but the floor had not | a shard's load says so, and the seat stays |
+| a process was blamed for three deaths, and had had two | the second of two at once came before the log had the first, and began the count afresh | the leader remembers what it has counted |
+| the floors lacked tokens | a life had no memory for a floor and released its input. The next began from the floor of the life before | a keeper that hears of no floor drops earlier lives'. A former keeper may still offer one; attaching then fails, and the job restarts |
+| a pause for nothing | the replay before a failure [may go on while it gains](waits-for-a-rescue-and-the-store.md), but the checker allowed 60 s in all | the checker measures the gain for itself |
+| a mended job kept its used input | a checkpoint had the source's end, and only a floor its reader's | open |

@@ -48,6 +48,27 @@ A frozen worker's seat goes after 1.4 s, but antennas that it holds waited for t
 - **A machine whose network is starved too is not seen as slow.** That is the 8 s above. A reading needs every shard's answer, and probably never got this one's. Its seat went as silent after 5.6 s, and its nine antennas got other holders after 4 to 7.5 s.
   Taking a late answer for silence would mend the first. It was not built, since the holders' wait would remain.
 
+## Do moves pay on noisy hosts?
+
+At full size, seats of machines that nobody had slowed moved 14 times a minute at the old price, and 4 times at the new. I took that for a wrong default. It is not, and the rule stays.
+
+The simulator ran 40 workers and 12 spares for 90 s, with slow spells at random, and 1.7 s for a new life to start. These are the mean lags of the sink that is furthest behind, in seconds, over six seeds.
+
+| spells | busy | with moves | without | moves |
+| --- | --- | --- | --- | --- |
+| every 20 s, for 30 s, at 50 to 85% | 50% | 0.1 to 0.3 | 0.1 to 0.2 | 0 to 2 |
+| | 90% | 0.3 to 5.6 | 0.3 to 18 | 0 to 3 |
+| every 4 s, for 2 s, at 15 to 55% | 50% | 0.4 to 0.7 | 0.3 to 0.5 | 2 to 5 |
+| | 90% | 1.6 to 2.9 | 1.0 to 2.9 | 2 to 4 |
+| every 0.5 s, for 3 s, at 15 to 60% | 50% | 2.2 to 3.6 | 2.2 to 3.3 | 10 to 13 |
+| | 90% | 9.2 to 16 | 8.9 to 12 | 9 to 13 |
+| any of those, and one machine stays at 25% | 50% | 0.2 to 4.0 | 14 to 16 | 1 to 13 |
+| | 90% | 0.9 to 15 | 36 to 43 | 1 to 13 |
+
+So a move for a short spell does cost more than it gains: up to 0.6 s of mean lag, and in the worst weather once 7.5 s. No rule can avoid that and still replace a slow machine within 3 s, since the two look alike until then.
+No job restarted. With 200 workers only the first row was run, with three seeds, since the checker is too slow: both lags were 0.4 s.
+On 400 real workers, one minute each, the median lag was 3.9 s with moves and 21 s without.
+
 ## Unpaced jobs
 
 They have no floors, so a move restarts them from a durable checkpoint, where d23b0ef took a light one. **That is slower.** With `--pace 0 --antennas 24 --workers 3 --spares 1`, by turns:

@@ -16,7 +16,8 @@ with Cluster(6) as cluster:
     durable = lambda: cluster.status("night")["live_sources"]["antenna_0"]["durable"]
     assert comes_true(lambda: durable() == KEPT * SECOND, 40)
     first, second = (
-        cluster.kahn("drain", f"127.0.0.1:{cluster.ports[number]}", check=False, timeout=100) for number in (0, 1)
+        cluster.kahn("drain", f"127.0.0.1:{cluster.ports[number]}", check=False, timeout=100)
+        for number in (0, 1)
     )
     assert first.returncode == 1, first
 has_waited = second.returncode and "nobody is copying them" in str(second.stderr)

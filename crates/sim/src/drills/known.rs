@@ -1,16 +1,13 @@
 //! Open bugs, each of which is a line of `docs/known-issues.md`.
 
-use kahn_network::ByteSize;
-use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND};
 use serde_json::json;
 
 use super::lives::{draft, repeat};
 use super::{Pipelines, after, scenario};
-use crate::backlogs::Draft;
-use crate::faults::{Fault, Occasion, Trap};
+use crate::faults::Fault;
 use crate::networks::Feed;
-use crate::scenario::{AMPLE_MEMORY, Scenario};
-fn k(n: &str, d: u64) -> u64 { std::env::var(format!("K{n}")).map_or(d, |v| v.parse().unwrap()) }
+use crate::scenario::AMPLE_MEMORY;
 
 #[test]
 #[should_panic(expected = "the job restarted")]
@@ -41,7 +38,7 @@ fn a_job_that_has_fallen_behind_restarts_from_fresh_floors() {
 
 #[test]
 #[should_panic(expected = "the drain is slow")]
-fn an_unpaced_job_with_full_queues_is_drained_within_two_seconds() {
+fn an_unpaced_job_with_full_queues_is_drained_within_half_a_second() {
     let (seeds, tally) = repeat(|_| {
         let mut draft = draft(Some(1 << 20));
         let source = draft.add("count", json!({ "tokens": 200, "size": 40_000 }), &[]);
@@ -50,30 +47,26 @@ fn an_unpaced_job_with_full_queues_is_drained_within_two_seconds() {
         let many = draft.add("repeat", json!({ "times": 4 }), &[passed]);
         let last = draft.add("slice", json!({ "skip": 799 }), &[many]);
         let workload = draft.finish(&[last], 1, 40 * MILLISECOND, 3);
-        scenario(3, (k("M", 24) << 20, 0), vec![workload], &[after(20, Fault::Drain, 1)])
+        scenario(3, (24 << 20, 0), vec![workload], &[after(20, Fault::Drain, 1)])
     });
     let quarters = tally.count("quarters of a second in which a worker drains");
-    println!("QQ {quarters}");
-    assert!(quarters <= 8 * seeds, "the drain is slow: {} ms", 250 * quarters / seeds);
+    assert!(quarters <= 2 * seeds, "the drain is slow: {} ms", 250 * quarters / seeds);
 }
 
 /// A checkpoint has the source's end, and only a floor has its reader's.
 #[test]
 #[should_panic(expected = "but kept from")]
 fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
-    let drill = |random: &mut fastrand::Rng| {
-        let mut draft = Draft::new(["1", "1", "1", "0", "0", "0"].map(|group| Some(group.into())).into());
-        draft.network.capacity = Some(ByteSize(4 * 1024));
-        let live = draft.add("live", json!({ "size": 1024 }), &[]);
-        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 1024 * 20], arrivals: vec![(0, 1024 * 10), (k("A", 5) * SECOND, 1024 * 20)] });
-        let added = (0..2).fold(live, |stream, _| draft.add("add", json!({}), &[stream]));
-        let clock = draft.add("count", json!({ "tokens": 21, "rate": 0.5 }), &[]);
-        let workload = draft.finish(&[added, clock], 1, 20 * MICROSECOND, 2);
-        let (occasion, delay) = (Occasion::Over, random.u64(k("D", 600) * MILLISECOND..k("E", 1200) * MILLISECOND));
-        let death = Trap { occasion, skips: k("S", 1), delay, ..after(0, Fault::SeatCrash, 1) };
-        let scenario = scenario(2, (AMPLE_MEMORY, 0), vec![workload], &[after(0, Fault::Mend, 0), death]);
-        Scenario { store_time: k("T", 10) * MILLISECOND, ..scenario }
-    };
-    println!("QQ {}", (0..24).filter(|&seed| super::lives::attempt(drill, seed).is_err()).count());
-    repeat(drill);
+    repeat(|_| {
+        let mut draft = draft(Some(4096));
+        let live = draft.add("live", json!({ "size": 8 }), &[]);
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 8 * 12], arrivals: vec![(0, 8 * 12)] });
+        let clock = draft.add("count", json!({ "tokens": 13, "rate": 1 }), &[]);
+        let reader = draft.add("zip", json!({}), &[live, clock]);
+        let slow = draft.add("count", json!({ "tokens": 13, "rate": 0.5 }), &[]);
+        let workload = draft.finish(&[reader, slow], 1, 20 * MICROSECOND, 3);
+        let traps =
+            [after(0, Fault::Mend, 0), after(10, Fault::StoreCutOff, 4), after(3, Fault::SeatCrash, 1)];
+        scenario(3, (AMPLE_MEMORY, 0), vec![workload], &traps)
+    });
 }
