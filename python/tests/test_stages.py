@@ -1,5 +1,6 @@
 """Python stages on real workers."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -59,7 +60,14 @@ def is_alive(pid):
 def shared(tmp_path_factory):
     """One thread, which every job must share."""
     cluster = kahn.Cluster(tmp_path_factory.mktemp("shared") / "store")
+
+    def is_up():
+        # The worker makes the store.
+        with contextlib.suppress(kahn.BadInput):
+            return cluster.workers()
+
     with cluster.local_workers(1, memory="1GiB"):
+        wait_until(is_up)
         yield cluster
 
 
@@ -170,8 +178,6 @@ class Faulty(kahn.Stage):
                 ctypes.pythonapi.Py_IncRef(ctypes.py_object(np.ones(1 << 17)))
             case "gorges":
                 np.ones(1 << 28).sum()
-            case "hoards":
-                state.all = [*getattr(state, "all", []), words]
             case "drifts":
                 words += np.random.default_rng().integers(1 << 60, dtype=np.uint64)
             case "converts":
@@ -192,8 +198,7 @@ class Faulty(kahn.Stage):
         ("exits", ["exit status: 7"]),
         ("kills_itself", ["SIGKILL"]),
         ("leaks", ["look for a leak"]),
-        ("gorges", ["raise `memory`"]),
-        ("hoards", ["set `state_bytes`", "test_stages.py, line"]),
+        ("gorges", ["more `--memory`", 'test_stages.py", line']),
         ("drifts", ["firing 3 did something else", "test_stages.py, line"]),
         ("converts", ["`out` is declared as uint64, but was given float64", "self.out.write(words)"]),
         ("forgets", ["keep it in `state.seen`", "self.seen = words[0]"]),

@@ -7,6 +7,8 @@ use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, Weak};
 
 use anyhow::anyhow;
@@ -56,6 +58,8 @@ const SECRETS: [&str; 8] = [
     "KAHN_TOKEN",
 ];
 
+static ALL: Mutex<Vec<(Scope, Weak<Mutex<Interpreter>>)>> = Mutex::new(Vec::new());
+
 /// A token's port, and its start and length in the shared memory.
 type Span = (usize, usize, usize);
 
@@ -63,13 +67,49 @@ type Span = (usize, usize, usize);
 #[serde(tag = "call", rename_all = "snake_case")]
 enum Call<'a> {
     Offer,
-    Describe { file: &'a Path, name: Option<&'a str>, parameters: &'a Params },
-    IsAlike { old: &'a str, new: &'a str },
-    ReordersASet { old: &'a str, new: &'a str },
-    Open { process: u64, code: &'a str, needs: &'a [String], state_bytes: u64, kept_bytes: u64 },
-    Fire { process: u64, inputs: &'a [Span], free: usize },
-    Save { process: u64 },
-    Restore { process: u64 },
+    Describe {
+        file: &'a Path,
+        name: Option<&'a str>,
+        parameters: &'a Params,
+    },
+    IsAlike {
+        old: &'a str,
+        new: &'a str,
+    },
+    ReordersASet {
+        old: &'a str,
+        new: &'a str,
+    },
+    Open {
+        process: u64,
+        code: &'a str,
+        needs: &'a [String],
+        kept_bytes: u64,
+        log_levels: &'a BTreeMap<String, i32>,
+        values: &'a Params,
+    },
+    Connect {
+        process: u64,
+        is_fresh: bool,
+        run: u64,
+    },
+    Sync {
+        process: u64,
+    },
+    Close {
+        process: u64,
+    },
+    Fire {
+        process: u64,
+        inputs: &'a [Span],
+        free: usize,
+    },
+    Save {
+        process: u64,
+    },
+    Restore {
+        process: u64,
+    },
 }
 
 #[derive(Serialize)]
@@ -81,8 +121,16 @@ struct Request<'a> {
 
 #[derive(Deserialize)]
 struct Reply<T> {
-    answer: Result<T, String>,
+    /// With an error comes whether it is temporary.
+    answer: Result<T, (String, bool)>,
     bytes: u64,
+}
+
+/// One of an interpreter's processes. Once this is dropped, the next to be opened takes its place.
+pub struct Member {
+    pub number: u64,
+    /// Its part of what the interpreter holds beyond its processes' declarations.
+    share: AtomicU64,
 }
 
 pub struct Interpreter {
@@ -91,6 +139,9 @@ pub struct Interpreter {
     memory: MmapMut,
     settings: BTreeMap<String, String>,
     processes: u64,
+    /// Each with its [`Program::kept_bytes`].
+    members: BTreeMap<u64, (Weak<Member>, u64)>,
+    undeclared: Arc<AtomicU64>,
     /// A checksum of their code.
     code: u32,
     shared_bytes: u64,
@@ -128,22 +179,36 @@ impl Interpreter {
             Child::start(command, None, u64::MAX, scope).context("set KAHN_PYTHON to Python's path")?;
         std::thread::Builder::new().name("prints".into()).spawn(move || io::copy(&mut prints, &mut Log))?;
         let (link, settings) = (BufReader::new(link), settings.clone());
-        Ok(Self { child, link, memory, settings, processes: 0, code: 0, shared_bytes: 0, kept_bytes: 0 })
+        let (members, undeclared) = (BTreeMap::new(), child.let_grow());
+        Ok(Self {
+            child,
+            link,
+            memory,
+            settings,
+            processes: 0,
+            members,
+            undeclared,
+            code: 0,
+            shared_bytes: 0,
+            kept_bytes: 0,
+        })
     }
 
     /// The one for the processes that are being opened: those of one job on one thread.
     pub fn of_this_scope(settings: &BTreeMap<String, String>) -> Result<Arc<Mutex<Self>>> {
-        static ALL: Mutex<Vec<(Scope, Weak<Mutex<Interpreter>>)>> = Mutex::new(Vec::new());
-        let (scope, mut all) = (Scope::current(), lock(&ALL));
-        all.retain(|(_, interpreter)| interpreter.strong_count() > 0);
-        let mut own =
-            all.iter().filter(|(other, _)| other.is_same(&scope)).filter_map(|(_, it)| it.upgrade());
+        let (scope, mut own) = (Scope::current(), Self::all_of_this_scope().into_iter());
         if let Some(found) = own.find(|interpreter| lock(interpreter).settings == *settings) {
             return Ok(found);
         }
         let interpreter = Arc::new(Mutex::new(Self::start(settings, scope.clone())?));
-        all.push((scope, Arc::downgrade(&interpreter)));
+        lock(&ALL).push((scope, Arc::downgrade(&interpreter)));
         Ok(interpreter)
+    }
+
+    pub fn all_of_this_scope() -> Vec<Arc<Mutex<Self>>> {
+        let (scope, mut all) = (Scope::current(), lock(&ALL));
+        all.retain(|(_, interpreter)| interpreter.strong_count() > 0);
+        all.iter().filter(|(other, _)| other.is_same(&scope)).filter_map(|(_, it)| it.upgrade()).collect()
     }
 
     /// What this Python has, in the words of [`Program::needs`].
@@ -165,17 +230,36 @@ impl Interpreter {
         Ok(self.call(Call::ReordersASet { old, new }, &[])?.0)
     }
 
-    /// Makes a process in its first state, and returns its number.
-    pub fn open(&mut self, program: &Program) -> Result<u64> {
-        let (Program { code, needs, state_bytes, .. }, kept_bytes) = (program, program.kept_bytes());
+    /// Makes a process in its first state.
+    pub fn open(&mut self, program: &Program, values: &Params) -> Result<Arc<Member>> {
+        let gone = Vec::from_iter(self.members.extract_if(.., |_, (member, _)| member.strong_count() == 0));
+        for (process, (_, kept_bytes)) in gone {
+            self.call::<()>(Call::Close { process }, &[])?;
+            self.kept_bytes = self.kept_bytes.saturating_sub(kept_bytes);
+        }
+        let (Program { code, needs, log_levels, .. }, kept_bytes) = (program, program.kept_bytes());
         (self.processes, self.code) =
             (self.processes + 1, self.code.wrapping_add(crc32fast::hash(code.as_bytes())));
         self.shared_bytes = self.shared_bytes.max(program.shared_bytes());
         self.kept_bytes = self.kept_bytes.saturating_add(kept_bytes);
         self.child.set_limit(self.limit());
         let process = self.processes;
-        self.call::<()>(Call::Open { process, code, needs, state_bytes: *state_bytes, kept_bytes }, &[])?;
-        Ok(process)
+        self.call::<()>(Call::Open { process, code, needs, kept_bytes, log_levels, values }, &[])?;
+        let member = Arc::new(Member { number: process, share: AtomicU64::new(0) });
+        self.members.insert(process, (Arc::downgrade(&member), kept_bytes));
+        Ok(member)
+    }
+
+    /// Gives a process that has just run all the undeclared memory that is no other's share, and returns that.
+    pub fn share_of(&self, member: &Member) -> u64 {
+        let mut share = self.undeclared.load(Relaxed);
+        if share > 0 {
+            let others = self.members.values().filter_map(|(other, _)| other.upgrade());
+            let others = others.filter(|other| other.number != member.number);
+            share = share.saturating_sub(others.map(|other| other.share.load(Relaxed)).sum());
+        }
+        member.share.store(share, Relaxed);
+        share
     }
 
     pub fn fire(
@@ -199,6 +283,16 @@ impl Interpreter {
         Ok(reads)
     }
 
+    /// Has a sink open its output.
+    pub fn connect(&mut self, process: u64, is_fresh: bool, run: u64) -> Result<()> {
+        self.call::<()>(Call::Connect { process, is_fresh, run }, &[]).map(drop)
+    }
+
+    /// Has a sink make its output durable.
+    pub fn sync(&mut self, process: u64) -> Result<()> {
+        self.call::<()>(Call::Sync { process }, &[]).map(drop)
+    }
+
     pub fn save(&mut self, process: u64) -> Result<Vec<u8>> {
         Ok(self.call::<()>(Call::Save { process }, &[])?.1)
     }
@@ -219,7 +313,11 @@ impl Interpreter {
         let reply: Reply<T> = serde_json::from_slice(&line).context("Python's reply makes no sense")?;
         let mut state = vec![0; reply.bytes as usize];
         self.link.read_exact(&mut state).map_err(|_| self.explain_death())?;
-        Ok((reply.answer.map_err(|message| anyhow!(message))?, state))
+        match reply.answer {
+            Ok(answer) => Ok((answer, state)),
+            Err((message, true)) => Err(anyhow!(message).context(Temporary)),
+            Err((message, false)) => Err(anyhow!(message)),
+        }
     }
 
     /// Sends a line, and puts the reply in its place.
@@ -245,8 +343,8 @@ impl Interpreter {
             }
             Fate::Ended(status) => format!("Python ended with {status}"),
             Fate::TooLarge(held) => format!(
-                "Python took {held}, but this thread's stages declared {}; look for a leak, or raise `memory` \
-                 or `state_bytes` in the class",
+                "Python took {held}, but this thread's stages declared {}, and its worker has no room for more; look for a \
+                 leak, or give the workers more `--memory` and submit it again",
                 ByteSize(self.limit())
             ),
             Fate::Unwanted => "Python was killed, since its run has stopped".into(),
