@@ -28,7 +28,8 @@
 //! - Lives: each restores a floor of its seat, and no position goes back within one.
 //! - Fencing: a deposed leader appends nothing, and a run that is over changes nothing.
 //! - True deadlocks: each one that a sink waits on is reported, and none that is false.
-//! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle. A `starvation` growth needs a queue
+//! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle, unless that passes through a life
+//!   which has been replaced. A `starvation` growth needs a queue
 //!   that had stopped moving, and a `predicted` one three like it. No stated capacity is passed without an event. No
 //!   queue loses its growth unused, and grows again, over 16 times in a row.
 //! - 5 seconds: no artificial deadlock lasts 5 s and no queue starves a sink for 5 s, if there is memory to grow. A
@@ -40,8 +41,8 @@
 //! - The detector's cost: while nothing moves, at most 40 probes a second cross between shards for each process. Of
 //!   many deadlocks in one run, most are broken within a few laps.
 //! - Outages: a job that the store keeps from saving is `paused` with a cause within 5 s, and no longer 6 s after that
-//!   ends. Only the checkpoint before a failure may take longer: for a long firing, or for up to 60 s while the job
-//!   gets on with it.
+//!   ends. Only the checkpoint before a failure may take longer: for a long firing, or until its replay has gained
+//!   nothing for 60 s.
 //! - Availability: no run is lost to a slow store, machine or path, or to the death of a leader that runs none of it,
 //!   whose run is adopted within 2 s. The death of a follower rolls back only the jobs that it ran, or is given before
 //!   that is known. Workers are not left idle while a job needs them, each job gets going if memory is ample, and an
