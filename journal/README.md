@@ -36,7 +36,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
 - [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
 - [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
-- [The corner turn's windows](decisions/corner-turn-windows.md): up to 48 blocks in place of 21, its writes by what they carry, and what floors cost at full size.
+- [The corner turn's windows](decisions/corner-turn-windows.md): up to 48 blocks in place of 21, what floors cost at full size, and waits that end together, which gained 0.46 s on one machine.
 - [Scatterers](decisions/scatterers.md): a process with many outputs waited for more input. **Replaced** by [the flush rule](decisions/flush.md).
 
 ### Checkpoints and recovery
@@ -97,6 +97,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [`replace = true`](decisions/replace-pins-its-file.md): it deletes only the file that the submitter saw.
 - [The Python package](decisions/python.md): it drives the binary, with no native extension.
 - [Stages in Python](decisions/python-stages.md): they run in one child for each job and thread.
+- [Python reaches out](decisions/python-reaches-out.md): stages grow, have settings and write to other systems by the means that Rust's have.
 - [Python restores](decisions/python-restores-share-or-fail.md): what was shared is shared again, or the job fails and names it.
 - [A script's sets](decisions/script-sets.md): a stage gets them in the script's order. **Amended** by the next.
 - [Sets and NaNs in a mend](decisions/script-sets-tried-from-outside.md): a set's copies share one order, and a lone float is no exception.

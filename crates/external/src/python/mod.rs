@@ -11,11 +11,11 @@ mod state;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
-use std::sync::{LazyLock, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use kahn_process::engine::Scope;
 use kahn_process::prelude::*;
-use kahn_process::{Environment, Params};
+use kahn_process::{Environment, Params, SAVED};
 use serde::de::DeserializeOwned;
 
 use self::interpreter::Interpreter;
@@ -38,12 +38,13 @@ static OFFERS: LazyLock<Vec<String>> = LazyLock::new(|| {
 });
 
 /// A pickle also tells what its script had imported, and the default `state_bytes` is measured on one. A declared
-/// `state_bytes` is part of the code.
+/// `state_bytes` is part of the code. What is logged changes no output.
 pub fn is_alike(old: &Params, new: &Params) -> bool {
     fn parted(params: &Params) -> Option<(String, Params)> {
         let mut rest = params.clone();
         let program = rest.get_mut("program")?.as_object_mut()?;
         program.remove("state_bytes");
+        program.remove("log_levels");
         Some((program.remove("code")?.as_str()?.into(), rest))
     }
     let Some(((old, old_rest), (new, new_rest))) = parted(old).zip(parted(new)) else { return false };
@@ -96,6 +97,9 @@ pub struct Python {
     /// The arguments of the class, by name.
     #[serde(default)]
     pub parameters: Params,
+    /// The values of the class's `kahn.Setting`s, by name. They are filled in when the job is submitted.
+    #[serde(default, skip_serializing_if = "Params::is_empty")]
+    settings: Params,
     /// The stage's code and declarations. It is filled in when the job is submitted.
     #[schemars(with = "Option<Params>")]
     program: Option<Program>,
@@ -103,9 +107,23 @@ pub struct Python {
     remote: Option<Remote>,
     #[serde(skip)]
     has_fired: bool,
+    /// At a change of settings the old process is dropped before this one is opened. This keeps its Python running.
+    #[serde(skip, default = "Interpreter::all_of_this_scope")]
+    inherited: Vec<Arc<Mutex<Interpreter>>>,
+    #[serde(skip)]
+    run: u64,
+    /// In `kahn reference` a sink only saves what it reads.
+    #[serde(skip)]
+    is_stand_in: bool,
+    /// What it holds beyond its declaration in Python, and in the worker as its last pickle.
+    #[serde(skip)]
+    undeclared: (u64, u64),
 }
 
 impl Python {
+    /// The parameter in which a stage's settings lie.
+    pub const SETTINGS_TABLE: &str = "settings";
+
     /// Asks Python, unless the job has been submitted.
     fn program(&self) -> Result<Program> {
         if let Some(program) = &self.program {
@@ -127,12 +145,18 @@ impl Python {
 impl Kind for Python {
     const NAME: &str = "python";
     const RUNS_OTHER_CODE: bool = true;
+    const SETTINGS: Settings = Settings::named(&[Self::SETTINGS_TABLE]);
     type State = State;
     type Input = Vec<(usize, Token)>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let program = self.program()?;
-        program.declare(declare);
+        program.declare(declare)?;
+        program.check_settings(&self.settings)?;
+        if !program.settable.is_empty() {
+            let values = program.settable.iter().map(|(name, it)| (name.clone(), it.first.clone()));
+            declare.pinned.insert(Self::SETTINGS_TABLE.into(), values.collect());
+        }
         if self.program.is_none() {
             declare.pinned.insert("program".into(), serde_json::to_value(program)?);
         }
@@ -143,15 +167,23 @@ impl Kind for Python {
         let program = self.program()?;
         let program = self.program.insert(program);
         let interpreter = Interpreter::of_this_scope(&program.settings)?;
-        let process = lock(&interpreter).open(program)?;
+        let process = lock(&interpreter).open(program, &self.settings)?;
+        self.inherited.clear();
+        self.run = Scope::current().run().number;
+        self.undeclared.0 = lock(&interpreter).share_of(&process);
         self.remote = Some(Remote { interpreter, process });
         Ok(())
     }
 
-    fn start(&mut self, state: &State, _: Start) -> Result<()> {
+    fn start(&mut self, state: &State, start: Start) -> Result<()> {
+        let (program, remote) = self.opened();
         if let State::Saved(_, pickle, present) = state {
-            let (_, remote) = self.opened();
-            _ = present.set(lock(&remote.interpreter).restore(remote.process, pickle)?);
+            _ = present.set(lock(&remote.interpreter).restore(remote.process.number, pickle)?);
+        }
+        if program.is_sink && start == Start::Reference {
+            self.is_stand_in = true;
+        } else if program.is_sink {
+            lock(&remote.interpreter).connect(remote.process.number, start == Start::Fresh, self.run)?;
         }
         Ok(())
     }
@@ -173,26 +205,35 @@ impl Kind for Python {
                 None => break,
             }
         }
-        Ok(tokens)
+        if self.is_stand_in && tokens.is_empty() { reads.end() } else { Ok(tokens) }
     }
 
     fn fire(&mut self, state: &mut State, tokens: Self::Input, writes: &mut Writes) -> Result<()> {
+        if self.is_stand_in {
+            tokens.into_iter().for_each(|(_, token)| writes.write(SAVED, token));
+            return Ok(());
+        }
         let (program, remote) = self.opened();
         let mut remote = remote.clone();
         let mut interpreter = lock(&remote.interpreter);
         match std::mem::take(state) {
             State::Saved(_, pickle, given) if given.get().is_none() => {
-                _ = interpreter.restore(remote.process, &pickle)?
+                _ = interpreter.restore(remote.process.number, &pickle)?
             }
             // An audit tries the first firing twice.
-            State::First if self.has_fired => remote.process = interpreter.open(program)?,
+            State::First if self.has_fired => remote.process = interpreter.open(program, &self.settings)?,
             _ => {}
         }
-        let reads = interpreter.fire(remote.process, tokens, writes)?;
+        let reads = interpreter.fire(remote.process.number, tokens, writes)?;
+        self.undeclared.0 = interpreter.share_of(&remote.process);
         drop(interpreter);
         (self.has_fired, self.remote) = (true, Some(remote.clone()));
         *state = State::InPython(reads, remote, Default::default());
         Ok(())
+    }
+
+    fn undeclared_bytes(&self) -> u64 {
+        self.undeclared.0 + self.undeclared.1
     }
 
     fn is_blank(&self, state: &State) -> bool {
@@ -201,6 +242,13 @@ impl Kind for Python {
 
     /// Fetches the state here, since an error from serializing it would lose its message.
     fn sync(&mut self, state: &State) -> Result<()> {
-        state.stored().map(drop)
+        let (program, remote) = self.opened();
+        if program.is_sink && !self.is_stand_in {
+            lock(&remote.interpreter).sync(remote.process.number)?;
+        }
+        let pickled = state.stored()?.map_or(0, |(_, pickle)| pickle.len() as u64);
+        let share = lock(&remote.interpreter).share_of(&remote.process);
+        self.undeclared = (share, pickled.saturating_sub(program.state_bytes));
+        Ok(())
     }
 }

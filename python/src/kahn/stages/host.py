@@ -22,10 +22,12 @@ from typing import Any, BinaryIO
 
 import numpy as np
 
+from .. import logs
 from ..errors import StageError
 from . import environment, likeness, shipping
 from .instance import Array, Instance
 from .outside import Outside, Scratch
+from .stage import Temporary
 
 ALIGNMENT = 64
 REMEMBERED_REQUESTS = 256
@@ -65,13 +67,15 @@ class Lent:
 class Hosted:
     """One process."""
 
-    def __init__(self, memory: mmap.mmap, code: str, state_bytes: int, may_try: bool) -> None:
+    def __init__(
+        self, memory: mmap.mmap, code: str, may_try: bool, log_levels: logs.Levels, values: dict[str, Any]
+    ) -> None:
         began = time.monotonic()
-        self.memory, self.code, self.state_bytes = memory, code, state_bytes
+        self.memory, self.code, self._log_levels, self._values = memory, code, log_levels, values
         self.instance = self._opened()
-        self.is_tried = may_try and time.monotonic() - began < TRIED_SECONDS
-        self._keeps_inputs, self._firings = False, 0
-        self._is_restored, self._is_checked, self._saved_bytes = False, False, 0
+        self.is_tried = may_try and not self.instance.is_sink and time.monotonic() - began < TRIED_SECONDS
+        self._keeps_inputs, self._firings = self.instance.is_sink, 0
+        self._is_checked = False
         self._outside: Outside | None = None
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
@@ -80,20 +84,18 @@ class Hosted:
         self._places: dict[int, tuple[int, Array]] = {}
 
     def _opened(self) -> Instance:
-        instance = Instance(self.code)
+        instance = Instance(self.code, self._values)
+        # A package may give its logger a class of its own as it is imported.
+        logs.adopt(self._log_levels)
         instance.open()
         return instance
 
     def fire(self, inputs: list[Span], free: int) -> list[Span]:
-        self.instance.check_size(self._saved_bytes, self.state_bytes)
         self._firings += 1
         read = sum(size for _, _, size in inputs) if self.is_tried else 0
         if not (self.is_tried and self._firings in TRIED_FIRINGS and self._has_room(read)):
             return self._fire(inputs, free)
         saved = self._checked_save()
-        # After a restore, this would fail sooner than the run that is being repeated.
-        if not self._is_restored:
-            self.instance.check_size(len(saved), self.state_bytes)
         tokens, began = self._copies(inputs), time.monotonic()
         writes = self._fire(inputs, free)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
@@ -111,15 +113,10 @@ class Hosted:
         return writes
 
     def save(self) -> bytes:
-        """A state that is too large fails the next firing, so that a checkpoint can still be taken for a mend."""
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
-        self._is_checked, self._saved_bytes = True, len(saved)
+        self._is_checked = True
         return saved
-
-    def restore(self, saved: bytes) -> None:
-        self.instance.restore(saved)
-        self._is_restored, self._saved_bytes = True, 0
 
     def _check_outside(self) -> None:
         if self._outside and self.instance.reads is not None and (name := self._outside.changed()):
@@ -156,7 +153,7 @@ class Hosted:
         lent, self._writes, self._free = self._lent, [], free
         give = np.ndarray.copy if self._keeps_inputs else np.ndarray.view
         self.instance.fire(lent.numbers, list(map(give, lent.arrays)), self._allocate)
-        if self._outside is None:
+        if self._outside is None and not self.instance.is_sink:
             # Every instance has a first firing, in which it may still build tables.
             self._outside = Outside(self.instance.code, vars(self.instance.state))
         if lent.is_kept():
@@ -189,14 +186,34 @@ class Host:
     def reorders_a_set(self, old: str, new: str) -> bool:
         return likeness.reorders_a_set(old, new)
 
-    def open(self, process: int, code: str, needs: list[str], state_bytes: int, kept_bytes: int) -> None:
+    def open(
+        self,
+        process: int,
+        code: str,
+        needs: list[str],
+        kept_bytes: int,
+        log_levels: logs.Levels,
+        values: dict[str, Any],
+    ) -> None:
         if lacking := environment.lacking(needs):
             raise StageError(
                 f"{sys.executable} lacks what the job was submitted with: {', '.join(lacking)}; install the same"
             )
-        hosted = self._processes[process] = Hosted(self._memory, code, state_bytes, kept_bytes <= TRIED_BYTES)
+        hosted = self._processes[process] = Hosted(
+            self._memory, code, kept_bytes <= TRIED_BYTES, log_levels, values
+        )
         self._opened[hosted.instance.name] += 1
         hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
+
+    def connect(self, process: int, is_fresh: bool, run: int) -> None:
+        self._processes[process].instance.connect(is_fresh, run)
+
+    def sync(self, process: int) -> None:
+        self._processes[process].instance.sync()
+
+    def close(self, process: int) -> None:
+        del self._processes[process]
+        gc.collect()
 
     def fire(self, process: int, inputs: list[Span], free: int) -> object:
         hosted = self._processes[process]
@@ -207,7 +224,7 @@ class Host:
 
     def restore(self, process: int, state: bytes) -> object:
         hosted = self._processes[process]
-        hosted.restore(state)
+        hosted.instance.restore(state)
         return hosted.instance.reads
 
 
@@ -253,7 +270,7 @@ def serve(host: Host, requests: BinaryIO, replies: BinaryIO) -> None:
                 # The same signal has probably ended a child of the stage's. The worker forgives this death.
                 _end_at_sigterm()
                 signal.raise_signal(signal.SIGTERM)
-            replies.write(encode({"Err": explain(error)}))
+            replies.write(encode({"Err": [explain(error), isinstance(error, Temporary)]}))
         replies.flush()
 
 
@@ -276,6 +293,7 @@ def main() -> None:
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     os.dup2(2, 1)
     sys.stdout = sys.stderr = sys.__stderr__
+    logs.write_to_standard_error()
     faulthandler.enable(shared, all_threads=False)
     faulthandler.register(signal.SIGUSR1, shared, all_threads=False, chain=True)
     # A service manager sends this to a worker's children too, while the worker still needs them to drain.
