@@ -221,7 +221,7 @@ impl<W: World> Owner<'_, W> {
         // A job frees a disk only by reading on. Waiting for that costs nothing until no listener keeps new samples.
         let listeners = self.holder.listeners(self.station);
         let keeps_new = |it: &Voice| listeners.contains(&it.address) && it.drafts.room == Room::Ample;
-        if !hearing.voices.iter().any(keeps_new) && self.is_awaited(from) {
+        if !hearing.voices.iter().any(keeps_new) && self.was_just_awaited(from) {
             for decision in decisions.iter_mut().filter(|it| has_no_room(it).is_some()) {
                 (decision.digest, decision.content) = (None, None);
             }
@@ -242,6 +242,11 @@ impl<W: World> Owner<'_, W> {
     /// Whether a job has read all that lies before a block, and waits.
     pub fn is_awaited(&self, block: Block) -> bool {
         (block..self.until.unwrap_or(Block::MAX)).contains(&self.holder.lock().shelf(self.station).awaited)
+    }
+
+    /// A job takes a second to tell of its wait. With one round for each, it would fall ever further behind the sky.
+    fn was_just_awaited(&self, block: Block) -> bool {
+        self.is_awaited(block.saturating_sub(2 * WINDOW))
     }
 
     async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {
