@@ -67,6 +67,7 @@ dac44422 has that rule and [wider windows](../decisions/corner-turn-windows.md).
 | 263 | 125 s of beams were saved, and 2.3% of the night's samples were gaps. The run was given up 40 s later |
 
 `kahn status`, asked at 15, 35 and 55 s, answered at about 263. So there is no lag by hop before the faults, no list of events and no digest. On Zen 5, `status` and `workers` together took 3 to 4 s.
+Its question to the leader has a time limit. My untested guess is its reading of the log, which starts again whenever a compaction has collected a large entry; the drains read it too.
 Listeners also dropped packets of seven senders, as if their clocks had stepped; in the lines that I read, by 30 to 100 ms. Those senders had 21 or 22 antennas each.
 
 On 66 workers the two changes did no harm. The next run should put d23b0ef, 1edd21fb and the present build on the same 400 machines before any long night, and find why `status` waits.
