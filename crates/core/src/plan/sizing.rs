@@ -22,9 +22,6 @@ const PORT_TOKENS: u64 = 2048;
 /// The most bytes in them, but for each at least so many tokens. Those of a paced job come a few at a time.
 const WRITER_BYTES: u64 = 32 << 20;
 const LEAST_PORT_TOKENS: u64 = 20;
-/// A wide writer gathers about a dozen for a write, and credit returns for half a window. So it needs this many to ride out
-/// a late reader, and gets them as far as no other channel is cut down for that.
-const AMPLE_PORT_TOKENS: u64 = 48;
 
 /// No worker has so much, and sums of many still fit.
 pub(super) const LARGEST_CAPACITY: u64 = 1 << 44;
@@ -110,8 +107,7 @@ impl Planner<'_> {
             most.min((channel().traffic * seconds * percent as f64 / 100.0) as u64)
         };
         let remote = || {
-            let limit = ports.limits[end.channel as usize].max(AMPLE_PORT_TOKENS * percent / 100 * heaviest);
-            REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(limit)
+            REMOTE_CAPACITY.max(2 * heaviest).max(busy(BUSY_REMOTE)).min(ports.limits[end.channel as usize])
         };
         match end.beyond {
             Beyond::Store { .. } | Beyond::Journal { .. } => None,

@@ -187,41 +187,6 @@ fn busy_queues_within_a_thread_leave_room_for_the_window_between_two() {
 }
 
 #[test]
-fn a_wide_writer_gets_ample_windows_but_takes_from_no_other_channel() {
-    let network = r#"
-        name = "wide"
-        channels = [
-            { from = "lone", to = "out" },
-            { from = "numbers", to = "deal" },
-            { from = "deal.{i}", to = "gather.{i}" },
-            { from = "gather", to = "all" },
-        ]
-        [processes]
-        lone = { kind = "count", size = 6144 }
-        out = { kind = "sink" }
-        numbers = { kind = "count", size = 6144 }
-        deal = { kind = "deal" }
-        gather = { kind = "gather" }
-        all = { kind = "sink" }
-        [ranges]"#;
-    for (ports, tokens) in [(128, 48..49), (256, 24..48)] {
-        let graph = parse(&format!("{network}\ni = {ports}"));
-        let slots = Vec::from_iter(graph.processes.iter().map(|process| Slot {
-            worker: 0,
-            thread: ["lone", "numbers", "deal"].contains(&&*process.name).into(),
-        }));
-        let ends = plan(graph, &slots).into_iter().flat_map(|shard| shard.ends);
-        let mut windows = Vec::from_iter(ends.filter_map(|end| match end.beyond {
-            Beyond::Writer { window, .. } => Some(window),
-            _ => None,
-        }));
-        windows.sort();
-        assert_eq!((windows.pop(), windows.len()), (Some(512 << 10), ports));
-        assert!(windows.iter().all(|window| tokens.contains(&(window / 6144))), "{windows:?}");
-    }
-}
-
-#[test]
 fn a_seat_that_is_planned_alone_has_the_plan_that_it_has_among_all() {
     let graph = parse(include_str!("../../../../examples/uneven.toml"));
     let slots = Vec::from_iter(

@@ -60,7 +60,6 @@ impl Set {
         Ok(())
     }
 
-    #[cfg_attr(not(feature = "radio"), expect(unused_variables))]
     fn changes(&self, network: &Network) -> Result<Vec<SettingChange>> {
         let value = |given: &String| {
             let (key, text) =

@@ -142,8 +142,6 @@ impl Hosted {
             return NEVER;
         };
         let (run, own, outbox) = (*run, shard.slot(), shard.outbox());
-        // Each worker goes round in another order, or all would write to the same one at once. The sort is stable.
-        outbox.messages.sort_by_key(|(to, _)| to.worker ^ own.worker);
         let mut messages = outbox.messages.drain(..).peekable();
         while let Some(&(to, _)) = messages.peek() {
             if to.worker == own.worker {
