@@ -23,8 +23,8 @@ RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-# Most scripts use half of this. Those in science/ compute all the time.
-CORES_EACH, CORES_EACH_IN_SCIENCE, CORES_EACH_TIMED = 0.3, 2, 8
+# Most scripts use a third of this. Those in science/ compute all the time.
+CORES_EACH, CORES_EACH_IN_SCIENCE, CORES_EACH_TIMED = 0.5, 2, 8
 LONGEST_SECONDS = 1000
 # Copied once, since pytest changes `os.environ` while other threads start scripts.
 ENVIRONMENT = {
