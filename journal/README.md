@@ -36,7 +36,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
 - [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
 - [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
-- [The corner turn's windows](decisions/corner-turn-windows.md): up to 48 blocks in place of 21, what floors cost at full size, and waits that end together, which gained 0.46 s on one machine.
+- [The corner turn's windows](decisions/corner-turn-windows.md): why they stay at 21 blocks, what floors cost at full size, and waits that end together, which are next to try.
 - [Scatterers](decisions/scatterers.md): a process with many outputs waited for more input. **Replaced** by [the flush rule](decisions/flush.md).
 
 ### Checkpoints and recovery

@@ -9,7 +9,9 @@ A packer's window for a channel held 21 blocks, which is 2.2 s. A write gathers 
 Windows [widen](slack.md#windows) only while three quarters of the discretionary memory are free, and by reckoning a packer's three dump queues take half. A bare program had made 0.97, 1.67 and 2.09 times real time with windows of 8, 24 and 64 blocks,
 though with larger writes too.
 
-## The changes
+## The changes, both taken back
+
+They are af42817e and a473954d. Neither showed a gain, and the one full-size night that had them [fell behind](../measurements/beside-the-release.md), for a cause that is unknown.
 
 - **A port starts with room for up to 48 tokens,** and not 20, as far as the same eighth of a worker's memory allows. A worker of 2 GiB with a packer and a channel has room for about 30, by reckoning.
   My first version asked for 48 outright, which would have cut that worker's other queues down to the same 200 kB. 64 would let the channels' queues hold 40 GB, which a checkpoint's markers must cross.

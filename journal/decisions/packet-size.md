@@ -30,7 +30,7 @@ On one machine, nine [gained about 2%](../measurements/cpu.md) over three.
 ## What else had to change
 
 - **Windows.** A writer's 32 MiB for all its ports were 21 packets of three for each channel, but only seven of nine, and a round has four.
-  A port got at least 20 tokens, and [now up to 48](corner-turn-windows.md).
+  A port got at least 20 tokens, and [48 gained nothing](corner-turn-windows.md).
 - **The map.** With fewer owners, the other machines listen to more: 15 antennas or so, where an eighth of 2 GiB holds 14 at `--lateness 2`.
   The map would have been refused, so it now keeps to each worker's room. Two polarisations need 19 on average, hence `--antenna-memory`.
 
