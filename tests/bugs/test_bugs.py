@@ -9,6 +9,7 @@ import subprocess
 import sys
 import tempfile
 from functools import partial
+from itertools import cycle
 from pathlib import Path
 
 import pytest
@@ -23,9 +24,11 @@ RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-# Most scripts use a third of this. Those in science/ compute all the time.
-CORES_EACH, CORES_EACH_IN_SCIENCE, CORES_EACH_TIMED = 0.5, 2, 8
+# Most scripts use an eighth of this, but far more at times. Those in science/ compute all the time.
+CORES_EACH, CORES_EACH_IN_SCIENCE, CORES_EACH_TIMED = 1.25, 2, 8
 LONGEST_SECONDS = 1000
+# Folders for temporary files, one to a line, which the scripts take in turn. On one disk they queue for their syncs.
+DISKS = cycle(os.environ.get("KAHN_TEST_DISKS", "").splitlines() or [None])
 # Copied once, since pytest changes `os.environ` while other threads start scripts.
 ENVIRONMENT = {
     "OLD": str(RELEASE / "target/quick/kahn"),
@@ -50,7 +53,7 @@ COSTS = {name: (int(seconds), int(cpu)) for name, seconds, cpu in map(str.split,
 
 
 def run(name):
-    with tempfile.TemporaryDirectory(prefix="bug", ignore_cleanup_errors=True) as folder:
+    with tempfile.TemporaryDirectory(prefix="bug", dir=next(DISKS), ignore_cleanup_errors=True) as folder:
         # Some scripts act as another user.
         os.chmod(folder, 0o1777)
         line = [*ISOLATE, *START, sys.executable, f"{name}.py"]

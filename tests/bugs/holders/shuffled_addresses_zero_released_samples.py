@@ -17,7 +17,7 @@ def trial(case):
         if has_other:
             c.submit("other", [0], start, 25)
         assert comes_true(
-            lambda: c.status("night")["live_sources"]["antenna_0"]["durable"] >= 12 * SECOND, 30
+            lambda: (c.status("night")["live_sources"]["antenna_0"]["durable"] or 0) >= 12 * SECOND, 30
         )
         before = c.status("night")["live_sources"]["antenna_0"]
         assert before["gap_bytes"] == 0, before

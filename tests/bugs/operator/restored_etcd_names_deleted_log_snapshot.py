@@ -32,10 +32,10 @@ def trial(sinks):
             return int(reply.stdout)
 
         def run_on():
-            """Until the log has been compacted twice, which a busy cluster does every few seconds."""
+            """Until the log has been compacted twice. The time that this takes is no part of the check."""
             for _ in range(2):
                 before = trimmed()
-                until(lambda: trimmed() > before, 60, "the log is compacted", 0.5)
+                until(lambda: trimmed() > before, 200, "the log is compacted", 0.5)
 
         run_on()
         site.kill(*workers)
