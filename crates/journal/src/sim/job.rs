@@ -152,32 +152,16 @@ impl Job {
 
     /// The operator steps in only where the docs say that the job waits for that.
     pub async fn catch_up_without_the_destroyed(&self) -> Result<(), Broken> {
-        // A wait that ends by itself in the last moment leaves the job on its way, past the place where it stood.
-        let mut stood = self.sim.lock().read;
-        let note_where_it_stands = async {
-            sleep(CATCH_UP / 2).await;
-            stood = self.sim.lock().read;
-            std::future::pending().await
-        };
-        let outcome = tokio::select! {
-            biased;
-            outcome = self.catch_up() => outcome,
-            never = note_where_it_stands => never,
-        };
-        let Err(stuck) = outcome else { return Ok(()) };
+        let Err(stuck) = self.catch_up().await else { return Ok(()) };
         let is_behind = |&(station, block): &(Station, Block)| {
             let state = self.sim.lock();
             // With a full disk, a silence is released only in steps of 100 blocks.
             block + 100 + 100 * u64::from(state.lacks_room(station)) < state.date()
         };
         let read = self.sim.lock().read;
-        let may_wait = |station, block| self.sim.lock().needs_the_operator(station, block);
         for (station, block) in (0..).zip(read).filter(is_behind).chain([stuck.place()]) {
-            if !may_wait(station, block) {
-                return match may_wait(station, stood[usize::from(station)]) {
-                    true => Box::pin(self.catch_up_without_the_destroyed()).await,
-                    false => Err(Broken::Stuck(station.into(), (block - FIRST_BLOCK) as usize)),
-                };
+            if !self.sim.lock().needs_the_operator(station, block) {
+                return Err(Broken::Stuck(station.into(), (block - FIRST_BLOCK) as usize));
             }
         }
         self.give_up().await;

@@ -308,6 +308,13 @@ async fn a_lossy_listener_is_sent_only_what_it_lacks() {
     (0..3).for_each(|machine| sim.stop(machine));
 }
 
+/// A known issue. The wait ends by itself in this seed, so the check finds the job late at a block that needs no operator.
+#[test]
+#[should_panic(expected = "Stuck")]
+fn a_stretch_that_only_an_absent_listener_may_have_heard_waits_for_it() {
+    run(1312).unwrap();
+}
+
 #[test]
 fn a_seed_replays() {
     (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));
