@@ -16,7 +16,7 @@ def trial(case):
         if is_behind:
             c.kahn("cancel", "night")  # It keeps its samples, as a job that lags or waits does.
         assert comes_true(
-            lambda: c.status("night")["live_sources"]["antenna_0"]["durable"] >= 12 * SECOND, 30
+            lambda: (c.status("night")["live_sources"]["antenna_0"]["durable"] or 0) >= 12 * SECOND, 30
         )
         before = c.status("night")["live_sources"]["antenna_0"]
         assert before["gap_bytes"] == 0, before

@@ -353,7 +353,7 @@ is_caught! {
     an_append_that_ignores_a_race: Compare 387,
     believing_a_restarted_holder: Witness 20,
     asking_no_listener_but_the_holders: AskHolders 8,
-    calling_a_cut_a_silence: CutOff 262,
+    calling_a_cut_a_silence: CutOff 407,
     taking_the_absent_for_lost: Vigil 16,
     ignoring_the_mark: Mark 1054,
     reading_any_epoch: EpochFromLog 2325,
