@@ -356,7 +356,7 @@ is_caught! {
     calling_a_cut_a_silence: CutOff 407,
     taking_the_absent_for_lost: Vigil 16,
     ignoring_the_mark: Mark 1054,
-    reading_any_epoch: EpochFromLog 2325,
+    reading_any_epoch: EpochFromLog 2632,
     a_replaced_holder_that_deletes: KeepOnLeaving 40,
     freeing_what_is_kept: NoOverwrite 18,
     a_disk_without_a_reserve: Reserve 3,
