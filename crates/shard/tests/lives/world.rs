@@ -331,6 +331,9 @@ impl World {
             Report::Notice(Notice::Spoiled(number)) => {
                 self.direct(self.current(), &Directive::Abandon(number))
             }
+            Report::Notice(Notice::AskFor(permit)) => {
+                self.send([None, Some(name)], Event::Order(name, Order::Permit(permit)))
+            }
             Report::Notice(Notice::TokensGone(_)) => return Err(Outcome::TokensGone),
             Report::Notice(Notice::Diverged(_)) => return Err(Outcome::Diverged),
             Report::Notice(notice @ (Notice::Failed(..) | Notice::Finding(Finding::Deadlock(_)))) => {
