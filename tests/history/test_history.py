@@ -40,7 +40,7 @@ NEED_LOOP_DEVICES = {
 }
 # These keep the machine or its disk busy. The others mostly wait for the clock, so a few of them run at once.
 ALONE = {"four_minio_on_disks", "wide_deadlocks_end_in_time", "wide_job_survives_faults"}
-CORES_EACH = 1.5
+CORES_EACH = 5
 # The cores of those that wait until the others have ended. etcd_and_s3 times many jobs that start together,
 # beside three etcd members and MinIO, and the other times ten commands in a row. They need idle cores, but not all.
 APART = dict.fromkeys(ALONE, math.inf) | {"etcd_and_s3": 8, "a_job_that_needs_every_worker_resumes": 8}
