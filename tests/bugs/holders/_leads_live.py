@@ -13,6 +13,16 @@ def shell(*words, **more):
     subprocess.run(list(map(str, words)), check=True, **more)
 
 
+class AntennaOfBothRacks(Sender):
+    def __init__(self, listeners, far_one_misses):
+        self.listeners, self.far_one_misses = listeners, far_one_misses
+        super().__init__()
+
+    def send(self, out, frame):
+        for listener in self.listeners[: 2 if self.far_one_misses(frame) else 3]:
+            out.sendto(packet(0, frame), listener)
+
+
 class Racks(Cluster):
     """Workers 0 to 2 are in this network namespace, which must be the script's own, and 3 to 5 in another. All reach the store."""
 
@@ -20,10 +30,6 @@ class Racks(Cluster):
 
     def __init__(self):
         super().__init__(6, start=False)
-
-    def __exit__(self, *_):
-        self.sends = False
-        super().__exit__()
 
     def connect(self):
         other = self.spawn(["unshare", "-n", "sleep", "1200"], "namespace")
@@ -54,19 +60,8 @@ class Racks(Cluster):
             .replace("127.0.0.1", HERE)
         )
         self.kahn("map", "--array", array)
-        self.worst_delay, self.sends = 0, True
-
-        def send():
-            keep_time()
-            out, frame = socket.socket(type=socket.SOCK_DGRAM), int(time.time() * FPS)
-            while self.sends:
-                frame += 1
-                until((frame + 1) / FPS)
-                for listener in listeners[: 2 if far_one_misses(frame) else 3]:
-                    out.sendto(packet(0, frame), listener)
-                self.worst_delay = max(self.worst_delay, time.time() - (frame + 1) / FPS)
-
-        threading.Thread(target=send, daemon=True).start()
+        self.senders.append(AntennaOfBothRacks(listeners, far_one_misses))
+        return self.senders[-1]
 
     def cut(self, packets_too=False):
         what = "" if packets_too else "meta l4proto tcp"

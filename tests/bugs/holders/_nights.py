@@ -2,49 +2,40 @@
 
 import heapq
 import itertools
-import socket
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _clocks import HEADER
-from _leads_live import FPS, Cluster, comes_true, keep_time, packet, spans, until
+from _leads_live import FPS, Cluster, Sender, comes_true, packet, spans, until
 
 
-class ScheduledAntennas(threading.Thread):
+class ScheduledAntennas(Sender):
     """`error(station, second)` is a clock's error, and `delay(station, second)` a packet's, or None if it is not sent."""
 
     def __init__(self, cluster, routes, start, error, delay, date_ahead):
-        super().__init__(daemon=True)
-        self.routes, self.origin, self.error, self.delay = routes, start, error, delay
-        self.date_ahead, self.on, self.worst_delay = date_ahead, True, 0
+        super().__init__(
+            date_ahead,
+            routes=routes,
+            origin=start,
+            error=error,
+            delay=delay,
+            queue=[],
+            order=itertools.count(),
+        )
         cluster.senders.append(self)
-        self.start()
 
-    def run(self):
-        keep_time()
-        queue, order, now = [], itertools.count(), lambda: time.time() - self.date_ahead
-        with socket.socket(type=socket.SOCK_DGRAM) as out:
-            frame = int(now() * FPS)
-            while self.on:
-                frame += 1
-                until((frame + 1) / FPS + self.date_ahead)
-                self.worst_delay = max(self.worst_delay, now() - (frame + 1) / FPS)
-                second = (frame - self.origin * FPS) / FPS
-                for station, ports in self.routes.items():
-                    if (delay := self.delay(station, second)) is not None:
-                        stamp = frame + round(self.error(station, second) * FPS)
-                        data = packet(station, stamp)[:HEADER] + packet(station, frame)[HEADER:]
-                        heapq.heappush(queue, (frame + round(delay * FPS), next(order), data, ports))
-                while queue and queue[0][0] <= frame:
-                    *_, data, ports = heapq.heappop(queue)
-                    for port in ports:
-                        out.sendto(data, ("127.0.0.1", port))
-
-    def stop(self):
-        self.on = False
-        self.join()
+    def send(self, out, frame):
+        second = (frame - self.origin * FPS) / FPS
+        for station, ports in self.routes.items():
+            if (delay := self.delay(station, second)) is not None:
+                stamp = frame + round(self.error(station, second) * FPS)
+                data = packet(station, stamp)[:HEADER] + packet(station, frame)[HEADER:]
+                heapq.heappush(self.queue, (frame + round(delay * FPS), next(self.order), data, ports))
+        while self.queue and self.queue[0][0] <= frame:
+            *_, data, ports = heapq.heappop(self.queue)
+            for port in ports:
+                out.sendto(data, ("127.0.0.1", port))
 
 
 def none(station, second):

@@ -12,7 +12,7 @@ def trial(far_workers):
         c.connect()
         c.kill(*range(3 + far_workers, 6))
         c.await_workers(3 + far_workers)
-        c.send_to_both(lambda frame: False)
+        antenna = c.send_to_both(lambda frame: False)
         start = int(time.time()) + 3
         c.submit("night", [0], start, 35)
         until(start + 3 + random.random())
@@ -20,7 +20,7 @@ def trial(far_workers):
         until(start + 28)
         c.repair()
         until(start + 35)
-        assert c.worst_delay < 0.25, f"the sender was {c.worst_delay:.2f} s late"
+        assert antenna.worst_delay < 0.25, f"the sender was {antenna.worst_delay:.2f} s late"
         assert c.reaches("night", "finished", 40), c.status("night")
         frames, zeros, wrong = c.judge("night", 0, start)
         print(

@@ -10,18 +10,19 @@ from _leads_live import *
 
 def trial(gives_up):
     with Cluster(3) as c:
-        routes, start, error = c.map({0: [0, 1, 2], 1: [0, 1, 2]}), int(time.time()) + 4, 0
-        MistimedAntennas(c, routes, lambda station, second: error)
+        routes, start = c.map({0: [0, 1, 2], 1: [0, 1, 2]}), int(time.time()) + 4
+        antennas = MistimedAntennas(c, routes, lambda station, second: 0)
         c.submit("night", [0], start, 60)
         assert comes_true(lambda: c.saved_seconds("night") >= 2, 30)
         c.kill(0, 1, 2)
-        error = 86400
+        antennas.error = lambda station, second: 86400
         c.start(0, 1, 2)
         time.sleep(12)
         if gives_up:
             c.kahn("give-up", "night", check=False)
         time.sleep(4)
-        error, later = 0, int(time.time()) + 7
+        antennas.error = lambda station, second: 0
+        later = int(time.time()) + 7
         c.submit("later", [0], later, 5)
         c.reaches("later", "finished failed", 30)
         state, (saved, zeros, wrong) = c.status("later")["state"], c.judge("later", 0, later)

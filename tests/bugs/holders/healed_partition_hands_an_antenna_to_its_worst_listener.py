@@ -10,7 +10,7 @@ from _leads_live import *
 def trial(is_cut, one_in):
     with Racks() as c:
         c.connect()
-        c.send_to_both(lambda frame: frame % one_in == 0)
+        antenna = c.send_to_both(lambda frame: frame % one_in == 0)
         start = int(time.time()) + 3
         c.submit("night", [0], start, 40)
         until(start + 5)
@@ -19,7 +19,7 @@ def trial(is_cut, one_in):
         until(start + 20)
         c.repair()
         until(start + 40)
-        assert c.worst_delay < 0.25, f"the sender was {c.worst_delay:.2f} s late"
+        assert antenna.worst_delay < 0.25, f"the sender was {antenna.worst_delay:.2f} s late"
         assert c.reaches("night", "finished", 40), c.status("night")
         frames, zeros, wrong = c.judge("night", 0, start)
         where = f", from {zeros[0] / FPS} to {zeros[-1] / FPS} s" if zeros else ""

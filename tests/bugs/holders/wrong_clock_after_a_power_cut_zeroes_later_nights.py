@@ -11,17 +11,18 @@ from _leads_live import *
 def trial(case):
     late, ahead = case
     with Cluster(4) as c:
-        routes, start, error = c.map({0: [0, 1, 2], 1: [0, 1, 3]}), int(time.time()) + 4, 0
-        MistimedAntennas(c, routes, lambda station, second: error)
+        routes, start = c.map({0: [0, 1, 2], 1: [0, 1, 3]}), int(time.time()) + 4
+        antennas = MistimedAntennas(c, routes, lambda station, second: 0)
         c.submit("night", [0], start)
         assert comes_true(lambda: c.saved_seconds("night") >= 2, 30)
         c.kill(*range(4))
-        error = ahead
+        antennas.error = lambda station, second: ahead
         c.start(0, 1, 3)
         time.sleep(late)
         c.start(2)
         time.sleep(22 - late)
-        error, later = 0, int(time.time()) + 7
+        antennas.error = lambda station, second: 0
+        later = int(time.time()) + 7
         c.submit("later", [0], later, 5)
         c.reaches("later", "finished failed", 30)
         state, (saved, zeros, wrong) = c.status("later")["state"], c.judge("later", 0, later)

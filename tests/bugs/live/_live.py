@@ -24,7 +24,6 @@ from _harness.antennas import (
     SECOND,
     ZEROS,
     Antennas,
-    keep_time,
     packet,
     samples,
     spans,
@@ -32,6 +31,7 @@ from _harness.antennas import (
 from _harness.etcd import Etcd
 from _harness.ports import free_port
 from _harness.processes import end
+from _harness.sender import Sender, keep_time
 from _harness.site import KAHN, Site
 from _harness.verdicts import verdict
 from _harness.waits import comes_true

@@ -11,7 +11,7 @@ SECONDS = 30
 
 def begin(cluster):
     antennas = cluster.antennas(cluster.map({0: [0, 1, 2]}))
-    antennas.routes[0] = cluster.ports
+    antennas.routes = {0: cluster.ports}
     time.sleep(2)
     start = int(time.time()) + 1
     cluster.submit("night", [0], start, SECONDS)

@@ -57,7 +57,7 @@ with Cluster(4, start=False) as cluster:
     start = int(time.time()) + 2
     cluster.submit("night", [0, 1, 2], start)
     until(start + 3)
-    del antennas.routes[1]
+    antennas.routes = {station: antennas.routes[station] for station in (0, 2)}
     until(start + 12)
     healths = lambda statuses: [status["verdict"]["health"] for status in statuses]
     near = healths(statuses_reaching(cluster, cluster.ports, 3))

@@ -12,7 +12,7 @@ def trial(listeners):
         routes = c.map({0: [0, 1, 2], 1: [0, 1, 2], 2: [0, 1, 2], 3: listeners})
         antennas = c.antennas({station: routes[station] for station in range(3)})
         time.sleep(2)
-        antennas.ahead[3], antennas.routes = 1, routes
+        antennas.ahead, antennas.routes = {3: 1}, routes
         start = int(time.time()) + 4
         c.submit("night", range(4), start, 10)
         assert c.reaches("night", "finished", 60)

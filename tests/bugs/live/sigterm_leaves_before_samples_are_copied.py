@@ -8,7 +8,7 @@ from _live import Cluster, comes_true, verdict
 
 with Cluster(6) as cluster:
     antennas = cluster.antennas(cluster.map({0: [0, 1, 2]}))
-    antennas.routes[0] = cluster.ports
+    antennas.routes = {0: cluster.ports}
     time.sleep(2)
     start = int(time.time()) + 1
     cluster.submit("night", [0], start, 30)

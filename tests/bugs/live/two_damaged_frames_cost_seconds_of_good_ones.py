@@ -25,9 +25,10 @@ class Damaging(socket.socket):
 
 def zeros(strays):
     with Cluster(3) as cluster:
-        cluster.antennas(cluster.map({0: None, 1: None}))
+        routes = cluster.map({0: None, 1: None})
         start = int(time.time()) + 3
         Damaging.marked = [packet(0, (start + 2 + n) * FPS + 50) for n in range(strays)]
+        cluster.antennas(routes)
         cluster.submit("job", [0, 1], start, 8)
         assert cluster.reaches("job", "finished", 40)
         count, lost, wrong = cluster.judge("job", 0, start)
