@@ -78,7 +78,7 @@ class Sender:
         if not self.child:
             try:
                 self.take_turn(script)
-            except Exception:
+            except Exception:  # noqa: BLE001 - it must not return into the script
                 self.shared.worst_delay = math.inf
                 os.write(2, traceback.format_exc().encode())
             finally:
