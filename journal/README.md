@@ -166,6 +166,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 
 - [The baseline](measurements/baseline.md): the full observation at 8dafb5f.
 - [One machine, up to 82c55b8](measurements/performance-before.md): the observation, soaks, and the runtime's own cost.
+- [The benchmarks' whole tables](measurements/comparisons.md), from 82c55b8 to b5013e1e, of which the manual has the latest figures.
 - [Where the observation's time goes](measurements/observation-speed.md): profiles, and what each change gained.
 - [What listening costs](measurements/live-cost.md): a live night's CPU against its limit.
 - [From 32 workers to 1,000](measurements/scale.md): connections, packets and records, counted on one machine.

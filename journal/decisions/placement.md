@@ -165,3 +165,7 @@ These are computed from declared costs, not timed.
 | losing one worker of 100 slows a job by under 15%: 15.3% | the test kept every survivor's processes in place, which no recovery does | 3.4% by the function that recoveries use. That moved 16% of the processes for the last 3%, and now leaves such steps out and moves 3 to 6% |
 | the busiest machine of a live night is within 15% of the mean: 20% on 500 | the map filled every machine, and the table of gains then came on top of one | the map leaves room for four such processes: 10, 4 and 14.6% on 400, 500 and 600 |
 | relieving one slow machine of 400 moves under 2% of the processes: 2.3% | the others are full, so room is made by moving four searches of 54 processes. Leaving out the last steps changed nothing | not met, and the bound is now 2.5%. With a spare only the slow machine's own share [moves](stragglers.md), and without one the job restarts however few do |
+
+## Where nothing is declared
+
+A channel is taken to carry 10 of its largest tokens a second, and a process to cost in proportion to its bytes. Once a job runs, measurements take their place.

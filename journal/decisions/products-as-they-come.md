@@ -22,6 +22,6 @@ One process makes about 230 MB/s of the full array's output on a loaded machine,
 h5py holds one lock while it writes, so more threads cannot go far beyond that. `--writers` gives whole spans to processes instead, and frees them in order.
 Sharing by channel was not built: it would make several files of each span. Nor were followers on several machines, which would have to trust each other's files before freeing.
 
-Two polarisations cost 1.6 times as much for each byte, since each slab is gathered into products and transposed again. [The figures](../../docs/performance.md#following-products) need a quiet machine.
+Two polarisations cost 1.6 times as much for each byte, since each slab is gathered into products and transposed again. [The figures](../measurements/comparisons.md#following-products) need a quiet machine.
 
 A live night of 80 s on etcd and MinIO was followed through two kills of the follower and one of a worker. It saved 120 MiB, and left 2 MB of output in the bucket.

@@ -22,6 +22,6 @@ Four small live nights, and the full array's earlier run, as planned over used. 
 
 So most of a live night's CPU is in no stage. A free fit gave the declared costs a weight of 0.3, which means nothing; it was held at 1.
 
-Three other shapes were then run, and [their results](../../docs/performance.md#plans) were not fitted.
+Three other shapes were then run, and [their results](../measurements/comparisons.md#plans) were not fitted.
 Cores are 30% short for 1,024 channels of six inputs. In an earlier run of that shape the beamformers and correlators took most of the stages' time, far more than they declare.
 Their costs were left alone, since placement uses them too.
