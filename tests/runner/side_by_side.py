@@ -16,7 +16,6 @@ from pathlib import Path
 
 import pytest
 
-SPARE_CORES = 1
 # A program is busiest while it starts.
 SECONDS_BETWEEN_STARTS = 0.25
 
@@ -71,12 +70,11 @@ def plan_of(item: pytest.Item) -> Plan | None:
 def as_they_end(plans: Mapping[pytest.Item, Plan]) -> Iterator[pytest.Item]:
     waiting = deque(sorted(plans, key=lambda item: -plans[item].seconds))
     running: dict[Future[Outcome], pytest.Item] = {}
-    cores = len(os.sched_getaffinity(0)) - SPARE_CORES
+    cores = len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(len(plans) + 1) as pool:
         while waiting or running:
-            # The last one to start may take the spare core.
             taken = sum(plans[item].cores for item in running.values())
-            starts = bool(waiting) and (taken < cores or not running)
+            starts = bool(waiting) and (not running or taken + plans[waiting[0]].cores <= cores)
             if starts:
                 item = waiting.popleft()
                 item.stash[OUTCOME] = pool.submit(plans[item].run)
