@@ -41,6 +41,8 @@ pub struct LocalCluster {
     /// Give each worker a folder in this directory, for backlogs that don't fit in memory
     #[arg(long, value_name = "DIR")]
     disk: Option<PathBuf>,
+    // It lets the job run users' code. It is off on a bucket, where another member's mend once ran a shell as the
+    // first user. Use it if every member is trusted so far. See journal/bugs/guards/guards-12-run-on-a-bucket.md.
     /// Let the workers run programs and open files for the job, and for whoever else can write to the store and
     /// mends it [default: only with a directory store]
     #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]

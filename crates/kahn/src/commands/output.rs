@@ -134,6 +134,9 @@ pub struct Export {
     /// Only these sinks, with commas between; `beam_*` stands for beam_0, beam_1 and so on
     #[arg(long = "sink", value_name = "NAMES", value_delimiter = ',')]
     sinks: Vec<String>,
+    // It made one large sink's export 1.7 to 2.6 times as fast, and gained nothing clear for small ones. It is off
+    // since a power cut can then lose exported bytes. Use it while the store still has them. See
+    // journal/measurements/performance-before.md.
     /// Don't wait until the files are safe from a power cut
     #[arg(long)]
     no_sync: bool,

@@ -16,12 +16,19 @@ use crate::terminal::{confirm, state_name};
 
 #[derive(Args)]
 pub struct Switches {
+    // It saved up to 18% of a small, slow job's CPU, among runs that differed by 13%. It is off since a deadlock then
+    // hangs the job. Use it only in benchmarks. See journal/decisions/detector.md.
     /// Never look for deadlocks, to measure what looking costs
     #[arg(long, hide = true)]
     no_detection: bool,
+    // It spares a job the cost of moves. It is off since a live night on 400 workers fell 25 s behind with it, and kept
+    // up without. Use it where measured costs mislead, so that moves make a job later. See
+    // journal/measurements/beside-the-release.md, and journal/measurements/real-machines.md for such a case.
     /// Never move processes to even the load
     #[arg(long)]
     no_balancing: bool,
+    // It keeps a side job from filling the disks under a night. It is off since the job may then lose samples. Use it
+    // for any job that matters less than another on its antennas. See journal/decisions/side-jobs.md.
     /// Overwrite the antennas' samples that this job has yet to read, and fail it, before another job loses any
     #[arg(long, conflicts_with = "mend")]
     expendable: bool,

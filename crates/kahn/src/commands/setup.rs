@@ -32,6 +32,8 @@ pub struct Init {
     /// The client URLs of the etcd servers, with commas between; an S3 store needs them
     #[arg(long, value_name = "URLS", value_delimiter = ',')]
     etcd: Vec<String>,
+    // It saves setting up TLS. It is off since plain HTTP exposes the cluster's key. Use it only on a network of the
+    // cluster's own. See K34 in journal/bugs/known/known-bugs.md.
     /// Allow http:// to other machines: nobody but the cluster can reach or watch that network
     #[arg(long)]
     trusted_network: bool,
@@ -142,6 +144,8 @@ pub struct Worker {
     /// The part of --memory that is for antennas' samples: from an eighth to a half [default: an eighth]
     #[arg(long, value_name = "SIZE", requires = "disk")]
     antenna_memory: Option<ByteSize>,
+    // It lets jobs run users' code. It is off since whoever can write to the store could then run any. Use it if all
+    // of those may act as this user. See K32 in journal/bugs/known/known-bugs.md.
     /// Take jobs with Python stages, commands, files or recordings. Whoever can submit one can then act as this worker's user
     #[arg(long, env = "KAHN_ALLOW_PROGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
     allow_programs: bool,

@@ -91,6 +91,8 @@ pub struct Observation {
     /// 1 or 2 [default: the array file's, or 1]
     #[arg(long, value_name = "N", alias = "polarizations")]
     pub polarisations: Option<usize>,
+    // On 400 machines, nine took 369 cores where three took 415. Nine is not the default since the slowest owner then
+    // set the pace. Use larger packets on like machines with spares. See journal/decisions/packet-size.md.
     /// Inputs in each packet of the corner turn, which one thread prepares [default: the array file's, or 3]
     #[arg(long, value_name = "N")]
     pub packet_inputs: Option<PacketInputs>,

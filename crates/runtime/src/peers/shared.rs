@@ -106,6 +106,9 @@ pub(super) struct Sharing(Arc<Semaphore>);
 
 impl Sharing {
     pub fn new(memory: u64) -> Self {
+        // `KAHN_NO_SHARED_MEMORY` makes local workers pay for sockets, as those on separate machines do. It is off since
+        // rings gained 2% in one pair of runs. Use it to measure a cluster's costs on one machine. See
+        // journal/measurements/observation-speed.md.
         let is_wanted = memory >= LEAST_MEMORY && std::env::var_os("KAHN_NO_SHARED_MEMORY").is_none();
         Self(Arc::new(Semaphore::new(if is_wanted {
             (memory / MEMORY_PART / MAPPED_BYTES) as usize

@@ -32,6 +32,9 @@ class Stage:
     """What `open` keeps."""
     cost: float | None = None
     """CPU seconds for each second of the stream, if known. It guides placement."""
+    # It lets NumPy use wider vectors, whose gain is not measured. It is off since a job from a machine that has
+    # them would wait for ever on a cluster that has not. Use it if every worker has them. See
+    # journal/decisions/python-stages.md.
     avx512: bool = False
     """Whether NumPy may use AVX-512. The stage then runs only on workers that have it."""
 
