@@ -15,8 +15,7 @@ def shell(*words, **more):
 
 class AntennaOfBothRacks(Sender):
     def __init__(self, listeners, far_one_misses):
-        self.listeners, self.far_one_misses = listeners, far_one_misses
-        super().__init__()
+        super().__init__(listeners=listeners, far_one_misses=far_one_misses)
 
     def send(self, out, frame):
         for listener in self.listeners[: 2 if self.far_one_misses(frame) else 3]:
