@@ -13,7 +13,7 @@ On eight crowded cores they fell up to 6.4 s behind, while real-time processes t
 Every sender whose delay is checked is now a forked process (`_harness/sender.py`), which is forked again when a script assigns its routes or losses. No limit changed.
 Two designs were not built: a thread that plans ahead for a sending process delays every change, and a process for each trial leaves the sender behind its script's main thread.
 A fork does not see later changes, and eight scripts relied on such. They would have passed without their fault, so tables are now read-only, and rebinding a variable that a rule reads is an error.
-Fourteen scripts still send from a thread of their own, and `timely_night` still tries a night three times.
+Thirteen scripts still send from a thread of their own, and `timely_night` still tries a night three times.
 
 **A script that assumed too much.** `operator/freeing_export_never_gets_past_a_lost_chapter` gave one sink's offset for all. A chapter can close amid a round of its fork, and kahn then rightly refuses that. The script now goes on sink by sink, as the message says.
 

@@ -11,7 +11,8 @@ from _leads_live import FPS, Cluster, Sender, comes_true, packet, spans, until
 
 
 class ScheduledAntennas(Sender):
-    """`error(station, second)` is a clock's error, and `delay(station, second)` a packet's, or None if it is not sent."""
+    """`error(station, second)` is a clock's error, and `delay(station, second)` a packet's, or None if it is not sent.
+    Assign no setting meanwhile: the packets that are under way would be lost."""
 
     def __init__(self, cluster, routes, start, error, delay, date_ahead):
         super().__init__(
