@@ -18,8 +18,8 @@ pub const LINGER: Duration = Duration::from_secs(2);
 pub enum Heard {
     /// A block's newest version. Until the block is over, a later one may still take its place.
     Draft(Block, Content),
-    /// It takes no more frames for blocks before this one.
-    Over(Block),
+    /// It takes no more frames for blocks before the first. The antennas' clocks are in the second, even if they are silent.
+    Over(Block, Block),
     /// Whose frames it keeps, and with what delay, as of a block.
     Route(Block, SocketAddr, Option<Measurement>),
     /// Samples that are left out of the drafts, though their time may be right.
@@ -129,6 +129,7 @@ impl Listener {
         self.assembler
             .doubted_since(since)
             .for_each(|(station, end)| tell(station, Heard::Refused(rate.block(end))));
+        let running = rate.block(self.assembler.running(moment.now).unwrap_or(overdue));
         for station in Vec::from_iter(self.assembler.stations()) {
             let overdue = self.assembler.overdue_of(station).unwrap_or(overdue);
             let held = self.assembler.stream_mut(station);
@@ -142,7 +143,7 @@ impl Listener {
             });
             if over > rate.block(held.closed()) {
                 held.release(rate.positions(over).start);
-                tell(station, Heard::Over(over));
+                tell(station, Heard::Over(over, running.max(over)));
                 if let Some(sender) = held.senders.kept().or(held.senders.recalled) {
                     tell(station, Heard::Route(over, sender, self.assembler.measurement(station)));
                 }
@@ -216,7 +217,7 @@ mod tests {
                 (0, Heard::Draft(block, content)) if block >= over => {
                     _ = drafts.insert(block - first, content.digest.gaps)
                 }
-                (0, Heard::Over(block)) => over = block,
+                (0, Heard::Over(block, _)) => over = block,
                 _ => {}
             }));
             if now > 300 {

@@ -6,10 +6,8 @@
 - **Cost:** Up to 1.6 s more may become a gap when the job stops reading just then. That seed now catches up, but only just outruns the sky for minutes, since its records of gaps are larger than its blocks.
 - **What else was tried:** Nothing. 80 fresh seeds with small disks passed both before and after, so the case is rare.
 
-## Seed 1312, which is still open
+## Seed 1312
 
 It failed at the same time. A wait for a destroyed listener ended by itself a second before the check's limit, and the check judged the block that the job had raced on to.
 **My wrong guess** was that the check was at fault, and 57f6ed1e changed it. A review asked why the wait had ended, and that change is taken back.
-
-`Drafts::started` is the latest block less the uptime, so it slips back while a listener hears nothing. Here it went from 40 to 34, so the restarted listeners seemed to have been running
-during blocks 36 to 40, which were settled without the absent one. A trial that uses the date in that case passes the seed, but also changes its course, and was not run through the other tests.
+The cause was [a listener's start that slipped back](holders-start-slips-back.md).

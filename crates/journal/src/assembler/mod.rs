@@ -306,6 +306,11 @@ impl Assembler {
         self.clock.time(now)
     }
 
+    /// The position that their clocks have reached. Unlike the present, it does not stand when they fall silent.
+    pub(crate) fn running(&self, now: Duration) -> Option<u64> {
+        self.clock.running(now)
+    }
+
     /// Whether two antennas agree on the time, or one and the machine's date.
     pub(crate) fn is_confirmed(&self, moment: Moment) -> bool {
         self.clock.is_confirmed(moment)

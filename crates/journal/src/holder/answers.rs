@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::change::DOUBT_AFTER;
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
-use crate::block::{FAR, blocks};
+use crate::block::FAR;
 use crate::message::{Drafts, Hello, Listing, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
 use crate::world::PATIENCE;
@@ -143,11 +143,10 @@ impl<W: World> Holder<W> {
             refused: shelf.refused.clone(),
             refusal: shelf.refusal(),
             origins: shelf.origins(&digests),
-            started: shelf
-                .over
-                .filter(|&over| over > 0)
-                .unwrap_or(self.world.date())
-                .saturating_sub(blocks(self.started.elapsed())),
+            started: match shelf.over {
+                Some(1..) => shelf.started,
+                _ => shelf.started.max(self.start_by(self.world.date())),
+            },
             heard_before: shelf.heard_before(from),
             is_astray: shelf.astray_since.is_some_and(|since| since.elapsed() > DEAF_AFTER),
             others: shelf.others(&digests),

@@ -89,7 +89,7 @@ pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
 pub use self::space::held_bytes;
 use crate::assembler::{Measurement, Rate, Statement};
-use crate::block::FAR;
+use crate::block::{FAR, blocks};
 use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};
 
 /// An owner seals at most this many blocks beyond those that it has released.
@@ -247,7 +247,10 @@ impl<W: World> Holder<W> {
                 shelf.over.get_or_insert(0);
                 self.keep_draft(&mut state, station, block, content);
             }
-            Heard::Over(over) => shelf.note_over(Some(over), date),
+            Heard::Over(over, present) => {
+                shelf.note_start(over, self.start_by(present));
+                shelf.note_over(Some(over), date);
+            }
             Heard::Refused(block) => shelf.note_refused(block),
             Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
             Heard::Route(block, sender, delay) => {
@@ -280,6 +283,11 @@ impl<W: World> Holder<W> {
             shelf.changed.notify_waiters();
             shelf.wanted = Block::MAX;
         }
+    }
+
+    /// The block in which it started, by a clock that is now in this one.
+    fn start_by(&self, present: Block) -> Block {
+        present.saturating_sub(blocks(self.started.elapsed()))
     }
 
     fn keep_draft(&self, state: &mut State, station: Station, block: Block, content: Content) {

@@ -80,6 +80,8 @@ pub struct Shelf {
     pub fenced: BTreeSet<u64>,
     /// The listener takes no more frames for blocks before this one.
     pub over: Option<Block>,
+    /// When this process started, by the listener's last time. It is 0 until that has had one.
+    pub started: Block,
     /// Since when `over` has been far from the machine's date.
     pub astray_since: Option<Instant>,
     /// See [`Drafts::refused`](crate::message::Drafts::refused).
@@ -166,6 +168,13 @@ impl Shelf {
     pub fn heard_before(&self, block: Block) -> Block {
         let kept = self.versions.range(..(block, 0)).next_back().map_or(0, |(&(block, _), _)| block + 1);
         kept.max(self.dropped.min(block))
+    }
+
+    /// Takes the start that goes with the next `over`. Any delay makes it seem earlier, and an earlier one ends waits for
+    /// absent listeners. So it goes back only with a new time.
+    pub fn note_start(&mut self, over: Block, started: Block) {
+        let is_same_time = self.over.is_some_and(|last| (1..=over).contains(&last));
+        self.started = if is_same_time { self.started.max(started) } else { started };
     }
 
     /// Takes the listener's time, which goes back only if it was wrong.

@@ -94,7 +94,7 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
             let state = &mut *sim.lock();
             let closed = state.closed.entry((machine, station)).or_default();
             match &heard {
-                Heard::Over(over) => *closed = (*closed).max(*over),
+                Heard::Over(over, _) => *closed = (*closed).max(*over),
                 // Whatever comes for a block after its machine has closed it is later than the lateness allows.
                 Heard::Draft(block, content) if block >= closed => {
                     draft = Some((*block, content.digest.clone()))
@@ -308,9 +308,8 @@ async fn a_lossy_listener_is_sent_only_what_it_lacks() {
     (0..3).for_each(|machine| sim.stop(machine));
 }
 
-/// A known issue. The wait ends by itself in this seed, so the check finds the job late at a block that needs no operator.
+/// In this seed, the antennas fall silent during that wait.
 #[test]
-#[should_panic(expected = "Stuck")]
 fn a_stretch_that_only_an_absent_listener_may_have_heard_waits_for_it() {
     run(1312).unwrap();
 }

@@ -1,6 +1,7 @@
 //! What a lost listener costs, beside a dead antenna or lost packets.
 
 use super::*;
+use crate::{Cluster, Reply, Request};
 
 impl Drill {
     /// Calls to a machine that is `destroyed` get no answer, and otherwise a refusal.
@@ -137,6 +138,57 @@ async fn a_listener_that_keeps_being_killed_is_awaited_for_what_each_life_has_he
         }
         drill.job.catch_up().await.unwrap();
         drill.job.check_gaps().unwrap();
+    }
+}
+
+/// One listener is down for 0.6 s, and the other is lost with what it has heard meanwhile. Then antennas fall silent.
+#[tokio::test(start_paused = true)]
+async fn a_later_silence_does_not_end_the_wait_for_the_only_listener_that_was_running() {
+    for (silent, from, date_error) in [(1, 56, 0), (1, 200, 0), (2, 70, 0), (2, 200, 0), (2, 200, 36_000)] {
+        let drill = Drill::new(1, 5, &[0, 1]);
+        drill.sim.lock().date_error = date_error;
+        drill.at(5).await;
+        drill.cut(&[1], 7, false);
+        drill.kill(&[0], false);
+        sleep_until(drill.dusk + milliseconds(5600)).await;
+        drill.start(&[0]);
+        let silence = async {
+            sleep_until(drill.dusk + crate::BLOCK_TIME * from).await;
+            drill.sim.lock().ahead[..silent].fill(None);
+        };
+        let loss = async {
+            drill.at(6).await;
+            drill.kill(&[1], true);
+        };
+        tokio::join!(silence, loss);
+        drill.at(40).await;
+        drill.sim.lock().ahead.fill(Some(Duration::ZERO));
+        drill.start(&[1]);
+        drill.job.catch_up().await.unwrap();
+        let unsent = 5 * 60usize.saturating_sub(from as usize);
+        assert_eq!([0, 1].map(|it| drill.job.flaws(it, 1..6)), [unsent, 0], "{silent} {from} {date_error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listener_tells_the_same_start_whatever_it_has_heard_since() {
+    for date_error in [0, 50, 36_000] {
+        let drill = Drill::with_a_dead_antenna(1).await;
+        drill.stop(&[0]);
+        drill.sim.lock().date_error = date_error;
+        drill.sim.lock().machines[0].lateness = Duration::from_secs(2);
+        drill.start(&[0]);
+        for second in 9..40 {
+            drill.at(second).await;
+            drill.sim.lock().ahead[0] = (!(15..30).contains(&second)).then_some(Duration::ZERO);
+            for station in [0, 1] {
+                let request = Request::Drafts { station, term: None, from: 0, until: 0 };
+                let reply = Node::apart(&drill.sim).call(address(0), request).await;
+                let Ok(Reply::Drafts(drafts)) = reply else { panic!("{reply:?}") };
+                let started = drafts.started - FIRST_BLOCK;
+                assert!((70..=71).contains(&started), "{started} at {second} s, of {station}, {date_error}");
+            }
+        }
     }
 }
 
