@@ -28,3 +28,6 @@ The old stand was not for good, as had been thought: it ended after two checkpoi
 The new timing also made seed 190 find an older bug: a holder that had just told its tail still counted as silent, and was not asked for its frames.
 
 **Left.** Records of gaps are always written. They have the room of 16 blocks of each antenna, which in the simulation, where a record is larger than a block, they can pass.
+A trace of disks of 20, 25 and 30 s shows which: the smallest records a gap for each of the 64 blocks that only the larger ones had drafted, and ends 4,000 bytes over. It writes nothing
+after that, since epochs record the silence. At 5 MB/s an antenna, its room is by reckoning that of 125,000 records, so the other disks must hold 3.5 hours more.
+Recording those gaps by an epoch too was not built. It would be a second way to give up drafted samples, in steps of 10 s or more, to save 64 bytes for each block of 500 kB.
