@@ -24,7 +24,9 @@ with Cluster(3) as cluster:
     cluster.submit_network({"name": "night", "lockstep": True, "processes": processes, "channels": channels})
     cluster.kahn("feed", "night", "gate", "--keep-open", input=bytes(20 * TOKEN))
     source = lambda: cluster.status("night")["live_sources"]["antenna_0"]
-    assert comes_true(lambda: source()["trimmed"] >= 20 * TOKEN and source()["durable"] > 200 * TOKEN, 90)
+    assert comes_true(
+        lambda: source()["trimmed"] >= 20 * TOKEN and (source()["durable"] or 0) > 200 * TOKEN, 90
+    )
     cluster.kill(0, 1, 2)
     tokens = int((time.time() - start + 2) * FPS) // 10
     cluster.wipe(0, 1, 2)

@@ -12,7 +12,7 @@ with Cluster(4) as cluster:
     cluster.kahn("observe", *flags, "--name", "night", "--submit")
     source = lambda: cluster.status("night")["live_sources"]["antenna_0"]
     assert comes_true(lambda: (source()["durable"] or 0) > 15 * SECOND, 60)
-    goal, kills = source()["durable"], 0
+    goal, kills = comes_true(lambda: source()["durable"], 60), 0
     while source()["trimmed"] < goal and kills < 12:
         workers = json.loads(cluster.kahn("workers", "--json").stdout)["workers"]
         (address,) = (worker["address"] for worker in workers if worker["is_leader"])
