@@ -22,3 +22,7 @@ The absent one is then waited for only while it shows life, as beside any deaf l
 if its only antenna is dead, every lost listener would need `give-up`. This is by reading, and has no test.
 
 **Tests.** `a_later_silence_does_not_end_the_wait_for_the_only_listener_that_was_running` and `a_listener_tells_the_same_start_whatever_it_has_heard_since` both fail without the fix.
+
+**Sweep.** Of 1,246 fresh seeds after the fix, one failed: 500718, as `Stuck`. Its job waited for a destroyed listener until the holders gave that up, since their disks were full.
+That was 5 s before the check's limit, so the check found the job still catching up, at a block that needs no operator. It had caught up 2.5 s later, and then passed every other check.
+The check is left as it is, since it was this strictness that found the loss.
