@@ -123,6 +123,8 @@ pub fn a_destination_can_refuse_an_earlier_run() {
     scene.expect(0, "cancel job");
     scene.expect(0, "submit network.toml --workers 1");
     eventually("a higher number", || latest_run(&folder).filter(|&run| run > first));
+    // Until then the sink has no output anywhere, and `cat` rightly gives none.
+    eventually("a row", || folder.join("0").exists().then_some(()));
     scene.expect(0, "cancel job");
     scene.expect(2, "cat job out").complains_of(&["elsewhere"]);
 
