@@ -30,3 +30,22 @@ That is some 340, or 11 minutes of 32 cores. What bounds the run is a chain: the
 **A strict `open.txt`** needs scripts that always show their bug. `core/observation_needs_more_than_an_eighth_of_room` said `RIGHT` by chance, and now asks three runs to keep to the cap.
 
 **Two failures that looked like kahn's.** A paused etcd, and workers paused for ten minutes, were found dead. Once the harness showed exit codes, the workers' was SIGHUP. The run was in the background of a shell that then exited, and a stopped `sleep` dies in the same way. Keep the starting shell alive.
+
+## The tight schedule lost to one in turn
+
+The schedule above, with everything side by side, ended in 24 minutes, but never passed. While the host kept up to 48% of the CPU for
+itself, dozens of tests with a clock failed. A wrong guess was that builds at the lowest priority cost the others nothing: with the
+kernel's autogroups, `nice` counts only within a session. One loop disk under all the scripts was also a queue of its own, so they now take twelve in turn.
+
+So builds, lints and simulators end first. Then come the scripts; the history checks and the browser; Python, science and Rust; and last
+whatever needs idle cores. From a clean clone on a quiet machine that took 48 minutes (b5013e1e), of which the first part took 15 and the scripts 10.
+The aim of 25 is missed. Surer answers were chosen over quicker ones.
+
+Four tests failed in that run, each by chance:
+
+| failure | cause |
+| --- | --- |
+| MinIO did not start: its console's port "cannot be same as" its own | The two ports differed. With its console off, MinIO ignores the port given for it and compares with 13333, which was one of the harness's 1,000 |
+| `cat` of a user's sink exited 0 (7 of 120 runs under load) | The test cancelled the job before the sink had a permit for any token, so an empty output was right. It now waits for a row: 300 of 300 |
+| the history check with four MinIOs | `why` failed if its job ended just as it was asked. The runner also started this check beside another, since it looked at the cores taken and not at those asked for |
+| a script's sender was 0.29 s late | the test's own sender, not kahn |

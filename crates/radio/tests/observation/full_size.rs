@@ -54,6 +54,18 @@ fn correlators_go_to_the_fastest_of_unlike_machines() {
 
 #[test]
 fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relieved() {
+    let moved = part_moved_for_a_slow_machine();
+    assert!(moved < 1.0 / 40.0, "{moved} of the processes moved");
+}
+
+#[test]
+#[should_panic(expected = "of the processes moved")]
+fn a_slow_machine_moves_under_a_fiftieth_of_the_processes() {
+    let moved = part_moved_for_a_slow_machine();
+    assert!(moved < 1.0 / 50.0, "{moved} of the processes moved");
+}
+
+fn part_moved_for_a_slow_machine() -> f64 {
     let graph = graph(&Observation { antennas: Some(1200), ..Observation::default() });
     let memory = vec![1 << 16; graph.processes.len()];
     let mut hosts = vec![Host { crossing: 8e-9, ..Host::new(1, 2 << 30, 1.0) }; 400];
@@ -69,7 +81,7 @@ fn where_bytes_are_dear_only_the_corner_turn_crosses_and_a_slow_machine_is_relie
     let relieved = rebalance(&graph, &memory, &hosts, &kept).unwrap();
     assert!(bottleneck(&graph, &relieved, &hosts) < 1.05 * usual);
     let moved = slots.iter().zip(&relieved).filter(|(before, after)| before != after).count();
-    assert!(moved < slots.len() / 40, "{moved} processes moved");
+    moved as f64 / slots.len() as f64
 }
 
 #[test]
