@@ -39,3 +39,10 @@ the leader knows of its own append first. With every `fsync` delayed, and eight 
 | 5 ms | 0.05 to 0.07 s | 0.06 s |
 | 15 ms | 0.1 to 1.6 s | 0.2 s |
 | 40 ms | 2.6 to 10 s | 0.5 s |
+
+## A distant bucket
+
+Before an append, a client that has been idle checks the store's marks, and waits 0.5 s for that. With a bucket 0.6 s away the check was dropped each time, so every
+try began another and lost its race. A proxy's list of a mend's calls showed six tries for each of its three appends. The check now goes on while the client appends,
+and later tries use its result. In single runs, the two mends of `tests/bugs/known/mend_hangs_on_a_checkpoint_that_is_collected.py` fell from 38.9 and 33.2 s
+(a release build) to 34.5 and 28.3 s (a development build). Skipping the check after a failed one was not built: it also fails while etcd is being restored, which is when it is needed.

@@ -74,8 +74,12 @@ impl Guard {
         self.read_only.clone().map_or_else(|| self.may_read(), Err)
     }
 
-    pub async fn may_append(&self) -> Result<()> {
-        _ = timeout(DETOUR, self.confirm_lately()).await;
+    /// A check that is too slow to wait for goes on. If it were dropped, every try would begin one, and so lose its race.
+    pub async fn may_append(self: &Arc<Self>) -> Result<()> {
+        if self.marks.is_some() && self.current_at().elapsed() >= REST {
+            let guard = self.clone();
+            _ = timeout(DETOUR, tokio::spawn(async move { guard.confirm().await })).await;
+        }
         self.may_write()
     }
 
