@@ -330,11 +330,20 @@ impl Clock {
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
         best.into_iter().for_each(|index| self.believe(index));
         self.terms = self.believed.as_ref().map(|it| self.terms_of(it));
-        if let Some(terms) = &self.terms {
+        if let Some(terms) = self.terms.as_ref().filter(|_| !self.is_stale()) {
             self.routes.values_mut().for_each(|it| it.review(since, terms));
         }
         self.settle();
         best.is_some()
+    }
+
+    /// Whether a station tells the time by old frames, since its newer ones wait. While senders catch up, any other
+    /// would then seem to have found a quicker route, and be held to that for good.
+    fn is_stale(&self) -> bool {
+        let Some(believed) = &self.believed else { return false };
+        let mut heard =
+            believed.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= believed.heard_at);
+        heard.any(|(station, _)| self.routes.get(station).is_some_and(Route::is_broken_off))
     }
 
     /// Changes from an antenna that is [astray](Clock::astray) to another that is not, since the date is known to be

@@ -410,6 +410,11 @@ impl Route {
         self.runs.values().any(|it| it.is_open)
     }
 
+    /// Whether its own sender's last frame came after a break, and has not been kept.
+    pub fn is_broken_off(&self) -> bool {
+        self.runs.iter().any(|(&sender, run)| run.is_latest && self.sender().is_none_or(|it| it == sender))
+    }
+
     pub fn has_run_of(&self, sender: SocketAddr) -> bool {
         self.runs.contains_key(&sender)
     }

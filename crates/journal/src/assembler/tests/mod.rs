@@ -1,3 +1,4 @@
+mod backlogs;
 mod bursts;
 mod routes;
 
