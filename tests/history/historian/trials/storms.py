@@ -87,14 +87,15 @@ def released_samples_survive_random_faults(kahn: str, hosts: Hosts, folder: Path
     storm = Storm(array, Random(int(os.environ.get("KAHN_SEED", "1"))))
     # It keeps the whole night, and reads it only afterwards.
     later = replace(array.site, job=night_job("later", array.start, SECONDS))
-    later.submit()
-    later.ask("cancel")
     faults: list[Callable[[], None]] = [storm.kill_two, storm.pause_two, storm.cut_off_rack]
     storm.dice.shuffle(faults)
     # Two more disks may be lost only once the history has been copied, so the night has one such loss.
     faults.insert(storm.dice.randrange(4), lambda: storm.black_out(shuffles=storm.dice.random() < 0.7))
     with ThreadPoolExecutor() as pool:
         sending = pool.submit(array.send, lossy=range(1, 3))
+        # These may be slow, and the antennas must not wait for them: a frame that is sent too late is a gap.
+        later.submit()
+        later.ask("cancel")
         array.await_second(6)
         for fault in [*faults, storm.cut_off_rack]:
             fault()
