@@ -362,8 +362,10 @@ impl Route {
         let (position, note) = (arrival.frame.position, (arrival.frame.position, checksum(&arrival)));
         let spread = self.pace().map_or(0, |it| it.quickest.abs_diff(it.slowest));
         let needed = terms.proof(spread).max(terms.measured_over);
-        self.measuring =
-            self.measuring.map(|it| it + arrival.frame.samples.len() as u64).filter(|&it| it < needed);
+        // A backlog counts only for the time that it took to come.
+        let gain = self.pace().map_or(0, |it| (arrival.lead - it.quickest).max(0) as u64);
+        let shown = (arrival.frame.samples.len() as u64).saturating_sub(gain);
+        self.measuring = self.measuring.map(|it| it + shown).filter(|&it| it < needed);
         if self.notes.back().is_none_or(|last| last.0 < position) {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);

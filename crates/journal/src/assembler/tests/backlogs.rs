@@ -49,7 +49,11 @@ fn breaks_in_a_senders_backlog_leave_no_antenna_doubted() {
 }
 
 #[test]
-#[should_panic = "a right clock stays doubted"]
 fn breaks_in_a_backlog_by_which_delays_are_first_measured_leave_no_antenna_doubted() {
     check(0..3 * SECOND);
+}
+
+#[test]
+fn breaks_that_outlast_a_backlog_leave_no_antenna_doubted() {
+    check(0..8 * SECOND);
 }
