@@ -64,6 +64,11 @@ def exited(command, code, time, errors="", start=0.5):
     return {"type": "exit", "job": "feedback", "time": time, "start": start, **how}
 
 
+def withheld(start, found, time):
+    times = {"start": start, "found": found, "time": time}
+    return {"type": "withheld", "job": "feedback", "objects": ["a"], **times}
+
+
 def recovery(time, paused_ms, lost=WORKER):
     how = {"paused_ms": paused_ms, "lost": [f"{lost}:7400"], "cause": "a worker died"}
     return [{"event": "recovery", "time": time, **how}]
@@ -109,6 +114,7 @@ GOOD = {
     "status exits 1 in a blip": ([BLIP, exited("status", 1, 11)],),
     "feed cannot begin in a blip": ([BLIP, exited("feed", 1, 11, start=10)],),
     "why finds no leader": ([KILL, exited("why", 1, 13)],),
+    "a fault leaves a lock while the objects are searched": ([BLIP, withheld(9, 19, 40)],),
     "an outage is logged": ([BLACKOUT], (10, 18), recovery(18, 8000)),
 }
 COMMANDS = "commands_ride_out_faults"
@@ -150,6 +156,8 @@ BAD = {
     "a worker gives up in a blip": (COMMANDS, [BLIP, exited("worker", 1, 11)]),
     "why panics": (COMMANDS, [KILL, exited("why", 101, 13)]),
     "a thread of why panics": (COMMANDS, [KILL, exited("why", 1, 13, "thread 'x' panicked at")]),
+    "an object is withheld before any fault": ("store_serves_again", [BLIP, withheld(1, 9.5, 40)]),
+    "a lock outlasts two minutes": ("store_serves_again", [BLIP, withheld(9, 19, 132)]),
     "workers fails with no fault": (COMMANDS, [exited("workers", 1, 13)]),
     "an idle leader's death stops the jobs": ("untouched_jobs_go_on", [fault("kill", LEADER, 7)], (10, 15)),
     "an idle leader's death rolls them back": (

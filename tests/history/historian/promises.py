@@ -172,7 +172,7 @@ def store_serves_again(history: History) -> Findings:
     """This one is MinIO's to keep. It bounds what `pauses_end` excuses, to a lock that a fault can have left."""
     for entry in history.entries["withheld"]:
         faults = [
-            fault["time"] for fault in history.faults if fault["store"] and fault["start"] < entry["start"]
+            fault["time"] for fault in history.faults if fault["store"] and fault["start"] < entry["found"]
         ]
         what = f"seconds after a fault of the store that it withheld {entry['objects'][0]}"
         yield at_most(entry["time"] - max(faults, default=-math.inf), limits.WITHHELD_SECONDS, what)

@@ -11,7 +11,7 @@
 | over | none: the jobs have stopped, or should have, and workers may be ended |
 | followed | job, sink, and the length and crc32 of all that a follower gave |
 | events, members, why | what `events`, `workers` and `why` printed |
-| withheld | job, start, and the `objects` of it that MinIO, asked by curl, did not serve from then to `time` |
+| withheld | job, start, and the `objects` of it that MinIO, asked by curl, did not serve from then to `time`; when the search that began then had `found` them |
 | put | start, endpoint, and the HTTP `status` of a put by curl, tried while no job was saving |
 | memory | peak, limit |
 

@@ -102,11 +102,12 @@ class Recorder:
         stalled = job in self.statuses and time.time() > self.advanced_at[job] + STALL_SECONDS
         if stalled and self.statuses[job]["state"] not in STOPPED:
             start, stuck = time.time(), set(minio.withheld(self.store, job))
+            found = time.time()
             while stuck:
                 end = time.time()
                 still = set() if self.over.is_set() else minio.hanging(sorted(stuck))
                 if served := sorted(stuck - still):
-                    self.record.note("withheld", job=job, start=start, time=end, objects=served)
+                    self.record.note("withheld", job=job, start=start, found=found, time=end, objects=served)
                 stuck = still
 
     def probe_writes(self, endpoint: str) -> None:
