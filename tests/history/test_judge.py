@@ -66,7 +66,7 @@ def exited(command, code, time, errors="", start=0.5):
 
 def withheld(start, found, time):
     times = {"start": start, "found": found, "time": time}
-    return {"type": "withheld", "job": "feedback", "objects": ["a"], **times}
+    return {"type": "withheld", "job": "feedback", "objects": ["http://minio/kahn/a"], **times}
 
 
 def recovery(time, paused_ms, lost=WORKER):
@@ -198,3 +198,10 @@ def test_a_second_sink_of_a_fed_job_is_timed(promise, faults, still, tmp_path):
 @pytest.mark.parametrize(("origin", "is_owed"), [(9.9, True), (17.5, False)])
 def test_a_job_that_began_unseen_must_log_its_outage(origin, is_owed, tmp_path):
     assert is_owed == ("outages_are_logged" in broken(tmp_path, [BLACKOUT], (10, 18), origin=origin))
+
+
+@pytest.mark.parametrize(("named", "is_excused"), [("a", True), ("ab", False)])
+def test_a_stall_is_excused_by_the_withheld_object_that_it_names(named, is_excused, tmp_path):
+    locks = [withheld(11, 19, 55) | {"job": job.name} for job in JOBS]
+    resume = {"event": "resume", "time": 40, "paused_ms": 26000, "cause": f"s3://kahn/{named}: no answer"}
+    assert is_excused != ("pauses_end" in broken(tmp_path, [BLIP, *locks], (10, 41), [resume]))

@@ -175,7 +175,8 @@ class History:
         """The spans with no fault in force, each with the kind of the fault before it.
 
         For a job whose object MinIO withholds, the fault that left the lock is still in force, but only in a
-        stall that lasts until the object is served. A job that went on sooner did not need it.
+        stall that lasts until the object is served. A job that went on sooner did not need it, unless it logged
+        that this very object had held it up: a feeder stops comparing with input that has been freed.
         """
         withheld = [
             {**entry, "kind": "a withheld object", "start": max(entry["start"], start)}
@@ -183,6 +184,17 @@ class History:
             for sink in job.sinks
             for start, end in self.gaps(job, sink)
             if start + STALL_SECONDS < entry["time"] <= end + PROBE_LAG_SECONDS
+        ]
+        withheld += [
+            {
+                "kind": "a withheld object",
+                "start": max(entry["start"], event["time"] - event["paused_ms"] / 1000),
+                "time": event["time"],
+            }
+            for entry in self.of("withheld", job.name)
+            for event in self.events[job.name]
+            if event["event"] == "resume" and entry["start"] < event["time"] < entry["time"]
+            if any(f"{url.split('/', 3)[-1]}: " in event["cause"] for url in entry["objects"])
         ]
         return self.calms_between(self.faults + withheld)
 

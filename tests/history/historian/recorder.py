@@ -15,7 +15,7 @@ from random import Random
 from typing import IO, Any, cast
 
 from . import minio, workload
-from .limits import STALL_SECONDS
+from .limits import RESUME_SECONDS, STALL_SECONDS, WITHHELD_SECONDS
 from .record import Entry, Writer
 from .workload import Job
 
@@ -202,6 +202,15 @@ class Recorder:
         while not self.over.wait(seconds):
             action()
 
+    def await_users(self, users: list[Future[None]]) -> None:
+        """If MinIO withholds an object of every job that is late, its locks are given the time to expire."""
+        faults_end = time.time() + self.plan["seconds"]
+        wait(users, self.plan["seconds"] + SETTLE_SECONDS)
+        late = [job.name for job, user in zip(self.jobs, users, strict=True) if not user.done()]
+        is_distributed = self.store.startswith("s3://") and len(minio.endpoints()) > 1
+        if is_distributed and all(minio.withheld(self.store, job) for job in late):
+            wait(users, faults_end + WITHHELD_SECONDS + RESUME_SECONDS - time.time())
+
     def run(self) -> None:
         """Returns when every job has stopped, or should have."""
         self.record.note("run", **self.plan)
@@ -219,7 +228,7 @@ class Recorder:
             background: list[Future[None]] = [pool.submit(self.repeat, *routine) for routine in routines]
             users = [pool.submit(self.use, job, pool) for job in self.jobs]
             try:
-                wait(users, self.plan["seconds"] + SETTLE_SECONDS)
+                self.await_users(users)
             finally:
                 self.over.set()
                 self.record.note("over")
