@@ -1,6 +1,7 @@
 //! Answering clients, from what the workers have already reported.
 
-use kahn_protocol::control::{Answer, Control, Overview, Question, WorkerView};
+use kahn_protocol::control::{Answer, Control, Overview, Question, Why, WorkerView};
+use kahn_protocol::ledger::JobState;
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 
@@ -21,14 +22,26 @@ impl Leader {
                 self.members.iter().map(|(_, it)| (it.contact().address, it.is_going(io.now))).collect(),
             )),
             Question::Why { job, process } => {
-                let asked = self.jobs.get_mut(&job).ok_or(format!("the job `{job}` is not running"));
-                match asked.and_then(|asked| asked.ask_why(io, link, &job, &process)) {
-                    Ok(()) => return,
-                    Err(error) => Err(error),
+                match self.jobs.get_mut(&job).and_then(|asked| asked.ask_why(io, link, &job, &process)) {
+                    Some(Ok(())) => return,
+                    Some(Err(error)) => Err(error),
+                    None => Ok(Answer::Why(Why { waits: vec![], end: self.why_not_running(&job) })),
                 }
             }
         };
         io.send(link, Control::Answer(answer));
+    }
+
+    fn why_not_running(&self, name: &str) -> String {
+        let job = self.log.ledger().jobs.get(name);
+        let reason = match job.map_or((JobState::Waiting, None), |job| (job.state, job.cause.as_deref())) {
+            (JobState::Finished, _) => "it has finished",
+            (_, Some(cause)) => cause,
+            (JobState::Waiting, None) => "it has yet to start",
+            (JobState::Running | JobState::Paused, None) => "it is starting or ending a run",
+            (_, None) => "it has stopped",
+        };
+        format!("the job `{name}` is not running: {reason}")
     }
 
     fn overview(&self, now: Time) -> Overview {

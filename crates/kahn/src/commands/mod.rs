@@ -121,7 +121,7 @@ pub enum Command {
     Jobs(inspect::Jobs),
     /// List the live workers, and their memory
     Workers(ask::Workers),
-    /// Show what a process is waiting on now
+    /// Show what a process is waiting on now, or why its job is not running
     Why(ask::Why),
     /// Write a sink's saved bytes to standard output
     Cat(output::Cat),

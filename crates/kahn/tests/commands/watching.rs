@@ -31,6 +31,23 @@ fn workers_and_waits_are_shown_as_they_are_now() {
     scene.expect(2, "why quiet rely").complains_of(&["`relay`"]);
 }
 
+#[test]
+fn a_job_that_does_not_run_says_why() {
+    let scene = scene(QUIET);
+    scene.expect(0, "submit network.toml --workers 2");
+    let _worker = scene.start("worker --threads 1 --memory 128MiB");
+    eventually("a leader", || scene.command("workers").output().unwrap().status.success().then_some(()));
+    assert!(scene.expect(0, "why quiet out").text().contains("is not running: "));
+
+    scene.expect(0, "cancel quiet");
+    let status = scene.status("quiet");
+    eventually("the leader to know of the end", || {
+        let why = serde_json::from_slice::<Value>(&scene.expect(0, "why quiet out --json").out).unwrap();
+        assert_eq!(why["waits"], Value::Array(vec![]));
+        why["end"].as_str()?.ends_with(status["cause"].as_str().unwrap()).then_some(())
+    });
+}
+
 /// `hasty` can never keep up with its clock.
 const BEHIND: &str = r#"
 name = "behind"

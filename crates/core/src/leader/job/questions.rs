@@ -60,16 +60,18 @@ impl Job {
         self.placed()?.usage.get(&link)
     }
 
-    pub fn ask_why(&mut self, io: &mut Io, client: Link, name: &str, process: &str) -> Result<(), String> {
-        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else {
-            return Err(format!("the job `{name}` is not running"));
-        };
-        let id = placement
-            .graph()
-            .find(process)
-            .ok_or_else(|| format!("the job `{name}` has no process `{process}`"))?;
-        run.findings.ask_why(io, &run.roster, client, id);
-        Ok(())
+    /// Passes a client's question on to its run, if it has one.
+    pub fn ask_why(
+        &mut self,
+        io: &mut Io,
+        client: Link,
+        name: &str,
+        process: &str,
+    ) -> Option<Result<(), String>> {
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return None };
+        let asked =
+            placement.graph().find(process).map(|id| run.findings.ask_why(io, &run.roster, client, id));
+        Some(asked.ok_or_else(|| format!("the job `{name}` has no process `{process}`")))
     }
 
     /// Whether it would have to find room, if this worker left along with those that are going.
