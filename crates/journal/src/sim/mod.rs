@@ -94,7 +94,7 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
             let state = &mut *sim.lock();
             let closed = state.closed.entry((machine, station)).or_default();
             match &heard {
-                Heard::Over(over) => *closed = (*closed).max(*over),
+                Heard::Over(over, _) => *closed = (*closed).max(*over),
                 // Whatever comes for a block after its machine has closed it is later than the lateness allows.
                 Heard::Draft(block, content) if block >= closed => {
                     draft = Some((*block, content.digest.clone()))
@@ -308,9 +308,8 @@ async fn a_lossy_listener_is_sent_only_what_it_lacks() {
     (0..3).for_each(|machine| sim.stop(machine));
 }
 
-/// A known issue. The wait ends by itself in this seed, so the check finds the job late at a block that needs no operator.
+/// In this seed, the antennas fall silent during that wait.
 #[test]
-#[should_panic(expected = "Stuck")]
 fn a_stretch_that_only_an_absent_listener_may_have_heard_waits_for_it() {
     run(1312).unwrap();
 }
@@ -347,17 +346,17 @@ is_caught! {
     one_place_for_all_epochs: KeepEpochsApart 221,
     a_release_before_all_have_synced: AllThree 20,
     a_restarted_process_that_stays_in_its_epoch: Named 34,
-    a_listing_without_a_fence: Fence 746,
-    a_tail_beyond_a_hole: FirstHole 246,
+    a_listing_without_a_fence: Fence 801,
+    a_tail_beyond_a_hole: FirstHole 302,
     a_tail_that_is_not_copied: CopyTail 3505,
-    an_append_that_ignores_a_race: Compare 387,
+    an_append_that_ignores_a_race: Compare 450,
     believing_a_restarted_holder: Witness 20,
     asking_no_listener_but_the_holders: AskHolders 8,
     calling_a_cut_a_silence: CutOff 407,
-    taking_the_absent_for_lost: Vigil 16,
+    taking_the_absent_for_lost: Vigil 17,
     ignoring_the_mark: Mark 1054,
     reading_any_epoch: EpochFromLog 2632,
-    a_replaced_holder_that_deletes: KeepOnLeaving 40,
+    a_replaced_holder_that_deletes: KeepOnLeaving 42,
     freeing_what_is_kept: NoOverwrite 18,
     a_disk_without_a_reserve: Reserve 3,
     history_that_is_not_copied: Recopy 0,
