@@ -78,6 +78,10 @@ def stall(time):
     return [{"event": "stall", "time": time, "cause": "a worker is silent"}]
 
 
+def held_up_by(name):
+    return [{"event": "resume", "time": 40, "paused_ms": 26000, "cause": f"s3://kahn/{name}: no answer"}]
+
+
 def growth(time, channel="split.0->join.0"):
     grew = {"channel": channel, "reason": "starvation", "cycle": [], "stalled_ms": 1}
     return [{"event": "grow", "time": time, **grew}]
@@ -157,6 +161,7 @@ BAD = {
     "why panics": (COMMANDS, [KILL, exited("why", 101, 13)]),
     "a thread of why panics": (COMMANDS, [KILL, exited("why", 1, 13, "thread 'x' panicked at")]),
     "an object is withheld before any fault": ("store_serves_again", [BLIP, withheld(1, 9.5, 40)]),
+    "a job blames an object that MinIO serves": ("pauses_end", [BLIP], (10, 41), held_up_by("a")),
     "a lock outlasts two minutes": ("store_serves_again", [BLIP, withheld(9, 19, 132)]),
     "workers fails with no fault": (COMMANDS, [exited("workers", 1, 13)]),
     "an idle leader's death stops the jobs": ("untouched_jobs_go_on", [fault("kill", LEADER, 7)], (10, 15)),
@@ -203,5 +208,4 @@ def test_a_job_that_began_unseen_must_log_its_outage(origin, is_owed, tmp_path):
 @pytest.mark.parametrize(("named", "is_excused"), [("a", True), ("ab", False)])
 def test_a_stall_is_excused_by_the_withheld_object_that_it_names(named, is_excused, tmp_path):
     locks = [withheld(11, 19, 55) | {"job": job.name} for job in JOBS]
-    resume = {"event": "resume", "time": 40, "paused_ms": 26000, "cause": f"s3://kahn/{named}: no answer"}
-    assert is_excused != ("pauses_end" in broken(tmp_path, [BLIP, *locks], (10, 41), [resume]))
+    assert is_excused != ("pauses_end" in broken(tmp_path, [BLIP, *locks], (10, 41), held_up_by(named)))
