@@ -64,6 +64,11 @@ def exited(command, code, time, errors="", start=0.5):
     return {"type": "exit", "job": "feedback", "time": time, "start": start, **how}
 
 
+def withheld(start, found, time):
+    times = {"start": start, "found": found, "time": time}
+    return {"type": "withheld", "job": "feedback", "objects": ["http://minio/kahn/a"], **times}
+
+
 def recovery(time, paused_ms, lost=WORKER):
     how = {"paused_ms": paused_ms, "lost": [f"{lost}:7400"], "cause": "a worker died"}
     return [{"event": "recovery", "time": time, **how}]
@@ -71,6 +76,10 @@ def recovery(time, paused_ms, lost=WORKER):
 
 def stall(time):
     return [{"event": "stall", "time": time, "cause": "a worker is silent"}]
+
+
+def held_up_by(name):
+    return [{"event": "resume", "time": 40, "paused_ms": 26000, "cause": f"s3://kahn/{name}: no answer"}]
 
 
 def growth(time, channel="split.0->join.0"):
@@ -109,6 +118,7 @@ GOOD = {
     "status exits 1 in a blip": ([BLIP, exited("status", 1, 11)],),
     "feed cannot begin in a blip": ([BLIP, exited("feed", 1, 11, start=10)],),
     "why finds no leader": ([KILL, exited("why", 1, 13)],),
+    "a fault leaves a lock while the objects are searched": ([BLIP, withheld(9, 19, 40)],),
     "an outage is logged": ([BLACKOUT], (10, 18), recovery(18, 8000)),
 }
 COMMANDS = "commands_ride_out_faults"
@@ -150,6 +160,9 @@ BAD = {
     "a worker gives up in a blip": (COMMANDS, [BLIP, exited("worker", 1, 11)]),
     "why panics": (COMMANDS, [KILL, exited("why", 101, 13)]),
     "a thread of why panics": (COMMANDS, [KILL, exited("why", 1, 13, "thread 'x' panicked at")]),
+    "an object is withheld before any fault": ("store_serves_again", [BLIP, withheld(1, 9.5, 40)]),
+    "a job blames an object that MinIO serves": ("pauses_end", [BLIP], (10, 41), held_up_by("a")),
+    "a lock outlasts two minutes": ("store_serves_again", [BLIP, withheld(9, 19, 132)]),
     "workers fails with no fault": (COMMANDS, [exited("workers", 1, 13)]),
     "an idle leader's death stops the jobs": ("untouched_jobs_go_on", [fault("kill", LEADER, 7)], (10, 15)),
     "an idle leader's death rolls them back": (
@@ -190,3 +203,9 @@ def test_a_second_sink_of_a_fed_job_is_timed(promise, faults, still, tmp_path):
 @pytest.mark.parametrize(("origin", "is_owed"), [(9.9, True), (17.5, False)])
 def test_a_job_that_began_unseen_must_log_its_outage(origin, is_owed, tmp_path):
     assert is_owed == ("outages_are_logged" in broken(tmp_path, [BLACKOUT], (10, 18), origin=origin))
+
+
+@pytest.mark.parametrize(("named", "is_excused"), [("a", True), ("ab", False)])
+def test_a_stall_is_excused_by_the_withheld_object_that_it_names(named, is_excused, tmp_path):
+    locks = [withheld(11, 19, 55) | {"job": job.name} for job in JOBS]
+    assert is_excused != ("pauses_end" in broken(tmp_path, [BLIP, *locks], (10, 41), held_up_by(named)))
