@@ -22,11 +22,11 @@ Thirteen scripts still send from a thread of their own, and `timely_night` still
 
 | script | measured | limit | what takes the time |
 | --- | --- | --- | --- |
-| `known/mend_hangs_on_a_checkpoint_that_is_collected` | 39 s | 45 s | some 65 calls in a row to a bucket 0.6 s away |
-| `core/ninth_spread_is_out_of_memory` | 48 to 52 s | 60 s | ten moves, after each of which the lines fill again |
+| `known/mend_hangs_on_a_checkpoint_that_is_collected` | 39 s, [now 35](../../decisions/distant-clients.md#a-distant-bucket) | 45 s | some 65 calls in a row to a bucket 0.6 s away |
+| `core/ninth_spread_is_out_of_memory` | 27 to 52 s | 60 s | ten moves, after each of which the lines fill again |
 | `core/kill_pauses_a_job_that_the_rest_can_hold` | 3 to 8 s | 25 s | the recovery, and up to two moves |
 
-**A control that ran out of memory.** That of `core/kill_pauses_a_job_that_the_rest_can_hold` has done so twice on a crowded machine. Four lines on three workers usually take three moves.
+**A control that ran out of memory.** That of `core/kill_pauses_a_job_that_the_rest_can_hold` did so in one of six runs. Four lines on three workers usually take three moves.
 The run that was kept made one, and then no more, though one line had 8.5 of its 16 MiB. A spread goes by the room that workers last reported, and only to one with a quarter of its budget free.
 So the layout depends on timing, and probably that run had no such worker. This is not fixed.
 
