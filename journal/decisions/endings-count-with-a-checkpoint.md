@@ -18,5 +18,15 @@ The simulator used to skip mends behind ended processes, which is why it never f
 
 ## Input that a mend has unread
 
-The log's count of used input outlived a mend, though the new network may stop short of it. A mend now clears it. So a mended job whose reader was already over keeps used input until `rm`:
-one of 200 seeds of the drill for standing backlogs does. The simulator now also bounds what every finished job frees, by what its readers took since the last mend. Before, any amount passed.
+The log's count of used input outlived a mend, though the new network may stop short of it. A mend now clears it. So a mended job whose reader was already over kept used input until `rm`:
+one of 200 seeds of the drill for standing backlogs did. The simulator now also bounds what every finished job frees, by what its readers took since the last mend. Before, any amount passed.
+
+That was first excused in the check. Without the excuse three drills failed.
+
+| option | outcome |
+| --- | --- |
+| The mend's record keeps the count where the checkpoint has the reader as over | Not built. It changes the log, and does nothing for a reader that only a floor has as over |
+| The source's end reports its length, so that the leader can tell that all was read | Not built. It frees no more of a fed stream, and changes a message |
+| A reader that is restored as over reports `closed_at` | **Chosen.** No mend can move a channel whose reader has ended, so that position stays true |
+
+The check now compares bytes: a stream that is freed up to its length is freed whole.

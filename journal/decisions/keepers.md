@@ -34,7 +34,7 @@ That shows nothing of a reader that has ended, so floors in which one is ahead o
 
 ## Stale copies
 
-The check at a restore makes a stale copy safe, but it costs a restart from the durable checkpoint. The simulator found five sources.
+The check at a restore makes a stale copy safe, but it costs a restart from the durable checkpoint. The simulator found six sources.
 
 | source | now |
 | --- | --- |
@@ -42,7 +42,8 @@ The check at a restore makes a stale copy safe, but it costs a restart from the 
 | A worker that was replaced came back with its old floors, and the next life and its keeper then died | The log says when all of an epoch's floors are kept. Earlier lives' are then not used |
 | A worker that had lost its seat for silence was made its successor's keeper, so the leader never heard of that copy | A silent worker with no seat keeps nothing |
 | A new life has no floor from its start, and releases. It is then replaced from the floor of the life before | It stays: one seed in 20,000. Holding its releases back could keep it from ever having a floor |
-| A former keeper greets a new leader before the present one does | It stays. Closing it needs each keeper in the log. A writer refuses a reader that attaches before what it had released, and the job restarts |
+| A keeper was replaced while it was cut off, so it never heard that it should forget its copy. The worker and its next keeper then died: one seed in 26,000 | The leader drops every other copy once a seat's keeper has the floor. A drill that is aimed at it failed 10 of 24 seeds before. Dropping the copy as soon as the keeper is replaced would leave a moment with none |
+| A former keeper greets a new leader before the present one does | It stays, if the last leader died before that keeper was back. Closing it needs each keeper in the log. A writer refuses a reader that attaches before what it had released, and the job restarts |
 
 ## Why restores lacked floors
 

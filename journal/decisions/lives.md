@@ -88,7 +88,7 @@ A slow worker now keeps its seat unless the plan fits, and until a checkpoint ha
 sealed, so that can still happen, but seldom.
 
 **A growth without a deadlock** was the checker's mistake. A worker that is cut off just as it is told of a new life stays with the old one, which the checker no longer watches.
-It now judges no growth whose cycle passes through such a life.
+At first it judged no growth whose cycle passed through such a life, and nothing that such a life found. It now keeps a picture of each epoch, in which the old life runs on, and judges them all.
 
 **A leader that had been cut off for 2.3 s restarted a job.** It waited while most workers were silent. But their connections came back one by one, and once a quarter
 had, it gave up the other 11 of 14. They now get 3 s from then, and 9 s in all.
@@ -112,4 +112,4 @@ Of 100,000 more at 1edd21fb, six failed, and a later batch added a sixth kind. N
 | a process was blamed for three deaths, and had had two | the second of two at once came before the log had the first, and began the count afresh | the leader remembers what it has counted |
 | the floors lacked tokens | a life had no memory for a floor and released its input. The next began from the floor of the life before | a keeper that hears of no floor drops earlier lives'. A former keeper may still offer one; attaching then fails, and the job restarts |
 | a pause for nothing | the replay before a failure [may go on while it gains](waits-for-a-rescue-and-the-store.md), but the checker allowed 60 s in all | the checker measures the gain for itself |
-| a mended job kept its used input | a checkpoint had the source's end, and only a floor its reader's | open |
+| a mended job kept its used input | a checkpoint had the source's end, and only a floor its reader's | the reader [reports where it closed](endings-count-with-a-checkpoint.md#input-that-a-mend-has-unread) |

@@ -27,7 +27,7 @@ impl Reach {
             }
             LogCutOff | FlakyStore | ClockJump | Cancel | Stop | Set | Mend => Self::Log,
             BadDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => Self::Queues,
-            Reset | Isolate | Halves | OneWay | Pair | Unheard | DeafLeader => Self::Queues,
+            Reset | Isolate | Halves | OneWay | Pair | Unheard | DeafLeader | OldCopy { .. } => Self::Queues,
         }
     }
 }

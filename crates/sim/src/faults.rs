@@ -60,6 +60,11 @@ pub enum Fault {
     /// A worker cannot reach its keeper, and dies just before that heals.
     #[cfg_attr(not(test), expect(dead_code, reason = "only a drill has it"))]
     Unkept,
+    /// A worker's keeper is cut off and replaced. Just before it is back, the worker dies with its next one.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a drill has it"))]
+    OldCopy {
+        leader_dies: bool,
+    },
     /// A worker with processes reaches only the leader.
     #[cfg_attr(not(test), expect(dead_code, reason = "only a drill has it"))]
     Estranged,
@@ -236,6 +241,7 @@ impl Fault {
             }
             Self::KeeperCrash => "faults: a keeper dies",
             Self::Estranged => "faults: a worker reaches only the leader",
+            Self::OldCopy { .. } => "faults: only a former keeper's copy is left",
             Self::Unkept => "faults: a worker dies far ahead of its keeper's copy",
             Self::CrashWithKeeper => "faults: a worker dies with its keeper",
             Self::Drain => "faults: a worker is drained",

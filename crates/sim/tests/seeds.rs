@@ -90,9 +90,8 @@ fn a_slow_worker_is_not_moved_while_its_floors_need_tokens_that_are_gone() {
     [3005006, 3011814, 3026209].into_iter().for_each(|seed| drop(summary(seed)));
 }
 
-/// A known issue, whose cause has not been traced.
+/// A worker and its keeper die while a former keeper, which has an old copy, is cut off.
 #[test]
-#[should_panic(expected = "the floors lack tokens")]
 fn floors_have_every_token_that_a_restore_needs() {
     summary(8006718);
 }

@@ -321,9 +321,12 @@ impl Members {
         }
     }
 
-    pub fn drop_floors(&mut self, io: &mut Io, is_meant: impl Fn(&FloorId) -> bool) {
+    /// A copy comes with the worker that keeps it.
+    pub fn drop_floors(&mut self, io: &mut Io, is_meant: impl Fn(&FloorId, Option<Contact>) -> bool) {
         for (&link, member) in &mut self.by_link {
-            let ids = Vec::from_iter(member.floors.extract_if(.., |id, _| is_meant(id)).map(|(id, _)| id));
+            let holder = member.contact();
+            let meant = member.floors.extract_if(.., |id, held| is_meant(id, held.is_copy.then_some(holder)));
+            let ids = Vec::from_iter(meant.map(|(id, _)| id));
             if !ids.is_empty() {
                 io.send(link, Control::DropFloors(ids));
             }

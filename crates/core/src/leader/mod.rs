@@ -278,7 +278,7 @@ impl Leader {
         let ledger = self.log.ledger();
         let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
         let needed = BTreeSet::from_iter(live.flat_map(|job| job.floors.keys().chain([&job.run])));
-        self.members.drop_floors(io, |id| id.run <= ledger.last_run && !needed.contains(&id.run));
+        self.members.drop_floors(io, |id, _| id.run <= ledger.last_run && !needed.contains(&id.run));
     }
 
     /// Whether it should stay the leader: the log and the store answer it, and no job needs a better one.

@@ -341,7 +341,8 @@ impl Channels {
         }
         let end = &mut self.ends[index];
         assert!(!std::mem::replace(&mut end.closed, true), "a queue is closed once");
-        end.taken = end.taken.and(taken_from(&self.queues[index]));
+        let restored = Some(end.closed_at).filter(|&tokens| tokens < u64::MAX);
+        end.taken = end.taken.and(taken_from(&self.queues[index]).or(restored));
         self.queues[index].close();
         match end.far {
             // Its writer may have a new life too. The leader checks the floors of a whole run.
@@ -353,7 +354,7 @@ impl Channels {
         }
     }
 
-    /// What the readers here have taken from live sources. One that was restored as over no longer knows.
+    /// What the readers here have taken from live sources. One that was restored as over no longer knows whether that was all.
     pub fn taken(&self) -> Vec<Taken> {
         let taken = |(end, queue): (&End, &Queue)| {
             let at_close = end.reader.and(end.taken)?;

@@ -182,8 +182,8 @@ impl World {
         match self.events.pop_first().expect("something is due").1 {
             Event::Letter(name, letter) => {
                 if let Message::Channel(end, ChannelMessage::Attach(attach, _)) = &letter.message {
-                    self.must_diverge |= attach.0.checksum.is_some()
-                        && self.salted.get(&(name, *end)).is_some_and(|&from| from < attach.0.received);
+                    self.must_diverge |=
+                        self.salted.get(&(name, *end)).is_some_and(|&from| from < attach.0.received);
                 }
                 self.serve(name, |shard, now| shard.receive(now, letter))?
             }

@@ -54,6 +54,8 @@ pub struct Availability {
     doomed: BTreeMap<RunId, Time>,
     /// The leaders that died with a part of each job. The next can log that only once the store gives it the graph.
     seated_leaders: BTreeSet<(usize, SocketAddr)>,
+    /// By job: when the store answers each read of its graph that it holds up.
+    late_graphs: BTreeMap<usize, Vec<Time>>,
     /// By then, a new leader must have adopted a run.
     adoption_due: Option<Time>,
     /// Every worker has just been dead for this long, while a job was running.
@@ -81,6 +83,10 @@ impl Availability {
 
     pub fn note_seated_leaders_death(&mut self, job: usize, address: SocketAddr) {
         self.seated_leaders.insert((job, address));
+    }
+
+    pub fn note_late_graph(&mut self, job: usize, answered_at: Time) {
+        self.late_graphs.entry(job).or_default().push(answered_at);
     }
 
     /// Something may slow the next leader down.
@@ -139,8 +145,9 @@ impl Availability {
                 // A loss is logged in the run that follows it.
                 let lost = checker.begun.iter().rfind(|&&earlier| earlier < run);
                 let is_doomed = lost.and_then(|lost| self.doomed.remove(lost)).is_some_and(is_in_time);
-                let is_leaders =
-                    matches!(cause.reason, Reason::WorkerLost(at) if self.seated_leaders.remove(&(job, at)));
+                let mut graphs = self.late_graphs.get(&job).into_iter().flatten();
+                let is_leaders = matches!(cause.reason, Reason::WorkerLost(at) if self.seated_leaders.remove(&(job, at)))
+                    && graphs.any(|&at| at <= now && is_in_time(at + ADOPTION_LIMIT));
                 assert!(
                     is_for_memory || is_excused || is_leaders || is_doomed,
                     "a run is lost for nothing: {cause}"

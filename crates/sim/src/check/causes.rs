@@ -1,5 +1,6 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
+use anyhow::{Result, ensure};
 use kahn_network::{ChannelId, Graph, GraphChannel};
 use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
@@ -25,28 +26,30 @@ impl Checker<'_> {
     pub fn judge(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, lives: &Lives, finding: &Finding) {
         trace!(self.trace, now, "run {run} FINDS {finding:?}");
         let picture = self.runs.get_mut(&run).expect("the run has started");
+        let is_watched = picture.seats.is_watched(id);
+        let pasts = self.pasts.of(id, lives.epoch());
+        let mut pictures = Vec::from_iter(is_watched.then_some(picture).into_iter().chain(pasts));
         match finding {
-            _ if !picture.seats.is_watched(id) => {}
             Finding::Grew(growths) => {
                 for (index, grew) in growths.iter().enumerate() {
                     self.tally.add("spills", u64::from(grew.has_spilled));
-                    let mut hosts = grew.cycle.iter().flat_map(|&id| &picture.processes[id as usize].host);
-                    let sort = match hosts.any(|(slot, _)| picture.seats.is_past(slot.worker, lives)) {
-                        true => "growths on a cycle through a replaced life",
-                        false => judge_growth(picture, grew, &growths[..index]),
-                    };
+                    // It uses up its cause in every picture that has one.
+                    let verdicts = pictures.iter_mut().map(|it| judge_growth(it, grew, &growths[..index]));
+                    let verdict = verdicts.reduce(Result::or).expect("every life is in some picture");
+                    let sort = verdict.unwrap_or_else(|flaw| panic!("{flaw}"));
                     self.tally.add(sort, 1);
+                    self.tally.add("growths in a replaced life", (!is_watched).into());
                 }
             }
             Finding::Deadlock(cycle) => {
                 let cycle = from_least(cycle.processes.clone());
-                let is_real =
-                    picture.episodes.iter().any(|episode| episode.is_true && episode.cycle == cycle);
+                let mut episodes = pictures.iter().flat_map(|picture| &picture.episodes);
+                let is_real = episodes.any(|episode| episode.is_true && episode.cycle == cycle);
                 self.tally.add("long deadlocks", u64::from(cycle.len() > 256));
                 assert!(is_real, "a false deadlock is reported: {cycle:?}");
             }
-            Finding::Stall { sink, chain, .. } => {
-                let fed_at = picture.processes[*sink as usize].moved_at;
+            Finding::Stall { sink, chain, .. } if is_watched => {
+                let fed_at = pictures[0].processes[*sink as usize].moved_at;
                 let first = self.found_stalls.get(sink).map(|&(first, _)| first).filter(|&at| at >= fed_at);
                 self.found_stalls.insert(*sink, (first.unwrap_or(now), now));
                 self.tally.add("stalls on long chains", u64::from(chain.omitted > 256));
@@ -110,7 +113,7 @@ fn are_alike(graph: &Graph, channels: [ChannelId; 2]) -> bool {
 }
 
 /// `earlier` are the growths before it in the same report. Returns what to count it as.
-fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> &'static str {
+fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> Result<&'static str> {
     let Grew { channel, from, to, reason, .. } = *grew;
     picture.channels[channel as usize].unreported_since = None;
     let still_rises = &mut picture.channels[channel as usize].still_rises;
@@ -142,21 +145,21 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> &'stati
                 .min_by_key(|episode| !episode.risen.contains(&channel))
             {
                 Some(episode) => episode.is_spent = true,
-                None => assert!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
+                None => ensure!(may_be_unseen, "channel {channel} grew, but {cycle:?} was not deadlocked"),
             }
             picture.proved.insert(channel);
-            "growths: deadlock"
+            Ok("growths: deadlock")
         }
         GrowthReason::Starvation => {
-            assert!(was_still, "channel {channel} grew as starved, but it was moving");
+            ensure!(was_still, "channel {channel} grew as starved, but it was moving");
             assert_eq!(picture.graph.process(grew.cycle[0]).role, Role::Sink, "no sink was starved");
-            "growths: starvation"
+            Ok("growths: starvation")
         }
         GrowthReason::Predicted => {
             let proofs =
                 picture.proved.iter().filter(|&&other| are_alike(picture.graph, [channel, other])).count();
-            assert!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} like it");
-            "growths: predicted"
+            ensure!(proofs >= 3, "channel {channel} grew as predicted, after {proofs} like it");
+            Ok("growths: predicted")
         }
     }
 }

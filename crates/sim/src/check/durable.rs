@@ -52,6 +52,7 @@ impl Checker<'_> {
                 Change::Job(name, _) if *name != self.workload.network.name => continue,
                 Change::Job(_, JobChange::Begin(run)) => {
                     self.begun.push(*run);
+                    self.floors.note_sources((*run, 0), self.job().floors.clone());
                     self.graphs.insert(*run, &self.workload.graph);
                 }
                 Change::Job(_, JobChange::InRun(run, change))
@@ -345,7 +346,7 @@ impl Checker<'_> {
     /// Reads the whole job back as a client would, once it has stopped for good.
     pub fn conclude(mut self, objects: &Objects) -> Tally {
         if self.right.meaning.is_finished() {
-            self.input.assert_freed(&mut self.tally);
+            self.input.assert_freed(&self.workload.feeds, &mut self.tally);
         }
         let (job, meaning) = (self.job(), &self.right.meaning);
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };

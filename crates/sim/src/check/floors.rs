@@ -9,15 +9,17 @@ use std::rc::Rc;
 use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
-use kahn_process::engine::Ending;
+use kahn_process::engine::{Batch, Ending};
 use kahn_protocol::checkpoint::{Piece, Snapshot};
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
-use kahn_protocol::plan::{Contact, ShardPlan};
+use kahn_protocol::lives::{Epoch, Lives};
+use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::Rise;
 
 use super::Checker;
+use super::restores::checksum;
 use super::tokens::{Span, covered_from};
 
 /// A restore that sets a process further back than this has an old floor.
@@ -31,24 +33,25 @@ struct Stand {
     closed_at: Vec<u64>,
     outputs: Vec<u64>,
     ending: Option<Ending>,
-    state: u32,
+    /// Checksums of the whole snapshot, and of all that it owes.
+    snapshot: u32,
+    tokens: u32,
     owed: Vec<Span>,
 }
 
 impl Stand {
-    fn new(snapshot: &Snapshot, mut owed: Vec<Span>) -> Self {
-        let [inputs, outputs] = [&snapshot.inputs, &snapshot.outputs]
+    fn add_snapshot(&mut self, snapshot: &Snapshot) {
+        [self.inputs, self.outputs] = [&snapshot.inputs, &snapshot.outputs]
             .map(|ports| ports.iter().map(|port| port.position).collect());
-        owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
-        let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
-        Self {
-            inputs,
-            closed_at,
-            outputs,
-            ending: snapshot.ending,
-            state: crc32fast::hash(&snapshot.state),
-            owed,
-        }
+        self.closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
+        (self.ending, self.snapshot) = (snapshot.ending, checksum(&Piece::Snapshot(snapshot.clone())));
+    }
+
+    fn add_tokens(&mut self, channel: ChannelId, first: u64, batch: &Batch) {
+        self.owed.push((channel, first..first + batch.len()));
+        self.owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
+        self.tokens =
+            self.tokens.wrapping_add(checksum(&Piece::Tokens { channel, first, batch: batch.clone() }));
     }
 
     fn is_behind(&self, other: &Self) -> bool {
@@ -69,12 +72,8 @@ struct Tenancy {
     floors: BTreeMap<u64, Floor>,
     /// The least number from which it may still start again.
     lowest: u64,
-    /// Who led when it last released its input.
-    leader: Option<Contact>,
     /// The highest number that another worker has held.
     copied: u64,
-    /// It began from an old copy: a former keeper's, which greeted a new leader first. Attaching shows whether that will do.
-    is_stale: bool,
 }
 
 impl Tenancy {
@@ -84,12 +83,16 @@ impl Tenancy {
 }
 
 #[derive(Default)]
-pub(super) struct Floors(BTreeMap<FloorId, Tenancy>);
+pub(super) struct Floors {
+    tenancies: BTreeMap<FloorId, Tenancy>,
+    /// By run and life: the floors that the log named as it began.
+    sources: BTreeMap<(RunId, Epoch), BTreeMap<RunId, Lives>>,
+}
 
 impl Floors {
     pub fn start(&mut self, id: FloorId, plan: &ShardPlan) {
         let channels = plan.ends.iter().map(|end| end.channel).collect();
-        let earlier = self.0.insert(id, Tenancy { channels, ..Tenancy::default() });
+        let earlier = self.tenancies.insert(id, Tenancy { channels, ..Tenancy::default() });
         assert!(earlier.is_none(), "{id:?} is started twice");
     }
 
@@ -97,17 +100,23 @@ impl Floors {
         self.of_run(id.run).any(|(other, _)| other.slot == id.slot && other.life > id.life)
     }
 
-    fn is_stale(&self, run: RunId) -> bool {
-        self.of_run(run).any(|(_, tenancy)| tenancy.is_stale)
+    pub fn note_sources(&mut self, beginning: (RunId, Epoch), floors: BTreeMap<RunId, Lives>) {
+        self.sources.insert(beginning, floors);
+    }
+
+    /// The lives of a run from whose floors the log lets this run or life begin.
+    fn sources(&self, beginning: (RunId, Epoch), run: RunId) -> impl Iterator<Item = (&FloorId, &Tenancy)> {
+        let least = self.sources[&beginning].get(&run);
+        self.of_run(run).filter(move |(id, _)| least.is_some_and(|least| id.life >= least.of(id.slot.worker)))
     }
 
     fn of(&mut self, id: FloorId) -> &mut Tenancy {
-        self.0.get_mut(&id).expect("its shard has started")
+        self.tenancies.get_mut(&id).expect("its shard has started")
     }
 
     fn of_run(&self, run: RunId) -> impl Iterator<Item = (&FloorId, &Tenancy)> {
         let first = FloorId { run, slot: Slot { worker: 0, thread: 0 }, life: 0 };
-        self.0.range(first..).take_while(move |(id, _)| id.run == run)
+        self.tenancies.range(first..).take_while(move |(id, _)| id.run == run)
     }
 }
 
@@ -119,10 +128,12 @@ impl Checker<'_> {
         let last = tenancy.floors.values().rfind(|it| !it.is_empty()).unwrap_or(&tenancy.restored).clone();
         let mut floor = if rise.is_whole { Floor::new() } else { last.clone() };
         for risen in &rise.processes {
-            let stand = Stand::new(
-                &risen.snapshot,
-                risen.owed.iter().map(|(span, _)| (span.channel, span.indexes.clone())).collect(),
-            );
+            let mut stand = Stand::default();
+            stand.add_snapshot(&risen.snapshot);
+            risen
+                .owed
+                .iter()
+                .for_each(|(span, batch)| stand.add_tokens(span.channel, span.indexes.start, batch));
             let before = last.get(&risen.process);
             assert!(
                 before.is_none_or(|before| !stand.is_behind(before)),
@@ -140,9 +151,7 @@ impl Checker<'_> {
             let others =
                 self.floors.of_run(id.run).filter(|&(&other, _)| other != id && self.is_current(other));
             let others = Vec::from_iter(others.flat_map(|(_, tenancy)| tenancy.usable()).chain([&floor]));
-            if !self.floors.is_stale(id.run) {
-                assert_fits(self.graphs[&id.run], &floor, &others);
-            }
+            assert_fits(self.graphs[&id.run], &floor, &others);
             let mut sinks = rise.processes.iter().filter(|risen| risen.snapshot.written.bytes > 0);
             let is_ahead =
                 sinks.any(|it| it.snapshot.written.bytes > self.job().sink(it.process).position.bytes);
@@ -199,7 +208,7 @@ impl Checker<'_> {
 
     /// A reader has asked this shard for tokens that it no longer keeps.
     pub fn note_tokens_gone(&mut self, id: FloorId, channel: ChannelId) {
-        let is_excused = self.floors.is_stale(id.run) || self.least_memory < crate::scenario::AMPLE_MEMORY;
+        let is_excused = self.least_memory < crate::scenario::AMPLE_MEMORY;
         assert!(is_excused || !self.is_current(id), "kept tokens of channel {channel} are gone for nothing");
         self.tally.add("lives that found kept tokens gone", 1);
     }
@@ -213,7 +222,7 @@ impl Checker<'_> {
     /// A shard is told that it may release its input up to this floor.
     pub fn note_kept(&mut self, id: FloorId, number: u64) {
         let tenancy = self.floors.of(id);
-        (tenancy.lowest, tenancy.leader) = (number.max(tenancy.lowest), self.ledger.leader);
+        tenancy.lowest = number.max(tenancy.lowest);
     }
 
     /// Its worker decides to tell it so.
@@ -227,9 +236,9 @@ impl Checker<'_> {
 
     /// A shard lets the writer at this end drop the tokens below an index.
     pub(super) fn note_release(&mut self, id: FloorId, (to, end): (Slot, u32), below: u64) {
-        let channel = self.floors.0[&FloorId { slot: to, life: 0, ..id }].channels[end as usize];
+        let channel = self.floors.tenancies[&FloorId { slot: to, life: 0, ..id }].channels[end as usize];
         let spec = self.graphs[&id.run].channel(channel);
-        let tenancy = &self.floors.0[&id];
+        let tenancy = &self.floors.tenancies[&id];
         // Until a keeper has answered, it would start as it did this time.
         let lowest = match tenancy.lowest {
             0 => Some(&tenancy.restored),
@@ -247,11 +256,8 @@ impl Checker<'_> {
     pub fn note_given(&mut self, id: FloorId, process: ProcessId, piece: &Piece) {
         let stand = Rc::make_mut(self.floors.of(id).restored.entry(process).or_default());
         match piece {
-            Piece::Snapshot(snapshot) => *stand = Stand::new(snapshot, std::mem::take(&mut stand.owed)),
-            &Piece::Tokens { channel, first, ref batch } => {
-                stand.owed.push((channel, first..first + batch.len()));
-                stand.owed.sort_by_key(|(channel, tokens)| (tokens.start, *channel));
-            }
+            Piece::Snapshot(snapshot) => stand.add_snapshot(snapshot),
+            Piece::Tokens { channel, first, batch } => stand.add_tokens(*channel, *first, batch),
         }
     }
 
@@ -262,7 +268,8 @@ impl Checker<'_> {
         let graph = self.graphs[&run];
         let is_restored = |floor: &&Floor| floor.iter().all(|(id, stand)| restored.get(id) == Some(stand));
         let has_them_all = |&&earlier: &&RunId| {
-            let floors = self.floors.of_run(earlier).flat_map(|(_, tenancy)| tenancy.floors.values());
+            let floors =
+                self.floors.sources((run, 0), earlier).flat_map(|(_, tenancy)| tenancy.floors.values());
             Floor::from_iter(floors.filter(is_restored).flat_map(Floor::clone)).len() == graph.processes.len()
         };
         let source = self.begun.iter().filter(|&&earlier| earlier < run).rfind(has_them_all);
@@ -275,17 +282,16 @@ impl Checker<'_> {
 
     /// A later life of a shard is about to go.
     pub(super) fn check_life(&mut self, id: FloorId) {
-        let restored = self.floors.0[&id].restored.clone();
-        let earlier =
-            self.floors.of_run(id.run).filter(|(other, _)| other.slot == id.slot && other.life < id.life);
+        let restored = self.floors.tenancies[&id].restored.clone();
+        let sources = self.floors.sources((id.run, id.life), id.run);
+        let earlier = sources.filter(|(other, _)| other.slot == id.slot && other.life < id.life);
         let is_stale = |(_, tenancy): (_, &Tenancy)| {
             let (&number, _) = tenancy.floors.iter().rfind(|(_, floor)| **floor == restored)?;
-            Some(number < tenancy.lowest && tenancy.leader != self.ledger.leader)
+            Some(number < tenancy.lowest)
         };
         let is_stale = earlier.filter_map(is_stale).last();
         let is_stale =
             is_stale.unwrap_or_else(|| panic!("{id:?} has restored other bytes than a floor of its seat"));
-        self.floors.of(id).is_stale = is_stale;
         self.tally.add("lives from a former keeper's copy", is_stale.into());
         if self.is_current(id) {
             self.note_use(id.run, &restored);
@@ -295,7 +301,6 @@ impl Checker<'_> {
     /// Floors of this run are in use. The live input that they read must still be there.
     fn note_use(&mut self, run: RunId, restored: &Floor) {
         let graph = self.graphs[&run];
-        self.input.has_used_floors = true;
         for (process, stand) in restored.iter().map(|(&id, stand)| (graph.process(id), stand)) {
             if let (Role::Live { token_bytes }, None) = (process.role, stand.ending) {
                 let (needed, freed) =

@@ -1,18 +1,20 @@
 //! A job that finishes frees the live input that it has used, whatever faults it had, and none that it has not.
 //!
-//! What the log cannot know to be used is kept: that is all that was read before a mend, or by a thread that hangs at the end.
+//! What the log cannot know to be used is kept: that is all that was read by a thread that hangs at the end.
+//! A mend, like a new run or life, unreads what lies beyond the point that it starts from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::{Shard, WaitView};
 
 use super::Checker;
 use crate::Tally;
+use crate::networks::Feed;
 
 /// Amounts are in bytes, by live source.
 #[derive(Default)]
@@ -21,15 +23,11 @@ pub(super) struct Input {
     taken: BTreeMap<String, Vec<u64>>,
     /// The most that each has taken, in any run since the last mend.
     most_taken: BTreeMap<String, Vec<u64>>,
-    /// The channels that have been open in a run since then.
-    opened: BTreeSet<ChannelId>,
     /// What the leader has asked to free.
     freed: BTreeMap<String, u64>,
     /// Until then, a fault may keep a thread's answer from the leader.
     pub disturbed_until: Time,
     is_unsurveyed: bool,
-    /// Some reader has started from a floor. It need not take again what no sink needs, and nobody knows of that.
-    pub has_used_floors: bool,
 }
 
 impl Input {
@@ -41,7 +39,7 @@ impl Input {
     }
 
     pub fn note_mend(&mut self) {
-        (self.taken, self.most_taken, self.opened) = Default::default();
+        (self.taken, self.most_taken) = Default::default();
     }
 
     /// How much of a source all of its readers have taken.
@@ -53,11 +51,11 @@ impl Input {
         self.freed.get(source).copied().unwrap_or(0)
     }
 
-    pub fn assert_freed(&self, tally: &mut Tally) {
+    pub fn assert_freed(&self, feeds: &BTreeMap<String, Feed>, tally: &mut Tally) {
         let freed = |source: &String| self.freed(source);
         let used = self.taken.iter().map(|(source, each)| (source, each.iter().copied().min().unwrap_or(0)));
         for (source, taken) in used {
-            let is_kept = freed(source) < taken;
+            let is_kept = freed(source) < taken.min(feeds[source].bytes.len() as u64);
             assert!(
                 !is_kept || self.is_unsurveyed,
                 "{source} is used to {taken}, but kept from {}",
@@ -82,13 +80,12 @@ impl Checker<'_> {
     }
 
     /// Call it before the picture takes the shard in.
-    pub(super) fn note_taken(&mut self, run: RunId, shard: &Shard) {
+    pub(super) fn note_taken(&mut self, id @ FloorId { run, .. }: FloorId, shard: &Shard) {
         let (picture, job) = (&self.runs[&run], self.job());
         if job.submission.live_sources.is_empty() || run != job.run || job.state.has_stopped() {
             return;
         }
         let is_live = |sink: ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
-        let is_mended = job.mends > 0;
         let must_be_freed = picture.is_running() && picture.graph.sinks().any(is_live);
         for view in shard.queues().filter(|view| view.reader.is_some()) {
             // A reader may take the last token and close its queue in one step. What arrives later is not taken.
@@ -107,13 +104,12 @@ impl Checker<'_> {
             let (port, none) = (channel.writer_port as usize, || vec![0; source.outputs.len()]);
             let most = &mut self.input.most_taken.entry(source.name.clone()).or_insert_with(none)[port];
             *most = bytes.max(*most);
-            self.input.opened.extend(view.channel.filter(|_| must_be_freed && view.queue.head() < u64::MAX));
-            if must_be_freed && (!is_mended || view.channel.is_some_and(|id| self.input.opened.contains(&id)))
-            {
+            if must_be_freed {
                 self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
             } else if let Some(taken) = self.input.taken.get_mut(&source.name)
-                && self.input.has_used_floors
+                && id.life > 0
             {
+                // As in a new run, only what this life takes counts. The other seats' sinks may need no more.
                 taken[port] = bytes.min(taken[port]);
             }
         }

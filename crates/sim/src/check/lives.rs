@@ -3,12 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::floors::FloorId;
-use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::lives::{Epoch, Lives, Seat};
 
 use super::Checker;
+use super::picture::Picture;
 
+/// The pictures of epochs that are over. A replaced life may run on in one, with the shards that know of no later life.
 #[derive(Default)]
+pub(super) struct Pasts<'a>(Vec<(RunId, Lives, Picture<'a>)>);
+
+impl<'a> Pasts<'a> {
+    /// Those that a shard is part of, if it has been told of this epoch.
+    pub fn of(&mut self, id: FloorId, known: Epoch) -> impl Iterator<Item = &mut Picture<'a>> {
+        self.0.iter_mut().filter_map(move |(run, lives, picture)| {
+            let is_part = *run == id.run && known <= lives.epoch() && id.life <= lives.of(id.slot.worker);
+            (is_part && picture.seats.is_watched(id)).then_some(picture)
+        })
+    }
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Seats {
     /// The latest life of each that has been built. A paused worker may build an earlier one after that.
     built: BTreeMap<Seat, Epoch>,
@@ -26,11 +41,6 @@ impl Seats {
     /// Whether no later life of its seat is going.
     pub fn is_watched(&self, id: FloorId) -> bool {
         self.going.get(&id.slot.worker).is_none_or(|&(life, _)| life <= id.life)
-    }
-
-    /// Whether a shard that knows only these lives still talks to one of this seat that is no longer watched.
-    pub fn is_past(&self, seat: Seat, known: &Lives) -> bool {
-        self.going.get(&seat).is_some_and(|&(life, _)| life > known.of(seat))
     }
 
     /// Whether it is the life of its seat that is going.
@@ -79,6 +89,8 @@ impl Checker<'_> {
     /// The log is about to give a seat a new life.
     pub(super) fn note_life(&mut self, seat: Seat) {
         let (run, life) = (self.job().run, self.job().lives.epoch() + 1);
+        self.pasts.0.push((run, self.job().lives.clone(), self.runs[&run].clone()));
+        self.floors.note_sources((run, life), self.job().floors.clone());
         let seats = &mut self.picture(run).seats;
         let is_second = !seats.awaited.is_empty();
         seats.expect(seat, life);

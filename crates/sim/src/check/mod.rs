@@ -28,8 +28,8 @@
 //! - Lives: each restores a floor of its seat, and no position goes back within one.
 //! - Fencing: a deposed leader appends nothing, and a run that is over changes nothing.
 //! - True deadlocks: each one that a sink waits on is reported, and none that is false.
-//! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle, unless that passes through a life
-//!   which has been replaced. A `starvation` growth needs a queue
+//! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle, among the lives that its finder knows
+//!   of or later ones. A `starvation` growth needs a queue
 //!   that had stopped moving, and a `predicted` one three like it. No stated capacity is passed without an event. No
 //!   queue loses its growth unused, and grows again, over 16 times in a row.
 //! - 5 seconds: no artificial deadlock lasts 5 s and no queue starves a sink for 5 s, if there is memory to grow. A
@@ -81,6 +81,7 @@ use kahn_network::placement::Slot;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::{Job, Ledger, RunId, WorkerId};
+use kahn_protocol::lives::Lives;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::time::Time;
 use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
@@ -88,6 +89,7 @@ use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
 pub use self::availability::{Availability, Saves};
 use self::floors::Floors;
 use self::input::Input;
+use self::lives::Pasts;
 use self::outages::Outage;
 use self::picture::Picture;
 use self::restores::Restores;
@@ -115,8 +117,9 @@ pub struct Checker<'a> {
     pub begun: Vec<RunId>,
     graphs: BTreeMap<RunId, &'a kahn_network::Graph>,
     runs: BTreeMap<RunId, Picture<'a>>,
-    /// The writers' ends that have been sent credit.
-    credited: BTreeSet<(RunId, Slot, u32)>,
+    pasts: Pasts<'a>,
+    /// The writers' ends that each life of a shard has sent credit.
+    credited: BTreeSet<(FloorId, Slot, u32)>,
     ledger: Ledger,
     /// The objects of the committed checkpoint.
     needed: BTreeSet<String>,
@@ -164,6 +167,7 @@ impl<'a> Checker<'a> {
             trace,
             tally,
             runs,
+            pasts: Pasts::default(),
             credited: BTreeSet::new(),
             ledger: Ledger { index, ..Ledger::default() },
             needed,
@@ -194,6 +198,7 @@ impl<'a> Checker<'a> {
     pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) -> FloorId {
         let id = FloorId { run, slot: plan.slot, life: plan.life };
         let picture = self.runs.entry(run).or_insert_with(|| Picture::new(self.graphs[&run]));
+        self.pasts.of(id, id.life).for_each(|past| past.place(plan, budget.clone()));
         // A worker that was paused may start a life that is long over.
         if !self.floors.has_successor(id) {
             picture.place(plan, budget);
@@ -204,6 +209,7 @@ impl<'a> Checker<'a> {
 
     pub fn go(&mut self, now: Time, id: FloorId, worker: WorkerId, shard: &Shard) {
         self.outage.started_at = now;
+        self.pasts.of(id, id.life).for_each(|past| past.go(now, id, worker, shard));
         if self.picture(id.run).seats.is_watched(id) {
             if id.life > 0 {
                 self.check_life(id);
@@ -219,11 +225,14 @@ impl<'a> Checker<'a> {
         self.runs.get_mut(&run).into_iter().for_each(|picture| picture.seats.halt(workers));
     }
 
-    pub fn observe(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, shard: &Shard) {
+    pub fn observe(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, lives: &Lives, shard: &Shard) {
+        for past in self.pasts.of(id, lives.epoch()).filter(|past| past.seats.is_going(id)) {
+            past.observe(now, shard);
+        }
         if !self.picture(run).seats.is_watched(id) {
             return self.tally.add("steps of a life beside its successor", 1);
         }
-        self.note_taken(run, shard);
+        self.note_taken(id, shard);
         if self.picture(run).seats.is_going(id) && self.picture(run).observe(now, shard) {
             trace!(self.trace, now, "run {run} is at {}", self.runs[&run]);
         }
@@ -239,9 +248,9 @@ impl<'a> Checker<'a> {
     ) {
         match *message {
             Message::Channel(end, ChannelMessage::Release(below)) => self.note_release(id, (to, end), below),
-            Message::Channel(end, ChannelMessage::Attach(..)) => drop(self.credited.insert((run, to, end))),
+            Message::Channel(end, ChannelMessage::Attach(..)) => drop(self.credited.insert((id, to, end))),
             Message::Channel(end, ChannelMessage::Checkpoint(.., CheckpointMessage::SaveRest)) => assert!(
-                self.credited.contains(&(run, to, end)),
+                self.credited.contains(&(id, to, end)),
                 "a writer is asked to save tokens before it knows where its reader is"
             ),
             Message::Detector(ref message) => self.note_probes(now, run, message.probes()),

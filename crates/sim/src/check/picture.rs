@@ -71,6 +71,7 @@ pub struct Channel {
 }
 
 /// A deadlock, from its forming until anything on it changes.
+#[derive(Clone)]
 pub struct Episode {
     /// From its least process.
     pub cycle: Vec<ProcessId>,
@@ -87,6 +88,7 @@ pub struct Episode {
     pub due_since: Option<Time>,
 }
 
+#[derive(Clone)]
 pub struct Picture<'a> {
     pub graph: &'a Graph,
     pub processes: Vec<Process>,

@@ -3,7 +3,8 @@
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
 use serde_json::json;
 
-use super::{after, run};
+use super::lives::{draft, repeat};
+use super::{after, run, scenario};
 use crate::backlogs::Draft;
 use crate::faults::Fault;
 use crate::networks::Feed;
@@ -45,4 +46,21 @@ fn input_is_kept_if_a_thread_hangs_at_the_jobs_end() {
             "{tally}"
         );
     }
+}
+
+/// A checkpoint has the source's end, and only a floor has its reader's.
+#[test]
+fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
+    repeat(|_| {
+        let mut draft = draft(Some(4096));
+        let live = draft.add("live", json!({ "size": 8 }), &[]);
+        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 8 * 12], arrivals: vec![(0, 8 * 12)] });
+        let clock = draft.add("count", json!({ "tokens": 13, "rate": 1 }), &[]);
+        let reader = draft.add("zip", json!({}), &[live, clock]);
+        let slow = draft.add("count", json!({ "tokens": 13, "rate": 0.5 }), &[]);
+        let workload = draft.finish(&[reader, slow], 1, 20 * MICROSECOND, 3);
+        let traps =
+            [after(0, Fault::Mend, 0), after(10, Fault::StoreCutOff, 4), after(3, Fault::SeatCrash, 1)];
+        scenario(3, (AMPLE_MEMORY, 0), vec![workload], &traps)
+    });
 }

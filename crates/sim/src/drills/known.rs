@@ -1,12 +1,11 @@
 //! Open bugs, each of which is a line of `docs/known-issues.md`.
 
-use kahn_protocol::time::{MICROSECOND, MILLISECOND};
+use kahn_protocol::time::MILLISECOND;
 use serde_json::json;
 
-use super::lives::{draft, repeat};
+use super::lives::{draft, old_copy, repeat};
 use super::{Pipelines, after, scenario};
 use crate::faults::Fault;
-use crate::networks::Feed;
 use crate::scenario::AMPLE_MEMORY;
 
 #[test]
@@ -17,6 +16,12 @@ fn two_deaths_at_once_restart_nothing() {
         scenario(7, (AMPLE_MEMORY, 0), vec![workload], &[after(3, Fault::CrashWithKeeper, 6)])
     });
     assert_eq!(tally.count("restarts"), 0, "the job restarted");
+}
+
+#[test]
+#[should_panic(expected = "the floors lack tokens")]
+fn a_new_leader_begins_no_life_from_a_former_keepers_copy() {
+    repeat(|random| old_copy(random, true));
 }
 
 /// Its queues are full, and too heavy for a floor to hold.
@@ -51,22 +56,4 @@ fn an_unpaced_job_with_full_queues_is_drained_within_half_a_second() {
     });
     let quarters = tally.count("quarters of a second in which a worker drains");
     assert!(quarters <= 2 * seeds, "the drain is slow: {} ms", 250 * quarters / seeds);
-}
-
-/// A checkpoint has the source's end, and only a floor has its reader's.
-#[test]
-#[should_panic(expected = "but kept from")]
-fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
-    repeat(|_| {
-        let mut draft = draft(Some(4096));
-        let live = draft.add("live", json!({ "size": 8 }), &[]);
-        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 8 * 12], arrivals: vec![(0, 8 * 12)] });
-        let clock = draft.add("count", json!({ "tokens": 13, "rate": 1 }), &[]);
-        let reader = draft.add("zip", json!({}), &[live, clock]);
-        let slow = draft.add("count", json!({ "tokens": 13, "rate": 0.5 }), &[]);
-        let workload = draft.finish(&[reader, slow], 1, 20 * MICROSECOND, 3);
-        let traps =
-            [after(0, Fault::Mend, 0), after(10, Fault::StoreCutOff, 4), after(3, Fault::SeatCrash, 1)];
-        scenario(3, (AMPLE_MEMORY, 0), vec![workload], &traps)
-    });
 }

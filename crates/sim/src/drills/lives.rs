@@ -117,6 +117,12 @@ pub(super) fn two_deaths(random: &mut Rng) -> Scenario {
     beside_spares(stream(random), &in_a_row(random, Fault::SeatCrash, Fault::SeatCrash))
 }
 
+/// The former keeper is back before the leader has given it up.
+pub(super) fn old_copy(random: &mut Rng, leader_dies: bool) -> Scenario {
+    let trap = Trap { length: 5 * SECOND / 2, ..midway(random, Fault::OldCopy { leader_dies }) };
+    scenario(8, (AMPLE_MEMORY, 0), vec![stream(random)], &[trap])
+}
+
 pub(super) fn death_after_an_end(random: &mut Rng) -> Scenario {
     beside_spares(stream(random), &[upon(random, (Occasion::Over, 2), Fault::SeatCrash)])
 }
@@ -263,6 +269,12 @@ fn a_worker_dies_after_its_keeper_or_with_it() {
     both_ways(after_it, &["restores of floors"], &["lives"]);
     let with_it = |random: &mut Rng| beside_spares(stream(random), &[midway(random, Fault::CrashWithKeeper)]);
     both_ways(with_it, &["restores that had lost a floor"], &["restores that had lost a floor"]);
+}
+
+#[test]
+fn no_life_begins_from_a_former_keepers_copy() {
+    let (_, tally) = repeat(|random| old_copy(random, false));
+    assert!(tally.count("lives") > 0 && tally.count("lives from a former keeper's copy") == 0, "{tally}");
 }
 
 #[test]

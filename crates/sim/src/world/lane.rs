@@ -151,7 +151,7 @@ impl World<'_> {
         let mut next = NEVER;
         for (&Tenure { run, .. }, hosted) in turns {
             if has_changed {
-                self.checker(run).observe(now, hosted.id, &hosted.shard);
+                self.checker(run).observe(now, hosted.id, &hosted.lives, &hosted.shard);
             }
             let mut is_busy = false;
             if now < free_at || hosted.firing.is_some() {
@@ -170,7 +170,7 @@ impl World<'_> {
                     }
                 }
             }
-            self.checker(run).observe(now, hosted.id, &hosted.shard);
+            self.checker(run).observe(now, hosted.id, &hosted.lives, &hosted.shard);
             // The checker runs kinds of its own, to know the right tokens.
             on_own_thread(|| self.empty_outbox(index, run, hosted));
             let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };

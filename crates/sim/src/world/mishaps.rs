@@ -99,6 +99,16 @@ impl World<'_> {
             Fault::Unheard | Fault::Unkept | Fault::Estranged => {
                 self.machine_where(|worker| worker.has_shards() && !worker.node.is_leader(), machine)
             }
+            Fault::OldCopy { .. } => {
+                let is_apart = |worker: &Worker| {
+                    let leader = self.machine_where(|worker| worker.node.is_leader(), machine);
+                    worker.has_shards() && ![worker.machine, self.keeper_of(worker.machine)].contains(&leader)
+                };
+                let Some(worker) = self.workers.iter().flatten().find(|worker| is_apart(worker)) else {
+                    return;
+                };
+                worker.machine
+            }
             Fault::KeeperCrash => self.keeper_of(self.machine_where(Worker::has_shards, machine)),
             Fault::SlowMachine | Fault::KeyRevoked | Fault::SeatCrash | Fault::CrashWithKeeper => {
                 self.machine_where(Worker::has_shards, machine)
@@ -145,6 +155,15 @@ impl World<'_> {
                 self.mishaps.cut(until, |from, to| pair.contains(&from) && pair.contains(&to));
                 let trap = Trap { fault: Fault::SeatCrash, length: SECOND, ..trap };
                 self.schedule(until - SECOND, Event::Strike { trap, machine });
+            }
+            Fault::OldCopy { leader_dies } => {
+                let (keeper, deaths_at) = (self.keeper_of(machine), until - SECOND / 10);
+                self.mishaps.cut(until, |from, to| from == keeper || to == keeper);
+                for fault in
+                    [Fault::CrashWithKeeper].into_iter().chain(leader_dies.then_some(Fault::LeaderCrash))
+                {
+                    self.schedule(deaths_at, Event::Strike { trap: Trap { fault, ..trap }, machine });
+                }
             }
             Fault::Unheard => {
                 let pair = [machine, self.machine_where(|worker| worker.node.is_leader(), machine)];

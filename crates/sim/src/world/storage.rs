@@ -87,6 +87,9 @@ impl World<'_> {
             self.schedule(time, Event::Give { worker, input });
         } else if is_flaky || is_slow {
             self.mishaps.calm.disturb(reach, reachable_at + delay);
+            if is_for_graph && let Request::Get { name, .. } = &request {
+                self.availability.note_late_graph(job_in(name), reachable_at + delay);
+            }
         }
         if !fails || self.random.bool() {
             let (ticket, request) = ((!fails).then_some(ticket), Box::new(request));

@@ -103,7 +103,7 @@ fn check_endings(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<
         .map_or(Ok(()), Err)
 }
 
-/// A reader that is restored as over cannot say how much live input it took, so the log must know, unless the
+/// A reader that is restored as over cannot say that it used its live input up, so the log must know, unless the
 /// durable checkpoint is no better.
 fn check_taken(job: &Job, graph: &Graph, stands: &[Option<&Stand>]) -> Result<(), Flaw> {
     let ended_reader = |&id: &ChannelId| {

@@ -34,6 +34,7 @@ impl Keepers {
                 self.rising.clear();
             }
             self.appoint(scope, roster);
+            self.drop_former_copies(scope, roster);
             drop_replaced(scope, roster);
         }
     }
@@ -66,6 +67,23 @@ impl Keepers {
         });
     }
 
+    /// Once a seat's keeper has a floor, any other copy falls behind what is released. The seat's own word may not
+    /// reach its former keeper.
+    fn drop_former_copies(&self, scope: &mut Scope, roster: &Roster) {
+        let mut kept = BTreeMap::new();
+        for (_, member) in scope.members.iter() {
+            let keeper = member.contact();
+            let is_ward = |id: &FloorId| {
+                self.told.get(&roster.layout.workers[id.slot.worker as usize]) == Some(&Some(keeper))
+            };
+            let wards = member.floors.keys().filter(|id| is_current(scope, id) && is_ward(id));
+            kept.extend(wards.map(|&id| (id, keeper)));
+        }
+        scope.members.drop_floors(scope.io, |id, holder| {
+            holder.zip(kept.get(id)).is_some_and(|(holder, &keeper)| holder != keeper)
+        });
+    }
+
     /// A move waits for fresh floors.
     pub fn urge(&mut self, scope: &mut Scope, roster: &Roster) {
         let now = scope.io.now;
@@ -90,7 +108,7 @@ fn drop_replaced(scope: &mut Scope, roster: &Roster) {
     let floors = scope.members.iter().flat_map(|(_, member)| &member.floors);
     let kept = floors.filter(|(id, held)| held.is_copy && is_current(scope, id));
     let kept = BTreeMap::from_iter(kept.map(|(id, _)| (id.slot, id.life)));
-    scope.members.drop_floors(scope.io, |id| id.run == scope.run && kept.get(&id.slot) > Some(&id.life));
+    scope.members.drop_floors(scope.io, |id, _| id.run == scope.run && kept.get(&id.slot) > Some(&id.life));
     if kept.len() == roster.shards.len() {
         tracing::debug!("every floor of {} is kept", scope.name);
         for (&run, _) in scope.job.floors.range(..scope.run) {
