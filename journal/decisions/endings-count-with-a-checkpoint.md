@@ -29,4 +29,4 @@ That was first excused in the check. Without the excuse three drills failed.
 | The source's end reports its length, so that the leader can tell that all was read | Not built. It frees no more of a fed stream, and changes a message |
 | A reader that is restored as over reports `closed_at` | **Chosen.** No mend can move a channel whose reader has ended, so that position stays true |
 
-The check now compares bytes: a stream that is freed up to its length is freed whole.
+That frees every byte that was read. Whether the stream had ended there is still forgotten, which matters only to antennas, and is a known issue.

@@ -100,6 +100,18 @@ impl Floors {
         self.of_run(id.run).any(|(other, _)| other.slot == id.slot && other.life > id.life)
     }
 
+    pub fn began_over(&self, id: FloorId, process: ProcessId) -> bool {
+        self.tenancies[&id].restored.get(&process).is_some_and(|stand| stand.ending.is_some())
+    }
+
+    pub fn began_from_floor(&self, id: FloorId, process: ProcessId) -> bool {
+        let Some(stand) = self.tenancies[&id].restored.get(&process) else { return false };
+        let others = self.tenancies.iter().filter(|&(&other, _)| other != id);
+        others
+            .flat_map(|(_, tenancy)| tenancy.floors.values())
+            .any(|floor| floor.get(&process) == Some(stand))
+    }
+
     pub fn note_sources(&mut self, beginning: (RunId, Epoch), floors: BTreeMap<RunId, Lives>) {
         self.sources.insert(beginning, floors);
     }

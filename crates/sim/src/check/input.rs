@@ -14,7 +14,6 @@ use kahn_shard::{Shard, WaitView};
 
 use super::Checker;
 use crate::Tally;
-use crate::networks::Feed;
 
 /// Amounts are in bytes, by live source.
 #[derive(Default)]
@@ -51,11 +50,11 @@ impl Input {
         self.freed.get(source).copied().unwrap_or(0)
     }
 
-    pub fn assert_freed(&self, feeds: &BTreeMap<String, Feed>, tally: &mut Tally) {
+    pub fn assert_freed(&self, tally: &mut Tally) {
         let freed = |source: &String| self.freed(source);
         let used = self.taken.iter().map(|(source, each)| (source, each.iter().copied().min().unwrap_or(0)));
         for (source, taken) in used {
-            let is_kept = freed(source) < taken.min(feeds[source].bytes.len() as u64);
+            let is_kept = freed(source) < taken;
             assert!(
                 !is_kept || self.is_unsurveyed,
                 "{source} is used to {taken}, but kept from {}",
@@ -104,13 +103,17 @@ impl Checker<'_> {
             let (port, none) = (channel.writer_port as usize, || vec![0; source.outputs.len()]);
             let most = &mut self.input.most_taken.entry(source.name.clone()).or_insert_with(none)[port];
             *most = bytes.max(*most);
+            // A mend forgets that the stream had ended there, so it is freed up to its last token.
+            let was_over = job.mends > 0 && self.floors.began_over(id, channel.reader);
+            let bytes = if was_over { tokens * token_bytes as u64 } else { bytes };
             if must_be_freed {
                 self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
             } else if let Some(taken) = self.input.taken.get_mut(&source.name)
-                && id.life > 0
+                && bytes < taken[port]
+                && self.floors.began_from_floor(id, channel.reader)
             {
-                // As in a new run, only what this life takes counts. The other seats' sinks may need no more.
-                taken[port] = bytes.min(taken[port]);
+                // A floor has set it back, and it need not take again what no sink needs.
+                taken[port] = bytes;
             }
         }
     }

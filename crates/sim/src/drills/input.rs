@@ -5,6 +5,7 @@ use serde_json::json;
 
 use super::lives::{draft, repeat};
 use super::{after, run, scenario};
+use crate::Tally;
 use crate::backlogs::Draft;
 use crate::faults::Fault;
 use crate::networks::Feed;
@@ -49,8 +50,7 @@ fn input_is_kept_if_a_thread_hangs_at_the_jobs_end() {
 }
 
 /// A checkpoint has the source's end, and only a floor has its reader's.
-#[test]
-fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
+pub(super) fn mend_and_restart_as_input_ends() -> Tally {
     repeat(|_| {
         let mut draft = draft(Some(4096));
         let live = draft.add("live", json!({ "size": 8 }), &[]);
@@ -62,5 +62,13 @@ fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
         let traps =
             [after(0, Fault::Mend, 0), after(10, Fault::StoreCutOff, 4), after(3, Fault::SeatCrash, 1)];
         scenario(3, (AMPLE_MEMORY, 0), vec![workload], &traps)
-    });
+    })
+    .1
+}
+
+#[test]
+fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
+    let tally = mend_and_restart_as_input_ends();
+    assert!(tally.count("restores of floors") > 0, "{tally}");
+    assert_eq!(tally.count("live sources that keep used input"), 0);
 }
