@@ -85,6 +85,7 @@ impl Checker<'_> {
             return;
         }
         let is_live = |sink: ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
+        let is_mended = job.mends > 0;
         let must_be_freed = picture.is_running() && picture.graph.sinks().any(is_live);
         for view in shard.queues().filter(|view| view.reader.is_some()) {
             // A reader may take the last token and close its queue in one step. What arrives later is not taken.
@@ -104,7 +105,7 @@ impl Checker<'_> {
             let most = &mut self.input.most_taken.entry(source.name.clone()).or_insert_with(none)[port];
             *most = bytes.max(*most);
             // A mend forgets that the stream had ended there, so it is freed up to its last token.
-            let was_over = job.mends > 0 && self.floors.began_over(id, channel.reader);
+            let was_over = is_mended && self.floors.began_over(id, channel.reader);
             let bytes = if was_over { tokens * token_bytes as u64 } else { bytes };
             if must_be_freed {
                 self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
