@@ -30,3 +30,6 @@ That was first excused in the check. Without the excuse three drills failed.
 | A reader that is restored as over reports `closed_at` | **Chosen.** No mend can move a channel whose reader has ended, so that position stays true |
 
 That frees every byte that was read. Whether the stream had ended there is still forgotten, which matters only to antennas, and is a known issue.
+
+Seed 9005219 fails the stricter check. A second life took one token that no sink needed, and the job then went back to a point at which that reader had ended without it.
+The token is kept, as input that is not known to be used must be. The check was left as it is.
