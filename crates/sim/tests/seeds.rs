@@ -103,6 +103,13 @@ fn the_checkpoint_before_a_failure_goes_on_after_a_fault_of_the_spill_disk() {
     summary(9010585);
 }
 
+/// A known issue.
+#[test]
+#[should_panic(expected = "the job never stops")]
+fn a_job_is_not_moved_for_its_backlog_again_and_again() {
+    summary(9108418);
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();
