@@ -161,8 +161,7 @@ fn draft_blocks(held: &mut Held, rate: Rate, overdue: u64, mut draft: impl FnMut
     let mut over = rate.block(overdue.max(held.closed()));
     for (block, is_drafted) in Vec::from_iter(held.sheets.iter().flat_map(|sheets| sheets.blocks())) {
         let positions = rate.positions(block);
-        // A frame that came before its turn waits for that, since the right one for its time may still come.
-        let is_awaited = block >= over && held.last_end() < positions.end;
+        let is_awaited = block >= over && held.ready_from(positions.start) < positions.end;
         if is_awaited || is_drafted && block > over || positions.end <= held.closed() {
             continue;
         }
@@ -246,6 +245,39 @@ mod tests {
         }
         let (lost, _, dropped) = listen(|number| Some(if number == 409 { 30 } else { 0 }));
         assert_eq!((lost, dropped), (vec![409], vec![Dropped::Late(0)]));
+    }
+
+    #[test]
+    fn a_frame_that_steps_back_to_end_a_block_is_set_aside_and_never_drafted() {
+        let mut listener = Listener::new(RATE, span(30), 1 << 20);
+        listener.listen_to(&[0, 1, 2], |_, _| {});
+        let samples = |number: u64| (number + 1).to_le_bytes().repeat(8);
+        let (mut drafted, mut aside) = (vec![], vec![]);
+        for now in 0..600 {
+            // Each is a station, a stamp and the samples' true time.
+            let first = match now {
+                ..409 => Some((0, now, now)),
+                419.. => Some((0, now - 10, now)),
+                _ => None,
+            };
+            let overtaken = (now == 430).then_some((0, 409, 409));
+            for (station, stamp, number) in
+                [first, overtaken, Some((1, now, now)), Some((2, now, now))].into_iter().flatten()
+            {
+                let frame =
+                    Frame { station, position: (DUSK + stamp) * FRAME, samples: samples(number).into() };
+                _ = listener.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now + 1));
+            }
+            let moment = Moment { now: span(now + 1), date: span(DUSK + now + 1) };
+            listener.tick(moment, |station, heard| match (station, heard) {
+                (0, Heard::Draft(_, content)) => drafted.extend_from_slice(&content.samples),
+                (0, Heard::SetAside(frame)) => aside.extend_from_slice(&frame.samples),
+                _ => {}
+            });
+        }
+        let has = |bytes: &[u8], number| bytes.chunks(FRAME as usize).any(|it| it == samples(number));
+        assert!((300..409).all(|it| has(&drafted, it)));
+        assert!((419..500).all(|it| has(&aside, it) && !has(&drafted, it)));
     }
 
     #[test]

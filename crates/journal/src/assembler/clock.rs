@@ -230,9 +230,14 @@ impl Clock {
         }
     }
 
+    /// How late a frame may be that later ones have overtaken.
+    pub fn wait_for_holes(&self) -> Duration {
+        self.overtaking.min(self.lateness)
+    }
+
     /// A station's frames below this position are overdue. A hole need not be waited for as long as a silence.
     pub fn overdue_of(&self, station: Station) -> Option<u64> {
-        let (overdue, wait) = (self.overdue?, self.rate.bytes(self.overtaking.min(self.lateness)));
+        let (overdue, wait) = (self.overdue?, self.rate.bytes(self.wait_for_holes()));
         let passed = self.routes.get(&station).map_or(0, |route| route.passed(wait));
         Some(passed.clamp(overdue, overdue + self.rate.bytes(self.lateness) - wait))
     }

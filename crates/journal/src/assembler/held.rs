@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::late::Late;
 use super::senders::Senders;
 use super::sheets::Sheets;
-use super::{Arrival, Dropped, FRAME_OVERHEAD};
+use super::{Arrival, Dropped, FRAME_OVERHEAD, Rate};
 
 /// Consecutive positions: frames' samples, or a gap if there are none.
 #[derive(Debug, PartialEq)]
@@ -28,6 +30,8 @@ struct Kept {
     skew: u64,
     /// Whether it began where the frame that came before it ended.
     in_sequence: bool,
+    /// When it came, unless it was [late](Late).
+    timely_at: Option<Duration>,
 }
 
 impl Kept {
@@ -42,6 +46,7 @@ pub struct Held {
     /// Where their samples go, if they are wanted as whole blocks and not as frames.
     pub(crate) sheets: Option<Sheets>,
     pub(crate) senders: Senders,
+    late: Late,
     bytes: u64,
     pub(super) capacity: u64,
     /// Delays differ by this many bytes' time for no reason.
@@ -54,11 +59,12 @@ pub struct Held {
 
 impl Held {
     pub(super) fn new(capacity: u64, jitter: u64, sheets: Option<Sheets>) -> Self {
-        let (frames, senders) = Default::default();
+        let (frames, senders, late) = Default::default();
         Self {
             frames,
             sheets,
             senders,
+            late,
             bytes: 0,
             capacity,
             jitter,
@@ -69,26 +75,25 @@ impl Held {
     }
 
     /// Keeps a frame, unless it is a repeat or another has a better claim to its time.
-    pub(super) fn hear(
-        &mut self,
-        Arrival { frame, sender, at, .. }: Arrival,
-        skew: u64,
-    ) -> Result<(), Dropped> {
+    pub(super) fn hear(&mut self, arrival: Arrival, skew: u64) -> Result<(), Dropped> {
+        let Arrival { ref frame, sender, at, .. } = arrival;
         let (station, positions) = (frame.station, frame.position..frame.end());
         if let Some(kept) = self.senders.hear(sender, at) {
             return Err(Dropped::SecondSender { station, kept, dropped: sender });
         }
         let in_sequence = std::mem::replace(&mut self.last_end, positions.end) == positions.start;
+        let is_late = self.late.hear(&arrival, self.jitter);
         if positions.end <= self.closed() {
             return Ok(());
         }
         let (new, mut outcome) = (
             Kept {
                 length: frame.samples.len() as u64,
-                samples: frame.samples,
+                samples: arrival.frame.samples,
                 sender: Some(sender),
                 skew,
                 in_sequence,
+                timely_at: (!is_late).then_some(at),
             },
             Ok(()),
         );
@@ -118,7 +123,43 @@ impl Held {
             }
             self.bytes -= self.frames.remove(&position).map_or(0, |old| old.cost());
         }
-        if self.keep(positions.start, new) { outcome } else { Err(Dropped::Full(station)) }
+        let fits = self.keep(positions.start, new);
+        if is_late && self.frames.contains_key(&positions.start) {
+            self.late.hold(positions, at);
+        }
+        if fits { outcome } else { Err(Dropped::Full(station)) }
+    }
+
+    /// [Settles](Late::settle) the frames that came late.
+    pub(super) fn review(&mut self, now: Duration, lateness: Duration, rate: Rate) {
+        self.late.release(self.closed());
+        let frames = self.frames.range(self.late.first_after(0)..).rev();
+        self.late.settle(
+            frames.map(|(&start, it)| (start..start + it.length, it.timely_at)),
+            now,
+            lateness,
+            rate,
+        );
+    }
+
+    /// Takes out a sender's [late](Late) frames, since its clock has stepped back. Gives their positions and samples.
+    pub(super) fn take_back(&mut self, sender: SocketAddr) -> Vec<(u64, Bytes)> {
+        let closed = self.closed();
+        let is_its = |position| self.frames.get(&position).is_some_and(|it| it.sender == Some(sender));
+        let positions = self.late.take(|position| position >= closed && is_its(position));
+        let take = |position| {
+            let frame = self.frames.remove(&position)?;
+            self.bytes -= frame.cost();
+            let read = |sheets: &Sheets| sheets.read(position..position + frame.length);
+            Some((position, self.sheets.as_ref().map_or(frame.samples, read)))
+        };
+        positions.into_iter().filter_map(take).collect()
+    }
+
+    /// How far the frames from a position on can be journalled before they are overdue. One that came before its turn, or
+    /// [late](Late), waits, since the right one for its time may still come.
+    pub(crate) fn ready_from(&self, position: u64) -> u64 {
+        self.last_end.min(self.late.first_after(position))
     }
 
     /// Keeps a frame that another listener heard, if it fills a hole.
@@ -127,7 +168,14 @@ impl Held {
         if end > self.closed().max(position) && self.overlapping(position..end).next().is_none() {
             self.keep(
                 position,
-                Kept { length: end - position, samples, sender: None, skew: 0, in_sequence: true },
+                Kept {
+                    length: end - position,
+                    samples,
+                    sender: None,
+                    skew: 0,
+                    in_sequence: true,
+                    timely_at: None,
+                },
             );
         }
     }
@@ -222,10 +270,8 @@ impl Held {
     }
 
     /// What can be journalled of these positions, from their start, with about `most` bytes of samples.
-    ///
-    /// A frame that came before its turn waits for that, since the right one for its time may still come.
     pub fn runs(&self, Range { start, end }: Range<u64>, most: u64) -> Vec<Run> {
-        let end = end.min(self.last_end.max(self.settled)).max(start);
+        let end = end.min(self.ready_from(start.max(self.settled)).max(self.settled)).max(start);
         let (mut next, mut taken, mut runs) = (start, 0, Vec::<Run>::new());
         let mut frames = self.frames_in(start..end);
         while next < end && taken < most {

@@ -2,6 +2,7 @@
 
 mod clock;
 mod held;
+mod late;
 mod pace;
 mod route;
 mod run;
@@ -229,8 +230,13 @@ impl Assembler {
                     .overdue_of(station)
                     .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         let skew = self.clock.skew(&arrival);
+        self.clock.judged.shows_step = false;
         let offset = self.clock.hear(arrival);
-        let outcome = match (self.keep(skew).pop(), offset) {
+        let dropped = self.keep(skew).pop();
+        if self.clock.judged.shows_step {
+            self.take_back(station, sender, now);
+        }
+        let outcome = match (dropped, offset) {
             (Some(why @ Dropped::SecondSender { .. }), _) | (Some(why), None) => Err(why),
             (_, Some(bytes)) => {
                 let late_ms = (bytes as f64 * 500.0 / f64::from(self.rate.0)).round() as i64;
@@ -239,6 +245,18 @@ impl Assembler {
             (None, None) => Ok(()),
         };
         if is_late { Err(Dropped::Late(station)) } else { outcome }
+    }
+
+    /// Doubts the [late] frames of a sender whose clock has stepped back.
+    fn take_back(&mut self, station: Station, sender: SocketAddr, at: Duration) {
+        let (lateness, rate) = (self.clock.wait_for_holes(), self.rate);
+        self.stream_mut(station).review(at, lateness, rate);
+        for (position, samples) in self.stream_mut(station).take_back(sender) {
+            let frame = Frame { station, position, samples };
+            let lead = frame.end() as i64 - self.rate.signed(at);
+            self.clock.routes.entry(station).and_modify(|route| route.take_back(position));
+            self.clock.judged.doubted.push(Arrival { frame, sender, at, lead });
+        }
     }
 
     /// Lets the clock weigh what it has heard. Call it every few hundredths of a second, with a moment before which it
@@ -254,7 +272,9 @@ impl Assembler {
             self.listen_to(stations);
         }
         self.clock.judged.doubted.retain(|_| self.makes_blocks);
-        self.keep(0)
+        let (dropped, lateness) = (self.keep(0), self.clock.wait_for_holes());
+        self.streams.values_mut().for_each(|held| held.review(moment.now, lateness, self.rate));
+        dropped
     }
 
     /// The frames that have been doubted for good since the last call, if they are near enough to the time to be right.

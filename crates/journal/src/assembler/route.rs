@@ -90,6 +90,8 @@ impl Terms {
 pub struct Judged {
     pub kept: Vec<Arrival>,
     pub doubted: Vec<Arrival>,
+    /// Whether one had other samples than an earlier frame for its time.
+    pub shows_step: bool,
 }
 
 fn checksum(Arrival { frame, .. }: &Arrival) -> u32 {
@@ -106,11 +108,8 @@ pub struct Route {
     lead: Option<i64>,
     /// That of the frames that are kept, and who sent the last.
     kept: Option<(Pace, SocketAddr)>,
-    /// Their positions and checksums, in order.
-    notes: VecDeque<(u64, u32)>,
-    /// Late frames that fit into holes. They wait for their sender to go on as before, which a clock that has stepped
-    /// back does not.
-    overtaken: Vec<Arrival>,
+    /// Their positions and checksums, in order. One that was taken back has no checksum, so nothing agrees with it.
+    notes: VecDeque<(u64, Option<u32>)>,
     /// Where the last doubt ended. A late frame from before that has the wrong clock.
     right_from: u64,
     /// What a doubted clock has last gone back over. Only an even pace tells its new frames there from late old ones.
@@ -150,7 +149,14 @@ impl Route {
     fn agrees_with(&self, arrival @ Arrival { frame, .. }: &Arrival) -> Option<bool> {
         self.notes.back().filter(|last| frame.position <= last.0)?;
         let at = self.notes.binary_search_by_key(&frame.position, |it| it.0).ok()?;
-        Some(self.notes[at].1 == checksum(arrival))
+        Some(self.notes[at].1 == Some(checksum(arrival)))
+    }
+
+    /// Keeps no frame for this position from now on, not even a repeat of the one that it kept.
+    pub fn take_back(&mut self, position: u64) {
+        if let Ok(at) = self.notes.binary_search_by_key(&position, |it| it.0) {
+            self.notes[at].1 = None;
+        }
     }
 
     fn is_behind(&self, position: u64) -> bool {
@@ -170,18 +176,13 @@ impl Route {
     pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) -> Option<Arrival> {
         let (sender, position) = (arrival.sender, arrival.frame.position);
         let run = self.runs.get(&sender);
-        let differs = |it: &Arrival| {
-            (it.sender, it.frame.position) == (sender, position) && it.frame.samples != arrival.frame.samples
-        };
-        let steps = run.is_none_or(|it| !it.has_stepped)
-            && (self.agrees_with(&arrival) == Some(false) || self.overtaken.iter().any(differs));
+        let steps = run.is_none_or(|it| !it.has_stepped) && self.agrees_with(&arrival) == Some(false);
         if run.is_none() && self.runs.len() == MOST_SENDERS {
             self.settle(arrival.at, u64::MAX, terms, judged);
             self.runs.pop_last();
         } else if steps || run.is_some_and(|it| it.contradicts(&arrival) || it.is_over(&arrival, terms)) {
             // What has shown its delay by now is not doubted with it.
             self.settle(arrival.at, 0, terms, judged);
-            judged.doubted.extend(self.overtaken.extract_if(.., |it| steps && it.sender == sender));
         }
         let agrees = self.agrees_with(&arrival);
         if agrees == Some(true) {
@@ -191,6 +192,7 @@ impl Route {
         let mut run = self.runs.remove(&sender).filter(|it| !it.is_over(&arrival, terms));
         // The frame that it contradicts may only just have been kept.
         let steps = steps || agrees == Some(false) && run.as_ref().is_none_or(|it| !it.has_stepped);
+        judged.shows_step |= agrees == Some(false) || run.as_ref().is_some_and(|it| it.contradicts(&arrival));
         if let Some(run) = run.as_mut().filter(|it| it.contradicts(&arrival)) {
             let end = run.step_back(&arrival, &mut judged.doubted).max(self.contested.end);
             self.contested = position..end.min(position + terms.lateness);
@@ -218,7 +220,11 @@ impl Route {
         }
         if follows && run.as_ref().is_none_or(|it| !it.has_stepped) {
             self.runs.extend(run.map(|it| (sender, it)));
-            self.overtaken.push(arrival);
+            if position < self.right_from {
+                judged.doubted.push(arrival);
+            } else {
+                self.keep(arrival, terms, judged);
+            }
             return None;
         }
         if agrees.is_some() && self.sender() != Some(sender) {
@@ -245,16 +251,6 @@ impl Route {
         let room = terms.memory / self.runs.values().filter_map(Run::first).count().max(1) as u64;
         let is_overdue = |it: &Arrival| it.frame.position < overdue || it.at + terms.patience < now;
         let must_go = |run: &Run, first: &Arrival| is_overdue(first) || run.cost() > room;
-        let (kept_at, cost) =
-            (self.pace().map(|it| it.last.1), self.overtaken.iter().map(|it| it.frame.cost()).sum::<u64>());
-        let is_late = |it: &Arrival| Some(it.at + JITTER) <= kept_at || is_overdue(it) || cost > room;
-        for arrival in Vec::from_iter(self.overtaken.extract_if(.., |it| is_late(it))) {
-            if arrival.frame.position < self.right_from || self.agrees_with(&arrival) == Some(false) {
-                judged.doubted.push(arrival);
-            } else {
-                self.keep(arrival, terms, judged);
-            }
-        }
         let mut runs = std::mem::take(&mut self.runs);
         while let Some((sender, mut run)) = runs.pop_first() {
             if terms.heard_at > run.began {
@@ -359,7 +355,7 @@ impl Route {
     }
 
     fn keep(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) {
-        let (position, note) = (arrival.frame.position, (arrival.frame.position, checksum(&arrival)));
+        let (position, note) = (arrival.frame.position, (arrival.frame.position, Some(checksum(&arrival))));
         let spread = self.pace().map_or(0, |it| it.quickest.abs_diff(it.slowest));
         let needed = terms.proof(spread).max(terms.measured_over);
         // A backlog counts only for the time that it took to come.
@@ -396,13 +392,13 @@ impl Route {
 
     /// Forgets all but the delay, and returns the frames that waited.
     pub fn restart(&mut self) -> impl Iterator<Item = Arrival> + use<> {
-        let Self { runs, overtaken, .. } = std::mem::replace(self, Self::new(self.delay));
-        runs.into_values().flat_map(Run::into_frames).chain(overtaken)
+        let Self { runs, .. } = std::mem::replace(self, Self::new(self.delay));
+        runs.into_values().flat_map(Run::into_frames)
     }
 
     /// The position before which its kept frames have passed every hole by so many bytes, and no frame waits.
     pub fn passed(&self, by: u64) -> u64 {
-        let waiting = self.runs.values().filter_map(Run::first).chain(&self.overtaken);
+        let waiting = self.runs.values().filter_map(Run::first);
         let passed = self.pace().map_or(0, |it| it.last.0.saturating_sub(by));
         waiting.map(|it| it.frame.position).fold(passed, u64::min)
     }

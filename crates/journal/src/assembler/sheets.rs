@@ -114,6 +114,20 @@ impl Sheets {
         })
     }
 
+    /// A copy of what was written at these positions.
+    pub fn read(&self, Range { start, end }: Range<u64>) -> Bytes {
+        let mut samples = Vec::new();
+        for (&block, sheet) in self.sheets.range(self.rate.block(start)..=self.rate.block(end - 1)) {
+            let all = self.rate.positions(block);
+            let piece = (start.max(all.start) - all.start) as usize..(end.min(all.end) - all.start) as usize;
+            samples.extend_from_slice(match sheet {
+                Sheet::Open(pages, ..) => &pages.as_ref()[piece],
+                Sheet::Drafted(draft) => &draft.samples[piece],
+            });
+        }
+        samples.into()
+    }
+
     /// The blocks that are here, and whether each has been drafted since its last frame.
     pub fn blocks(&self) -> impl Iterator<Item = (Block, bool)> {
         self.sheets.iter().map(|(&block, sheet)| (block, matches!(sheet, Sheet::Drafted(_))))

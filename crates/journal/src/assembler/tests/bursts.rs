@@ -13,8 +13,9 @@ struct Plan {
     /// How many times quicker than the sky a burst is sent.
     pace: i64,
     jitter: i64,
-    /// Whether some frames come 50 ms late, or again by then.
+    /// Whether some frames are `held_up`, or come again by then.
     reorders: bool,
+    held_up: i64,
     /// Whether the other antennas have the same bursts, and the same losses.
     shares: (bool, bool),
     losses: Vec<Range<i64>>,
@@ -40,6 +41,7 @@ impl Plan {
             pace: [2, 5, 1000, 1000][random.usize(..4)],
             jitter: [0, 0, 1, 2][random.usize(..4)],
             reorders: random.u8(..4) == 0,
+            held_up: 5,
             shares: (random.bool(), random.bool()),
             pause: paused..paused + random.i64(-300..300),
             step: random.i64(7..60) * if random.bool() { 1 } else { -1 },
@@ -60,15 +62,14 @@ impl Plan {
         self.fault.start - self.lateness - SECOND / 2..self.losses.iter().fold(end, later)
     }
 
-    /// Also returns the frames that stepped back and overtook all that could have shown it.
-    fn night(&self, random: &mut fastrand::Rng) -> (Night, Vec<i64>) {
-        let (mut disguised, mut errors, mut is_shown) = (vec![], BTreeMap::new(), false);
+    fn night(&self, random: &mut fastrand::Rng) -> Night {
         // A lone antenna may step towards the date, so that is given its route's delay.
         let delay = (self.burst - 1) / self.pace;
         let (mut night, mut on_the_way) =
             (Night::new(self.stations, -delay, true), BTreeMap::<i64, Vec<_>>::new());
         night.assembler.set_lateness(span(self.lateness), 1 << 20);
-        for now in 0..LENGTH {
+        // A burst waits for the next, which shows that its clock had not stepped back.
+        for now in 0..LENGTH + self.burst - 1 {
             for station in (0..self.stations).filter(|&it| !self.is_lost(it, now)) {
                 let burst = if station == 0 || self.shares.0 { self.burst } else { 1 };
                 let at =
@@ -77,30 +78,24 @@ impl Plan {
                 let position = (DUSK + now + error) as u64 * FRAME;
                 let frame = Frame { station, position, samples: samples(now, 1).to_vec().into() };
                 let delays = match random.u8(..30) {
-                    0 if self.reorders => &[5][..],
-                    1 if self.reorders => &[0, 5],
+                    0 if self.reorders => &[self.held_up][..],
+                    1 if self.reorders => &[0, self.held_up],
                     _ => &[0],
                 };
-                delays.iter().for_each(|it| {
-                    on_the_way.entry(at + it).or_default().push((frame.clone(), now + error, error))
-                });
+                delays.iter().for_each(|it| on_the_way.entry(at + it).or_default().push(frame.clone()));
             }
             if self.pause.contains(&now) {
                 night.now += 1;
                 continue;
             }
             for (at, frames) in on_the_way.extract_if(..=now, |_, _| true) {
-                for (frame, stamp, error) in frames {
-                    is_shown |= frame.station == 0 && *errors.entry(stamp).or_insert(error) != error;
-                    disguised.extend(
-                        (error < 0 && !is_shown && !self.is_lost(0, self.fault.start)).then_some(stamp),
-                    );
+                for frame in frames {
                     _ = night.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(at));
                 }
             }
             night.step();
         }
-        (night, disguised)
+        night
     }
 }
 
@@ -119,10 +114,9 @@ fn check(seeds: impl IntoIterator<Item = u64>, change: impl Fn(&mut Plan)) {
         let mut random = fastrand::Rng::with_seed(seed);
         let mut plan = Plan::new(&mut random);
         change(&mut plan);
-        let (night, disguised) = plan.night(&mut random);
+        let night = plan.night(&mut random);
         for station in 0..plan.stations {
-            let (mut gaps, mut wrong) = night.flaws(station);
-            wrong.retain(|it| station > 0 || !disguised.contains(it));
+            let (mut gaps, wrong) = night.flaws(station);
             let near = plan.near();
             gaps.retain(|it| {
                 !(plan.is_lost(station, *it) || station == 0 && plan.step != 0 && near.contains(it))
@@ -145,6 +139,14 @@ fn an_uneven_sender_loses_only_its_lost_packets() {
 #[test]
 fn an_uneven_senders_step_is_a_gap() {
     check(seeds(), |plan| plan.losses.clear());
+}
+
+#[test]
+fn a_step_back_is_a_gap_though_its_frames_overtake_the_right_ones() {
+    check(seeds(), |plan| {
+        plan.losses.clear();
+        (plan.reorders, plan.held_up, plan.step) = (true, 15, -7 - plan.step.abs() % 8);
+    });
 }
 
 /// A step back by as much as is lost with it leaves the timestamps of a route that got slower.

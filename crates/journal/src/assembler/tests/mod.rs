@@ -1,5 +1,6 @@
 mod backlogs;
 mod bursts;
+mod late;
 mod routes;
 
 use std::ops::Range;

@@ -328,7 +328,7 @@ impl Night {
     }
 }
 
-fn planned_night(
+pub fn planned_night(
     stations: Station,
     date_error: i64,
     plan: impl FnMut(Station, i64) -> Option<(i64, i64)>,
@@ -447,9 +447,11 @@ fn a_lag_of_the_others_ends_no_doubt() {
 /// A burst's first frame has waited, so it comes when it is due.
 #[test]
 fn a_step_forward_by_no_more_than_a_senders_burst_is_a_gap() {
-    let night = planned_night(4, 0, |station, sent| {
+    let mut night = planned_night(4, 0, |station, sent| {
         Some((9 - sent % 10, 10 * i64::from(station == 0 && (500..3000).contains(&sent))))
     });
+    // The last burst waits for its sender to be on time.
+    night.run(4, |_, _| Some(0));
     night.assert_lacks(0, 500..3010);
     night.assert_lacks(1, 0..0);
 }

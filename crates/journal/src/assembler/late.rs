@@ -1,0 +1,95 @@
+//! Frames that came late, until their clock is known not to have stepped back.
+//!
+//! A frame of a clock that has stepped back is late by the step. If it overtakes the right frame for its time, it looks
+//! like one that was held up, until that comes. So a late frame is not journalled until its sender has gone on, with no
+//! hole, to one that is on time. At the latest it goes when the frame that it may have overtaken is overdue.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::pace::Pace;
+use super::{Arrival, JITTER, Rate};
+
+/// Those of one antenna.
+#[derive(Default)]
+pub struct Late {
+    /// Each one's position and when it came, by its end.
+    frames: BTreeMap<u64, (u64, Duration)>,
+    /// A frame is on time if it is within the jitter of the quickest of these.
+    pace: Option<Pace>,
+    slower: Option<Slower>,
+}
+
+/// The frames since the last one that was on time.
+struct Slower {
+    since: Duration,
+    bytes: u64,
+    pace: Pace,
+}
+
+impl Late {
+    /// Returns whether the frame is late.
+    pub fn hear(&mut self, arrival: &Arrival, jitter: u64) -> bool {
+        let pace = self.pace.get_or_insert_with(|| Pace::new(arrival));
+        pace.hear(arrival);
+        if pace.quickest.abs_diff(arrival.lead) <= jitter {
+            self.slower = None;
+        } else {
+            let slower =
+                self.slower.get_or_insert(Slower { since: arrival.at, bytes: 0, pace: Pace::new(arrival) });
+            slower.bytes += arrival.frame.samples.len() as u64;
+            slower.pace.hear(arrival);
+        }
+        self.slower.is_some()
+    }
+
+    pub fn hold(&mut self, positions: Range<u64>, at: Duration) {
+        self.frames.insert(positions.end, (positions.start, at));
+    }
+
+    /// Where the first one begins that ends after a position.
+    pub fn first_after(&self, position: u64) -> u64 {
+        self.frames.range(position.saturating_add(1)..).next().map_or(u64::MAX, |(_, it)| it.0)
+    }
+
+    /// Lets go of those that need wait no longer. `held` gives all frames from the last back to the first late one,
+    /// each with when it came, if it was on time.
+    pub fn settle(
+        &mut self,
+        held: impl Iterator<Item = (Range<u64>, Option<Duration>)>,
+        now: Duration,
+        lateness: Duration,
+        rate: Rate,
+    ) {
+        let (mut next, mut right_at) = (0, None);
+        for (positions, timely_at) in held {
+            // A clock that was behind for a moment leaves a hole as it is set right.
+            right_at = right_at.filter(|_| positions.end == next).max(timely_at);
+            next = positions.start;
+            if let Entry::Occupied(late) = self.frames.entry(positions.end)
+                && Some(late.get().1 + JITTER) < right_at
+            {
+                late.remove();
+            }
+        }
+        self.frames.retain(|_, &mut (_, at)| now <= at + lateness);
+        // A step would have shown by now, so it is the route that has changed.
+        let has_lasted =
+            |it: &mut Slower| it.since + lateness <= it.pace.last.1 && it.bytes >= rate.bytes(lateness);
+        if let Some(Slower { pace, .. }) = self.slower.take_if(has_lasted) {
+            self.pace = Some(pace);
+        }
+    }
+
+    /// Lets go of those that end by a position.
+    pub fn release(&mut self, position: u64) {
+        self.frames.extract_if(..=position, |_, _| true).count();
+    }
+
+    /// Takes some out, by their positions.
+    pub fn take(&mut self, which: impl Fn(u64) -> bool) -> Vec<u64> {
+        self.frames.extract_if(.., |_, it| which(it.0)).map(|(_, it)| it.0).collect()
+    }
+}
