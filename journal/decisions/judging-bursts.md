@@ -60,7 +60,7 @@ over a second of frames waits, within a lateness of 2 s.
 
 - If the last packet before a silence is 50 ms late, and the clock steps back by 70 ms within that silence, the route seems to have stayed slow (seed 109031).
 - A frame that steps back, and overtakes every packet that could show it, comes in its turn and is kept. That was 1 to 4 frames in about 18 of 18,000 nights with steps, all with
-  shuffled bursts. Only holding every frame would catch it. The test excuses just those frames.
+  shuffled bursts. It was thought that only holding every frame would catch it, and the test excused them. [Holding late frames](holding-late-frames.md) has since fixed it.
 - A route that drops 100 ms and returns 60 ms slower gives the same timestamps at the same moments as a loss of 160 ms with a step back of 60 ms. Samples are noise, so they don't tell either.
   d23b0ef kept both; now both are doubted (`a_route_that_returns_with_another_delay_looks_like_a_step_and_is_doubted`).
 - A lone antenna that steps towards its listener's date is followed, as before, though its route's delay may be all that separated them.
