@@ -59,5 +59,6 @@ Its sinks equal those of `--reference` for the full twelve hours, up to the last
 - **etcd's own memory rose steadily in both,** though its database did not. The guess is still its Raft log, which it trims only after 100,000 entries. Neither run showed it level off.
 - **etcd's keys still rose in the live night.** Each station's and listener's log is trimmed every 256 records, which should bound them. That was not seen.
 - **Single frames lost under 1% loss.** An earlier night had three gaps of one frame. Chance can explain that: while one of three listeners is down, an antenna of 160 frames a second loses a frame to both others every minute (reckoned).
-  A third night recorded which listeners got each frame, to prove it. It starved and fell minutes behind, with many gaps of frames that had reached a listener's machine, so it proves nothing.
+  A third night recorded which listeners got each frame, to prove it. It starved and fell minutes behind, with many gaps of frames that had reached a listener's machine, so it proves nothing. Its disks were full.
+  [Three later nights](gaps-under-packet-loss.md) account for every gap.
 - **etcd's 620 reads a second at full size.** By the code, leases make 100. Each worker that puts objects also asks for the newest mark every 2 s, at two ranges, which is up to 400 more. That was not traced.

@@ -6,7 +6,7 @@ The trial `released_samples_survive_random_faults` failed twice on a starved mac
 The listeners' logs said for a minute that "station 1 comes 37 ms later than it is due", though one socket sent both stations.
 
 **Trigger.** The trial fixed its start 4 s ahead, and submitted a second job before it began to send. If that was slow, the sender began seconds late, and sent its backlog in a burst, with the two seconds in which it drops 40% of packets.
-With a sender made 4.2 s late, station 1's gaps began at the same frames: 120, 121 and 123. Seven such runs on real workers gave only short gaps or none. The lasting doubt was reproduced in the assembler's tests.
+With a sender made 4.2 s late, station 1's gaps began at the same frames: 120, 121 and 123.
 
 **Causes.** In a backlog, each frame seems much quicker than the one before.
 
@@ -23,6 +23,8 @@ With a sender made 4.2 s late, station 1's gaps began at the same frames: 120, 1
 | both of those (rejected) | 0 | 24 |
 
 On the shorter nights of the test, the first rule alone left 1 and 14 of 500. With the second rule there were none in 5,000 of each kind. The second was not tried alone.
+
+On real workers, four antennas began 2.5 to 5 s late, with the two builds by turns. Before the fix all 18 nights lost frames, and 4 lost an antenna to the end. After it none of 18 lost a frame.
 
 **Test.** `crates/journal/src/assembler/tests/backlogs.rs`. The trial now starts its sender before the second job, since a frame that is sent beyond the lateness may rightly be a gap.
 
