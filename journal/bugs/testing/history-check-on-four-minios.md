@@ -1,0 +1,20 @@
+# The history check on four MinIO servers failed now and then
+
+One failure left only its last line: `why` had exited 1 at 87.8 s, since "the job `stuck25` is not running". Another run broke `store_serves_again`.
+Repeating the short run with seed 3 found five causes.
+
+1. **`why` refused a job that had just ended, or was between runs.** The promises allow it to fail only with no leader, and no user can avoid that race.
+   The leader now answers with the reason. Excusing the refusal in the check would have left `why` useless for a paused job, which is when it is wanted.
+2. **A withheld object was dated by the start of the search for it.** The search began at 36.2 s and a server was killed at 37.0 s. So a lock of 24 s had no fault
+   before it, and counted as endless. It is now dated by when it was found.
+3. **A job can need a withheld object, and still go on before it is served.** A feeder waited 26 s for one, and named it. It then went on, probably since the job had freed those bytes.
+   The check now excuses a wait that names an object which `curl` cannot get either. That is a wider excuse than before.
+   Ending the feeder's read as soon as the bytes are freed was not tried: it would compare fewer of them.
+4. **The recorder killed its clients after 100 s, while locks may last until 160 s.** Several runs took 150 s, as their last `cat` waited.
+   No job or follower was seen to need such an object that long, but one that did would have failed a check that means to excuse it. The recorder now waits for it.
+5. **A starved machine breaks the 15 s**, which is a known break and remains. `skewed` and `lagged` replay slowly, and MinIO's puts outlast a feeder that is killed every 6 s.
+   With under 10% of eight cores withheld by the host, the longest pause was 3.1 s. With about 45% it was 17 s, and 35 s in the run on one MinIO server.
+
+**Wrong guesses.** That the last line was the whole failure: it belongs to the last verdict, and a starved run ended with the same line at 88.4 s, with `pauses_end` broken too.
+That the check's probes overload MinIO: three starved runs without them took 140 to 170 s of CPU, against 146 to 187 s, and two still broke `pauses_end`.
+That d23b0ef was sturdier: side by side on four cores each, both passed two runs of three.
