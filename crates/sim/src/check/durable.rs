@@ -52,6 +52,7 @@ impl Checker<'_> {
                 Change::Job(name, _) if *name != self.workload.network.name => continue,
                 Change::Job(_, JobChange::Begin(run)) => {
                     self.begun.push(*run);
+                    self.floors.note_sources((*run, 0), self.job().floors.clone());
                     self.graphs.insert(*run, &self.workload.graph);
                 }
                 Change::Job(_, JobChange::InRun(run, change))
