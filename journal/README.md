@@ -110,6 +110,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The antennas' clock](decisions/antennas-clock.md): a jump is believed once it has lasted as long as it is wide. For a single station, **replaced** by the next.
 - [Clocks and routes](decisions/clocks-and-routes.md): after a break in its timestamps, a station is believed only at a delay that it has had.
 - [Judging bursts](decisions/judging-bursts.md): the frames after a break are accepted or doubted together, by their quickest.
+- [Holding late frames](decisions/holding-late-frames.md): a late frame waits until its clock is known not to have stepped back.
 - [A capture's routes](decisions/a-capture-records-its-routes.md): their delays are in the job's catalog, so a doubt outlasts a restart.
 - [Events about lost input](decisions/lost-and-gap-events.md): `gap` is what never came, and `lost` what is no longer held. Replaces [withheld gaps](bugs/holders/holders-given-up-gap-in-saved-samples.md).
 - [Waiting for a listener](decisions/waiting-for-a-listener.md): a gap waits only for one that may have the frame, and only until the disks are about to fill.
@@ -173,6 +174,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Real machines](measurements/real-machines.md): what got in the way on clusters, and what set the pace.
 - [Lives at full size](measurements/lives-at-full-size.md): one seat goes for each fault, but the night fell behind.
 - [Two long nights](measurements/long-nights.md): 90 live minutes and nearly 12 hours of sky under faults, and what grew.
+- [Gaps under packet loss](measurements/gaps-under-packet-loss.md): every gap of three nights, against a record of who got each frame.
 - [The present build beside the release](measurements/beside-the-release.md), on separate machines.
 - [Separate machines, up to 82c55b8](measurements/real-machines-before.md): the earlier clusters' figures.
 - [Machines of one core](measurements/one-core-machines.md): the full array on 400, with faults.
