@@ -1,13 +1,14 @@
 //! A job that finishes frees the live input that it has used, whatever faults it had, and none that it has not.
 //!
-//! What the log cannot know to be used is kept: that is all that was read before a mend, or by a thread that hangs at the end.
+//! What the log cannot know to be used is kept: that is all that was read by a thread that hangs at the end.
+//! A mend, like a new run or life, unreads what lies beyond the point that it starts from.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::floors::FloorId;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::{Shard, WaitView};
 
@@ -21,15 +22,11 @@ pub(super) struct Input {
     taken: BTreeMap<String, Vec<u64>>,
     /// The most that each has taken, in any run since the last mend.
     most_taken: BTreeMap<String, Vec<u64>>,
-    /// The channels that have been open in a run since then.
-    opened: BTreeSet<ChannelId>,
     /// What the leader has asked to free.
     freed: BTreeMap<String, u64>,
     /// Until then, a fault may keep a thread's answer from the leader.
     pub disturbed_until: Time,
     is_unsurveyed: bool,
-    /// Some reader has started from a floor. It need not take again what no sink needs, and nobody knows of that.
-    pub has_used_floors: bool,
 }
 
 impl Input {
@@ -41,7 +38,7 @@ impl Input {
     }
 
     pub fn note_mend(&mut self) {
-        (self.taken, self.most_taken, self.opened) = Default::default();
+        (self.taken, self.most_taken) = Default::default();
     }
 
     /// How much of a source all of its readers have taken.
@@ -82,7 +79,7 @@ impl Checker<'_> {
     }
 
     /// Call it before the picture takes the shard in.
-    pub(super) fn note_taken(&mut self, run: RunId, shard: &Shard) {
+    pub(super) fn note_taken(&mut self, id @ FloorId { run, .. }: FloorId, shard: &Shard) {
         let (picture, job) = (&self.runs[&run], self.job());
         if job.submission.live_sources.is_empty() || run != job.run || job.state.has_stopped() {
             return;
@@ -107,14 +104,17 @@ impl Checker<'_> {
             let (port, none) = (channel.writer_port as usize, || vec![0; source.outputs.len()]);
             let most = &mut self.input.most_taken.entry(source.name.clone()).or_insert_with(none)[port];
             *most = bytes.max(*most);
-            self.input.opened.extend(view.channel.filter(|_| must_be_freed && view.queue.head() < u64::MAX));
-            if must_be_freed && (!is_mended || view.channel.is_some_and(|id| self.input.opened.contains(&id)))
-            {
+            // A mend forgets that the stream had ended there, so it is freed up to its last token.
+            let was_over = is_mended && self.floors.began_over(id, channel.reader);
+            let bytes = if was_over { tokens * token_bytes as u64 } else { bytes };
+            if must_be_freed {
                 self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
             } else if let Some(taken) = self.input.taken.get_mut(&source.name)
-                && self.input.has_used_floors
+                && bytes < taken[port]
+                && self.floors.began_from_floor(id, channel.reader)
             {
-                taken[port] = bytes.min(taken[port]);
+                // A floor has set it back, and it need not take again what no sink needs.
+                taken[port] = bytes;
             }
         }
     }
