@@ -27,9 +27,12 @@ with Site() as site:
     feeders = [site.start(KAHN, "feed", "--store", store, job, "sky", stdin=subprocess.PIPE) for job in JOBS]
 
     def size():
-        for feeder in feeders:
-            feeder.stdin.write(bytes(80))
-            feeder.stdin.flush()
+        # A look costs far more than a record does.
+        for _ in range(5):
+            for feeder in feeders:
+                feeder.stdin.write(bytes(80))
+                feeder.stdin.flush()
+            time.sleep(0.02)
         return len(etcd.ctl("get", "--prefix", "kahn/").stdout)
 
     until(lambda: size() > 600_000, 80, "the logs grow", 0.02)
