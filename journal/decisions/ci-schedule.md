@@ -49,3 +49,7 @@ Four tests failed in that run, each by chance:
 | `cat` of a user's sink exited 0 (7 of 120 runs under load) | The test cancelled the job before the sink had a permit for any token, so an empty output was right. It now waits for a row: 300 of 300 |
 | the history check with four MinIOs | `why` failed if its job ended just as it was asked. The runner also started this check beside another, since it looked at the cores taken and not at those asked for |
 | a script's sender was 0.29 s late | the test's own sender, not kahn |
+
+With the host keeping half of the CPU again (f666a354), 25 scripts at once left 200 threads waiting to run. Two of 548 failed, both on time alone:
+one in filling its logs, and a ten-minute one whose last 40 s fell in that crowd. So a script has two cores again, as it had at first, and the
+ten-minute ones start after the crowd. Starting a script only while few threads wait was not built: a machine that is busy with other work would run them one by one.

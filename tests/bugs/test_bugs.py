@@ -24,8 +24,8 @@ RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-# Most scripts use an eighth of this, but far more at times. Those in science/ compute all the time.
-CORES_EACH, CORES_EACH_IN_SCIENCE, CORES_EACH_TIMED = 1.25, 2, 8
+# Most scripts use a tenth of this, but far more at times. Those in science/ compute all the time.
+CORES_EACH, CORES_EACH_TIMED = 2, 8
 LONGEST_SECONDS = 1000
 # Folders for temporary files, one to a line, which the scripts take in turn. On one disk they queue for their syncs.
 DISKS = cycle(os.environ.get("KAHN_TEST_DISKS", "").splitlines() or [None])
@@ -68,7 +68,7 @@ def needs_missing_history(name):
 def planned(name):
     seconds, cpu = COSTS.get(name, (1, 0))
     is_science = name.startswith("science/")
-    least = CORES_EACH_TIMED if name in TIMED else CORES_EACH_IN_SCIENCE if is_science else CORES_EACH
+    least = CORES_EACH_TIMED if name in TIMED else CORES_EACH
     plan = Plan(partial(run, name), max(least, 2 * cpu / seconds), seconds, is_apart=name in TIMED)
     # Each kind has its own place in the schedule of .ci/run.
     kind = "apart" if name in TIMED else "computes" if is_science else "lasts" if seconds > 600 else "waits"
