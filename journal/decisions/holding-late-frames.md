@@ -62,3 +62,5 @@ The mean is also a frame's wait. They are what is lost if every listener that he
   So a late frame costs about a third more, and noise hides the cost for one on time.
 - **One test's bound is looser.** A burst waits for the next, so the random nights allow the journal to be 1 s and a burst behind, where it was 1 s.
 - The holders' simulator has late frames, so its nights changed, and the searches for planted bugs start at new seeds.
+- `holders/heard_frames_are_lost` once lost one frame in each of two cases, while the host kept half of the CPU. One was in a block that ended some 30 ms before all were killed;
+  the other was sent 0.65 s after its only listener was started. Both fit a slow machine, but this rule was not ruled out. On a quiet machine it passed six of six, with the rule and without.
