@@ -19,9 +19,12 @@ Repeating the short run with seed 3 found five causes.
 That the check's probes overload MinIO: three starved runs without them took 140 to 170 s of CPU, against 146 to 187 s, and two still broke `pauses_end`.
 That d23b0ef was sturdier: side by side on four cores each, both passed two runs of three.
 
-**After those fixes** (f666a354, alone on 32 cores), three of seven short runs passed. The four others broke only `pauses_end`, or were read no further than that.
+**After those fixes** (f666a354, alone on the machine), three of seven short runs passed. The four others broke `pauses_end`.
 In each the host kept over a third of the CPU, and MinIO refused writes for 17.5 s after the power cut. Confining the run to eight cores did not help: one of three.
 MinIO uses most of the CPU, about four cores after the restart against the workers' one and a half.
 
 One run of 200 s (seed 635069) broke only `commands_ride_out_faults`: `submit` exited 1 after two servers had answered its puts with 503 `SlowDownWrite`.
 That run also had 15 s in which no server took a write. Whether the two coincided is not known, since its record was not kept. The check is unchanged.
+
+**It can fail on a calm machine too:** one of ten runs did. After a server was destroyed, one job stood still for 15.8 s, and another for 15.5 s before it grew. All output was right.
+MinIO withheld an object for 16.3 s in that run, so both probably waited on its locks, but the check tied neither to one. That record was not kept, and nine runs made to get another all passed.
