@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from . import memory, minio
@@ -122,3 +123,11 @@ class Cluster:
             return minio.curl("--fail", "--head", bucket).returncode == 0
 
         await_true(has_bucket, "the bucket")
+        for endpoint in endpoints if len(hosts) > 1 else ():
+            await_true(partial(self.writes_to_every_drive, endpoint), f"{endpoint} to find every drive")
+
+    def writes_to_every_drive(self, endpoint: str) -> bool:
+        """A new server may lack a drive for 15 s, and until then the store cannot spare another."""
+        name = f"kahn/start-probes/{secrets.token_hex(8)}"
+        minio.curl("--request", "PUT", "--data", "probe", f"{endpoint}/{name}")
+        return all((self.data / server.host / "minio" / name / "xl.meta").exists() for server in self.minio)

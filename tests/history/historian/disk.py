@@ -60,7 +60,8 @@ class Disk:
             self.format()
 
     def mount(self) -> None:
-        run("mount", "-o", "loop,dirsync", str(self.image), str(self.folder))
+        # A cut keeps all that has reached the image, so a barrier would only wait for the disk beneath that.
+        run("mount", "-o", "loop,dirsync,nobarrier", str(self.image), str(self.folder))
 
     def cut_power(self) -> None:
         """Unmounts it, and drops all that was not synced."""

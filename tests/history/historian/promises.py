@@ -123,6 +123,8 @@ def growth_is_prompt(history: History) -> Findings:
         events, statuses = history.events[job.name], history.of("status", job.name)
         signs = [event["time"] for event in events if event["event"] != "stall"]
         signs += [entry["time"] for entry in statuses if entry["status"]["state"] != "running"]
+        # It may grow before any status shows it, and cannot have stood still before it began.
+        signs += [origin for entry in statuses if (origin := entry["status"].get("origin"))]
         signs += [time for gap in history.gaps(job, "out") for time in gap]
         signs += [end for _, end in history.outages(job)]
         # While the store's servers restart or elect, nothing shows that the job runs.
