@@ -87,7 +87,7 @@ def growth(time, channel="split.0->join.0"):
     return [{"event": "grow", "time": time, **grew}]
 
 
-def broken(folder, others, still=(0, 0), events=(), origin=None, sinks=("out", "raw"), stuck_at=1):
+def broken(folder, others, still=(0, 0), events=(), origin=None, sinks=("out", "raw"), stuck_at=1, edit=list):
     members = [{"address": f"{host}:7400", "is_leader": host == LEADER} for host in (WORKER, LEADER)]
     entries = [
         {"type": "run", "time": 0, **PLAN},
@@ -99,7 +99,7 @@ def broken(folder, others, still=(0, 0), events=(), origin=None, sinks=("out", "
         for job in JOBS
         for entry in job_entries(job, still, events, origin, sinks, stuck_at)
     ]
-    (folder / "record.jsonl").write_text("\n".join(map(json.dumps, entries)))
+    (folder / "record.jsonl").write_text("\n".join(map(json.dumps, edit(entries))))
     history = History(folder)
     return {each.__name__ for each in promises.PROMISES if not all(found.holds for found in each(history))}
 
@@ -209,3 +209,23 @@ def test_a_job_that_began_unseen_must_log_its_outage(origin, is_owed, tmp_path):
 def test_a_stall_is_excused_by_the_withheld_object_that_it_names(named, is_excused, tmp_path):
     locks = [withheld(11, 19, 55) | {"job": job.name} for job in JOBS]
     assert is_excused != ("pauses_end" in broken(tmp_path, [BLIP, *locks], (10, 41), held_up_by(named)))
+
+
+@pytest.mark.parametrize(("late", "is_still"), [({"status"}, False), ({"status", "exit"}, True)])
+def test_a_job_has_stopped_once_wait_says_so(late, is_still, tmp_path):
+    def delay(entries):
+        return [
+            entry | {"time": END + 8} if entry["type"] in late and entry["time"] == END else entry
+            for entry in entries
+        ]
+
+    assert is_still == ("pauses_end" in broken(tmp_path, [], edit=delay))
+
+
+@pytest.mark.parametrize(("origin", "is_late"), [(26, False), (21, True)])
+def test_a_growth_before_the_first_status_is_timed_from_the_jobs_start(origin, is_late, tmp_path):
+    def hide(entries):
+        return [entry for entry in entries if entry["type"] != "status" or entry["time"] > 28]
+
+    found = broken(tmp_path, [BLIP], events=growth(27), origin=origin, edit=hide)
+    assert is_late == ("growth_is_prompt" in found)

@@ -162,8 +162,11 @@ class History:
             for entry in self.of("status", job.name)
             if entry["status"]["state"] in STOPPED or entry["status"]["sinks"][sink]["stuck"]
         ]
+        # Polling ends with the last `wait`, and the next status comes only once the probes have ended too.
+        waits = [entry for entry in self.of("exit", job.name) if entry["command"] == "wait"]
+        stops += [entry["time"] for entry in waits if entry["code"] in (0, 3)]
         has_all = most == len(self.right[job.name, sink])
-        end = stops[0] if stops and has_all else self.end
+        end = min(stops) if stops and has_all else self.end
         if times and end > times[-1]:
             times.append(end)
         return itertools.pairwise(times)
