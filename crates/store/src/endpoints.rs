@@ -26,7 +26,7 @@ use crate::{Error, Result};
 const LONGEST_SUSPICION: Duration = Duration::from_secs(60);
 
 /// Below this, a late answer is more likely this machine's doing than the server's.
-const SHORTEST_DELAY: Duration = Duration::from_millis(250);
+pub const SHORTEST_DELAY: Duration = Duration::from_millis(250);
 
 /// A call that every gateway has failed waits before it says so, twice as long as the one before it. That is the
 /// back-off that a throttling server asks for, whatever the pace at which callers retry.

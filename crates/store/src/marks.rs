@@ -61,6 +61,8 @@ struct Known {
     asked_at: Option<Instant>,
     /// The furthest that the store has from a reader.
     sight: Sight,
+    /// Which of its keys showed a mark last.
+    quick_key: usize,
 }
 
 /// etcd's count, and how many appends it had taken.
@@ -211,8 +213,12 @@ impl Marks {
     }
 
     async fn has(&self, count: u64) -> bool {
-        let (key, place) = self.objects.locate(&padded(count)).expect("a number is a valid name");
-        count == 0 || self.objects.find_key(&key, &place).await.is_ok()
+        if count == 0 {
+            return true;
+        }
+        let first = self.known().quick_key;
+        let found = self.objects.find_spread(&padded(count), first).await;
+        found.map(|key| self.known().quick_key = key).is_some()
     }
 
     /// Has the store remember every append so far, with no write to etcd. If it does already, that needs no leave.
@@ -306,7 +312,7 @@ impl Marks {
             // Another process has raised it since the look, but may never get further.
             return self.put_again(in_etcd + 1).await;
         }
-        self.unless_overtaken(next, self.objects.put(&padded(next), Vec::new()).await).await?;
+        self.unless_overtaken(next, self.objects.put_spread(&padded(next)).await).await?;
         // Older objects must not pass for these by getting this mark.
         if !self.has(before).await {
             self.check().await?;

@@ -178,7 +178,7 @@ impl Objects {
     }
 }
 
-async fn checked(payload: &PutPayload) -> Result<PutOptions> {
+pub(super) async fn checked(payload: &PutPayload) -> Result<PutOptions> {
     let payload = payload.clone();
     files::off_thread("a put's checksum", move || Ok(s3::checked(&payload))).await
 }
@@ -241,7 +241,7 @@ fn spare_key(path: &Path) -> Path {
 }
 
 /// A `~` in a caller's name is escaped, so this is nobody's.
-fn spare_folder(path: &Path) -> Path {
+pub(super) fn spare_folder(path: &Path) -> Path {
     Path::parse(format!("{path}~")).expect("a path may end in a tilde")
 }
 

@@ -4,6 +4,7 @@ mod copies;
 mod descriptor;
 mod errors;
 mod folders;
+mod spread;
 
 use std::collections::HashSet;
 use std::ops::Range;
