@@ -136,3 +136,21 @@ async fn a_repeated_put_leans_on_nothing_that_an_earlier_one_left(fixture: Fixtu
     assert!(files.list("a").await.unwrap().is_empty());
     assert!(files.get("a/b~", None).await.unwrap_err().is_not_found());
 }
+
+#[tokio::test]
+async fn a_store_of_many_servers_gives_a_spread_object_a_second_key_that_is_deleted_with_it() {
+    let Some(mut fixture) = Fixture::s3_and_etcd().await else { return };
+    let relays = [(); 8].map(|()| super::Relay::to(fixture.settings.get("AWS_ENDPOINT_URL").unwrap()));
+    fixture.settings.0.insert("AWS_ENDPOINT_URL_S3".into(), super::urls(&relays).join(","));
+    let objects = fixture.log_files().within("spread");
+    // A busy server may not take the second key in time.
+    for name in (0..100).map(|number| number.to_string()) {
+        objects.put_spread(&name).await.unwrap();
+        assert_eq!(objects.list("").await.unwrap().iter().filter(|listed| **listed == name).count(), 1);
+        if objects.find_spread(&name, 1).await == Some(1) {
+            objects.delete_all(std::slice::from_ref(&name)).await.unwrap();
+            return assert_ne!(objects.find_spread(&name, 1).await, Some(1));
+        }
+    }
+    panic!("no object had a second key");
+}
