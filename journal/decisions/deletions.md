@@ -14,7 +14,7 @@ A model listed every `set_len`, truncating open, `remove`, `rename`, hole and de
 
 ## In the store
 
-The deletes of objects and of named logs first pass `Guard::may_delete`: the key is current, and the log is not older than the objects. [The last 3 s](store-identity.md) are the exception.
+The deletes of objects and of named logs first pass `Guard::may_delete`: the key is current, and the log is not older than the objects. [The last 3 s](store-identity.md) are the exception, and so are a put's losing attempts and [a worker's tries](../bugs/known/known-tries-copied-the-log.md).
 
 | place | what goes | proof |
 | --- | --- | --- |

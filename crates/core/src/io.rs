@@ -56,6 +56,8 @@ pub enum Request {
     List { prefix: String },
     /// Answered by [`Reply::Done`].
     Delete { names: Vec<String> },
+    /// Like [`Request::Delete`], but far cheaper, for the object of a [`Request::PutUnique`] that nobody was told of.
+    Discard { name: String },
     /// Answered by [`Reply::Tail`].
     ReadLog { from: u64 },
     /// Like [`Request::ReadLog`], but while there is no such record the answer is put off, for a time.

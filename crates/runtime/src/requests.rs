@@ -43,6 +43,7 @@ impl Storage {
             },
             Request::List { prefix } => Reply::Names(objects.list(&prefix).await?),
             Request::Delete { names } => objects.delete_all(&names).await.map(|()| Reply::Done)?,
+            Request::Discard { name } => objects.discard(&name).await.map(|()| Reply::Done)?,
             Request::ReadLog { from } => reply_with(log.read(from).await?),
             Request::WatchLog { from } => {
                 reply_with(log.wait(from, Duration::from_nanos(QUIET_AFTER)).await?)

@@ -201,6 +201,14 @@ impl Store {
         self.0.objects.delete(name).await
     }
 
+    /// Deletes what this process has just stored with [`Store::put_unique`], and has named to nobody. No log or other
+    /// history can need it, so this takes one call and no [copy of the logs](Store::prepare_to_free).
+    pub async fn discard(&self, name: &str) -> Result<()> {
+        self.0.guard.may_write()?;
+        let (key, place) = self.0.objects.locate(name)?;
+        self.0.objects.delete_key(&key, &place).await
+    }
+
     /// Deletes those of the objects that exist, with a listing for each of their folders and a call for each thousand.
     pub async fn delete_all(&self, names: &[String]) -> Result<()> {
         self.prepare_to_free().await?;

@@ -4,7 +4,7 @@
 
 **Ports.** A Rust test's worker could not listen, since its port was taken. Ports were drawn at random, or taken from the kernel's own range and let go. Each test program now gives every port once, from below that range.
 
-**Scripts that must keep time.** Some fail their own controls if their sender is a quarter of a second late. `known/repeated_puts_swamp_the_store` counts bytes that are put but not saved yet: 2 of 15 runs passed its bound of 1.5 at a load near 100, one of them before any change to puts.
+**Scripts that must keep time.** Some fail their own controls if their sender is a quarter of a second late. `known/repeated_puts_swamp_the_store` counts bytes that are put but not saved yet: 2 of 15 runs passed its bound of 1.5 at a load near 100, one of them before any change to puts. That was only a third of it: [the rest was a bug](../known/known-tries-copied-the-log.md).
 Those in `timed.txt` now run last, a few at once. No limit has changed, but they meet less load than they did.
 
 **Senders that were late.** `holders/heard_frames_are_lost` failed on a quiet machine: its sender was 0.29 s late. Its seven senders were real-time threads of one interpreter.

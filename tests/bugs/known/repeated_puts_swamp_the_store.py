@@ -1,5 +1,6 @@
 """32 workers save 8 MB/s through a link to their bucket that carries 16 MB/s. For 5 s it carries 1 MB/s, which leaves 35 MB to catch up.
-Right: the job is within 5 s of its sources again in 120 s, having put under 1.5 bytes for each that it saved, as with no slow spell."""
+Right: the job is within 5 s of its sources again in 120 s, having put under 1.5 bytes for each that it saved, as with no slow spell.
+The workers have not each put a whole copy of the log."""
 
 from _known import *
 
@@ -53,9 +54,20 @@ with Site() as site:
     link.rate, end = LINK, time.time() + LIMIT
     while True:
         time.sleep(10)
-        saved, put, _, lag = look(calm)
+        saved, _, _, lag = look(calm)
         if lag < 5 or time.time() > end:
             break
-    ratio = (put - calm[1]) / max(1, saved - calm[0])
-    figures = f"the job is {lag:.0f} s behind, and has put {ratio:.1f} bytes for each that it saved ({calm[1] / calm[0]:.2f} before)"
-verdict((lag >= 5 or ratio >= 1.5) and figures, figures)
+    if lag >= 5:
+        verdict(f"the job is {lag:.0f} s behind", None)
+    # Bytes that are on their way are put and not saved, but are no waste. So that is counted once the job is at rest.
+    site.kahn(store, "stop", "j")
+    until(lambda: site.status(store, "j")["state"] == "finished", LIMIT, "the job finishes")
+    all_saved, all_put, *_ = look(calm)
+    put_early = min(max(0, calm[3]) * NEED, calm[1] - calm[0])
+    ratio = 1 + (put_early + (all_put - calm[1]) - (all_saved - calm[0])) / max(1, saved - calm[0])
+    copies = sum(bool(re.search(r"/marks/copies/.*-0+\.", key)) for _, key, _ in link.puts[calm[2] :])
+    figures = (
+        f"the job is {lag:.0f} s behind, and has put {ratio:.2f} bytes for each that it saved "
+        f"({calm[1] / calm[0]:.2f} before), and {copies} whole copies of the log"
+    )
+verdict((ratio >= 1.5 or copies >= WORKERS / 2) and figures, figures)

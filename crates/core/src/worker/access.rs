@@ -14,7 +14,7 @@ use kahn_protocol::limits::{PATH_TIMEOUT, STORE_OVERDUE};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Latency;
 
-use crate::io::{Action, Io, LARGEST_GATHERED, Request, Ticket};
+use crate::io::{Action, Io, LARGEST_GATHERED, Reply, Request, Ticket};
 
 /// The gap between tries is a tenth of the time that they have failed for, within these bounds.
 const SHORTEST_GAP: Time = SECOND;
@@ -38,8 +38,8 @@ pub(super) struct Access {
     failing_bytes: Option<usize>,
     /// When such an object last passed.
     cleared_at: Option<Time>,
-    /// The tries under way, with their objects and sizes.
-    open: BTreeMap<Ticket, (String, usize)>,
+    /// The tries under way, with their sizes.
+    open: BTreeMap<Ticket, usize>,
     /// The read under way for the leader, with its number, and the number of the last that worked.
     reading: Option<(Ticket, u64)>,
     has_read: Option<u64>,
@@ -163,15 +163,15 @@ impl Access {
         self.open.contains_key(&ticket) || self.reading.is_some_and(|(open, _)| open == ticket)
     }
 
-    pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, is_done: bool) {
+    pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, reply: Option<Reply>) {
         if let Some((_, number)) = self.reading.take_if(|(open, _)| *open == ticket) {
-            self.has_read = is_done.then_some(number);
+            self.has_read = reply.is_some().then_some(number);
         }
-        if let Some((name, bytes)) = self.open.remove(&ticket).filter(|_| is_done) {
+        if let Some((bytes, Reply::Stored(stored))) = self.open.remove(&ticket).zip(reply) {
             self.note_passed(io.now, bytes);
             self.note_answer(io.now, None);
             let ticket = io.number();
-            io.act(Action::Request(ticket, Request::Delete { names: vec![name] }));
+            io.act(Action::Request(ticket, Request::Discard { name: stored.object }));
         }
     }
 
@@ -182,7 +182,7 @@ impl Access {
         }
         let bytes = self.failing_bytes.unwrap_or(1);
         // Several large ones would add to the load of a store that is only slow.
-        if self.open.values().any(|&(_, open)| open > FILLER.len()) {
+        if self.open.values().any(|&open| open > FILLER.len()) {
             return;
         }
         if self.open.len() == MOST_OPEN
@@ -194,8 +194,9 @@ impl Access {
         let name = format!("tries/{:x}-{ticket}", self.worker);
         let chunk = |start: usize| Bytes::from_static(&FILLER[..FILLER.len().min(bytes - start)]);
         let chunks = (0..bytes).step_by(FILLER.len()).map(chunk).collect();
-        io.act(Action::Request(ticket, Request::Put { name: name.clone(), chunks }));
-        self.open.insert(ticket, (name, bytes));
+        let put = Request::PutUnique { name, chunks, is_read_back: true, gathering: None };
+        io.act(Action::Request(ticket, put));
+        self.open.insert(ticket, bytes);
         self.tried_at = io.now;
     }
 }

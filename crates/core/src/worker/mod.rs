@@ -319,7 +319,7 @@ impl Worker {
 
     pub fn take_answer(&mut self, io: &mut Io, ticket: Ticket, result: Result<Reply, String>) {
         if self.access.owns(ticket) {
-            return self.access.take_answer(io, ticket, result.is_ok());
+            return self.access.take_answer(io, ticket, result.ok());
         }
         let tried_at = self.requests.wanted(ticket).map(|(request, since, tried_at)| {
             self.access.note_outcome(io.now, request, since, result.is_ok());

@@ -160,7 +160,9 @@ impl World<'_> {
             }
             // An object that grows stands for one that is put whole, a little later.
             Request::PutUnique { name, chunks, gathering, .. } => {
-                let mut object = format!("{name}.{:x}", self.random.u64(..));
+                // Only a job's puts are asked for again under the same name.
+                let attempt = if name.starts_with("jobs/") { self.random.u64(..) } else { 0 };
+                let mut object = format!("{name}.{attempt:x}");
                 gathered.retain(|_, (_, until)| self.now <= *until);
                 if let Some(gathering) = gathering {
                     let open = gathered.entry((gathering.by.id, gathering.group));
@@ -201,6 +203,10 @@ impl World<'_> {
                     }
                     objects.remove(&name);
                 }
+            }
+            Request::Discard { name } => {
+                assert!(name.starts_with("tries/"), "{name} is discarded");
+                objects.remove(&name);
             }
             Request::ReadLog { from } | Request::WatchLog { from } => {
                 let records = records[position(from).unwrap_or(0)..].to_vec();
