@@ -229,3 +229,10 @@ def test_a_growth_before_the_first_status_is_timed_from_the_jobs_start(origin, i
 
     found = broken(tmp_path, [BLIP], events=growth(27), origin=origin, edit=hide)
     assert is_late == ("growth_is_prompt" in found)
+
+
+def test_wait_must_not_return_while_the_job_runs(tmp_path):
+    def hasten(entries):
+        return [entry | {"time": END - 3} if entry["type"] == "exit" else entry for entry in entries]
+
+    assert "deadlocks_are_true" in broken(tmp_path, [], edit=hasten)

@@ -79,10 +79,12 @@ def deadlocks_are_true(history: History) -> Findings:
             entry for entry in statuses if entry["status"]["state"] not in ("waiting", "running", "paused")
         ]
         # A call that overlaps the first to show the stop may show what came before it.
-        later = [entry for entry in statuses if stops and entry["start"] > stops[0]["time"]]
+        waits = [entry for entry in history.of("exit", job.name) if entry["command"] == "wait"]
+        stopped = min((entry["time"] for entry in stops + waits), default=math.inf)
+        later = [entry for entry in statuses if entry["start"] > stopped]
         shown = {(entry["status"]["state"], entry["status"]["cause"]) for entry in stops + later}
         yield Evidence({each for each, _ in shown} == {state}, f"{job.name} stopped as {shown}")
-        codes = [entry["code"] for entry in history.of("exit", job.name) if entry["command"] == "wait"]
+        codes = [entry["code"] for entry in waits]
         yield Evidence(codes == [code], f"wait for {job.name} exited with {codes}")
         reports = [
             event for event in history.events[job.name] if event["event"] in ("deadlock", "out_of_memory")
