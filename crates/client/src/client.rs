@@ -221,7 +221,7 @@ impl Client {
                 marked => marked,
             }
         };
-        self.patience.retry(mark).await.context(UNCONFIRMED)?;
+        self.patience.retry_put(mark).await.context(UNCONFIRMED)?;
         Ok(true)
     }
 

@@ -74,11 +74,11 @@ impl Client {
         let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
         let mut submission = Submission::new(folder, network, &json, graph, registry);
         if !self.ledger().jobs.contains_key(name) {
-            for (object, bytes) in
-                [submission.attach_graph(graph), (submission.network.object.clone(), json.clone())]
-            {
-                self.patience.retry(|| self.store.put(&object, vec![bytes.clone()])).await?;
-            }
+            let objects = [submission.attach_graph(graph), (submission.network.object.clone(), json.clone())];
+            let puts = objects.iter().map(|(object, bytes)| {
+                self.patience.retry_put(|| self.store.put(object, vec![bytes.clone()]))
+            });
+            futures_util::future::try_join_all(puts).await?;
             let change = Change::Submit(name.clone(), submission.clone(), options);
             if self.try_commit(|client| Ok(client.record(name).is_err().then(|| change.clone()))).await? {
                 let job =

@@ -286,7 +286,7 @@ impl Client {
     }
 
     async fn put(&self, (name, bytes): (String, Bytes)) -> Result<()> {
-        Ok(self.patience.retry(|| self.store.put(&name, vec![bytes.clone()])).await?)
+        Ok(self.patience.retry_put(|| self.store.put(&name, vec![bytes.clone()])).await?)
     }
 }
 

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
 use crate::log::padded;
-use crate::objects::{DISBELIEF, Objects};
+use crate::objects::{DISBELIEF, Objects, SILENCE};
 use crate::{Error, ReadBack, Result};
 
 /// More than the count can have gone up during a restore.
@@ -97,6 +97,38 @@ fn count_of(name: &str) -> Option<u64> {
 fn sight_of(name: &str) -> Option<Sight> {
     let (count, appends) = name.split_once('.')?.0.split_once('-')?;
     count_of(count).zip(count_of(appends))
+}
+
+/// Succeeds if a glance at one mark does, or else the full check. A dead server can leave that mark locked, while the
+/// check lists the marks and takes no lock. So it begins once the glance has fallen silent.
+async fn glance_or(
+    glance: impl Future<Output = bool>,
+    check: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let (mut glance, check) = (Box::pin(glance), Box::pin(check));
+    match timeout(SILENCE, &mut glance).await {
+        Ok(true) => Ok(()),
+        Ok(false) => check.await,
+        Err(_) => tokio::select! {
+            true = glance => Ok(()),
+            checked = check => checked,
+        },
+    }
+}
+
+/// Waits for a glance, unless a later one succeeds first: by then a newer mark may have replaced one that is locked.
+/// Every worker may be waiting, so none lists the marks for that.
+async fn glance_anew<Glance: Future<Output = bool>>(glance: impl Fn() -> Glance) -> bool {
+    let later = async {
+        sleep(MEMORY).await;
+        while timeout(MEMORY, Box::pin(glance())).await != Ok(true) {
+            sleep(MEMORY).await;
+        }
+    };
+    tokio::select! { biased;
+        is_there = Box::pin(glance()) => is_there,
+        () = later => true,
+    }
 }
 
 impl Marks {
@@ -194,6 +226,10 @@ impl Marks {
 
     /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call. False proves nothing.
     pub async fn is_newest_there(&self) -> bool {
+        glance_anew(|| self.glance_at_newest()).await
+    }
+
+    async fn glance_at_newest(&self) -> bool {
         let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
         for _ in 0..LOOKS {
             if must_ask && self.look_with(Vec::new()).await.is_err() {
@@ -308,9 +344,7 @@ impl Marks {
         }
         self.unless_overtaken(next, self.objects.put(&padded(next), Vec::new()).await).await?;
         // Older objects must not pass for these by getting this mark.
-        if !self.has(before).await {
-            self.check().await?;
-        }
+        glance_or(self.has(before), self.check()).await?;
         let compare = vec![Compare::text(&key, Relation::Equal, padded(next))];
         let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
         self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;
@@ -334,5 +368,36 @@ impl Marks {
             }
         }
         Err(error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_locked_mark_is_awaited_only_until_a_newer_one_shows() {
+        let start = Instant::now();
+        assert!(glance_anew(|| async move { start.elapsed() > SILENCE || pending().await }).await);
+        assert_eq!(start.elapsed(), 3 * MEMORY);
+        for is_there in [false, true] {
+            let slow = || async move {
+                sleep(4 * SILENCE).await;
+                is_there
+            };
+            assert_eq!(glance_anew(slow).await, is_there);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_locked_or_missing_mark_is_left_to_the_check() {
+        let start = Instant::now();
+        glance_or(pending(), ready(Ok(()))).await.unwrap();
+        assert_eq!(start.elapsed(), SILENCE);
+        let older = || ready(Err(Error::superseded("the store", OLDER)));
+        assert!(glance_or(ready(false), older()).await.unwrap_err().is_superseded());
+        glance_or(ready(true), older()).await.unwrap();
     }
 }

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 use crate::Result;
 
 const LONGEST_REST: Duration = Duration::from_secs(10);
+const LONGEST_REFUSAL: Duration = Duration::from_secs(30);
 
 /// How long a call to the store is tried for, while it fails in a way that may pass.
 #[derive(Clone, Copy, Debug)]
@@ -24,6 +25,18 @@ impl Patience {
     /// two minutes, while all else works.
     pub fn for_object(self) -> Self {
         Self(self.0.max(Duration::from_secs(150)))
+    }
+
+    /// Like [`Patience::retry`], but a bucket that has restarted is given the time to take writes again. MinIO serves
+    /// reads some 17 s before that.
+    pub async fn retry_put<T, F: Future<Output = Result<T>>>(self, put: impl Fn() -> F) -> Result<T> {
+        let start = Instant::now();
+        match self.retry(&put).await {
+            Err(error) if error.is_unavailable() && start.elapsed() < LONGEST_REFUSAL => {
+                Self(LONGEST_REFUSAL.saturating_sub(start.elapsed())).retry(put).await
+            }
+            outcome => outcome,
+        }
     }
 
     /// Repeats a call without end, and rests for a tenth of the wait so far. It is for opening a store, which a whole
@@ -59,6 +72,21 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_put_outlasts_the_refusals_of_a_restarted_bucket_and_no_more() {
+        use crate::error::Kind::{Full, Unavailable};
+        for (kind, seconds, succeeds) in
+            [(Unavailable, 20, true), (Unavailable, 40, false), (Full, 20, false)]
+        {
+            let start = Instant::now();
+            let put = || async move {
+                let is_back = start.elapsed().as_secs() >= seconds;
+                is_back.then_some(()).ok_or(crate::Error::new(kind, "the store", "it refuses"))
+            };
+            assert_eq!(Patience::BRIEF.retry_put(put).await.is_ok(), succeeds);
+        }
+    }
 
     /// The store takes 200 calls a second and refuses the rest, and `init` needs a second in which it refuses none.
     #[tokio::test(start_paused = true)]

@@ -30,7 +30,7 @@ use crate::settings::Settings;
 use crate::{Error, Result, files, s3};
 
 /// A download that has gone this long without a byte is given up.
-const SILENCE: Duration = Duration::from_secs(5);
+pub const SILENCE: Duration = Duration::from_secs(5);
 
 /// The timeouts of a call that moves `bytes`. It fails below 1 MB/s. Until one like it has been timed, another
 /// server is asked below 20 MB/s.
