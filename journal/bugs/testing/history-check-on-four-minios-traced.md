@@ -1,0 +1,34 @@
+# Tracing the history check's failures on four MinIO servers
+
+[The first round](history-check-on-four-minios.md) blamed MinIO's 17 s of refusals and its locks. Records of failed runs show other causes.
+
+## In the check
+
+| cause | evidence | change |
+| --- | --- | --- |
+| Its disks were slow. With `dirsync`, a rename holds the file system's one rename lock through a commit of the journal, and each barrier synced the disk beneath the image | 34 of MinIO's threads waited for that lock. Under load, a `mkdir` or rename took 13.3 and 14.1 ms, or 5.2 and 1.9 without barriers. In one failed run no server answered a put within 4 s, for 21 s | `nobarrier`. A cut keeps what has reached the image, with or without them |
+| The first fault could be a second one, since a new server may lack a drive for 15 s | with one server destroyed at 1.3 s, two others refused every put | it begins once a put through each server reaches every drive |
+| A job that grew before any status showed it was timed from the last outage | "17.39 s" for a job that had run for 2 s at most | its start counts as a sign of life |
+| The last job seemed to stand still from its end until the probes had timed out | 4.1 s, of the 5 allowed, though `wait` had returned after 0.4 | `wait` ends the stillness, and every later status must agree with it |
+
+## In kahn
+
+Both were then reproduced with a proxy before one MinIO server, three times each.
+
+| cause | before | after |
+| --- | --- | --- |
+| A dead server leaves the newest mark locked, and every put waits for a look at it. That look's 5 s stretch to 40 after slow calls, and a server's death makes calls slow. Later looks now race it, and find a newer mark | a feeder's first acknowledgement took 24.2, 27.3 and 28.7 s | 6.3, 6.4 and 14.5 s |
+| Commands tried a put for 15 s, and MinIO may refuse them for 17. They now try for 30 | `submit` exited 1 | it exited 0 after 18.2 to 18.3 s |
+
+The locked mark is inferred for the run itself: a feeder stood still for 18 s, while other jobs saved. `submit` also stores its two objects at once, which was not timed.
+
+## Tried and left out
+
+- **Listing the marks when the look is late.** Hundreds of workers would list at once on a slow store. Only the maker of a mark does so.
+- **Failing a put whose object a later look overtakes.** With one slow server, its objects would all be sent twice.
+- **Spacing small puts by the last one's time** (6c0eb91c). Each job keeps four in flight however slow the store is, so a small MinIO is always saturated.
+  `curl`'s median put took 0.5 and 0.8 s with it, and 0.4 to 2.1 s in nine runs without. That is no proof of a gain, and it would delay beams.
+
+## What remains
+
+On a starved machine, `skewed` and `lagged` still replay for longer than the 15 s. In one such run, restarted workers also took 7 s to open a store that already took `curl`'s puts. That was not traced.
