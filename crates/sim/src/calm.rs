@@ -26,7 +26,9 @@ impl Reach {
                 Self::Log
             }
             LogCutOff | FlakyStore | ClockJump | Cancel | Stop | Set | Mend => Self::Log,
-            BadDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => Self::Queues,
+            BadDisk | FullDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => {
+                Self::Queues
+            }
             Reset | Isolate | Halves | OneWay | Pair | Unheard | DeafLeader | OldCopy { .. } => Self::Queues,
         }
     }

@@ -101,6 +101,9 @@ pub enum Fault {
     LostCheckpoint,
     /// A disk refuses writes, and may lose what it has.
     BadDisk,
+    /// A disk says that it has no room, and keeps what it has.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only a drill has it"))]
+    FullDisk,
     ClockJump,
     /// A process panics, and the user submits its job again.
     Panic,
@@ -258,7 +261,7 @@ impl Fault {
             Self::LogCutOff | Self::StoreCutOff | Self::FlakyStore | Self::KeyRevoked => {
                 "faults: log or store"
             }
-            Self::BadDisk => "faults: a disk fails",
+            Self::BadDisk | Self::FullDisk => "faults: a disk fails",
             Self::ClockJump => "faults: clock jump",
             Self::Panic => "faults: a process panics",
             Self::Set => "faults: asked to change a setting",

@@ -96,20 +96,6 @@ fn floors_have_every_token_that_a_restore_needs() {
     summary(8006718);
 }
 
-/// A known issue, whose cause has not been traced.
-#[test]
-#[should_panic(expected = "the job is paused for nothing")]
-fn the_checkpoint_before_a_failure_goes_on_after_a_fault_of_the_spill_disk() {
-    summary(9010585);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the job never stops")]
-fn a_job_is_not_moved_for_its_backlog_again_and_again() {
-    summary(9108418);
-}
-
 #[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();

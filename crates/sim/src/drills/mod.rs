@@ -23,6 +23,7 @@ mod own_sinks;
 mod planted;
 mod recovery;
 mod rescues;
+mod spreads;
 mod standing;
 mod stops;
 

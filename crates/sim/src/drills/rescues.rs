@@ -81,3 +81,26 @@ fn a_failed_job_gets_that_checkpoint_however_slow_its_restore() {
     let tally = simulate(1, &scenario);
     assert_eq!(tally.count("jobs failed at a checkpoint of their last run"), 1, "{tally}");
 }
+
+/// The replay spills, and the disk is full once it has the backlog. So the checkpoint that is under way when the run
+/// comes to its stand is refused, as one that could not be restored.
+#[test]
+fn the_checkpoint_before_a_failure_goes_on_after_a_fault_of_the_spill_disk() {
+    let (_, tally) = super::lives::repeat(|random| {
+        let mut draft = Draft::new(vec![]);
+        let (late, fork) = draft.delay(json!({ "tokens": 7000, "size": 600 }), 2700);
+        let workload = draft.finish(&[late, format!("{fork}.1")], 1, 250 * MICROSECOND, 1);
+        let at = |occasion, fault, length| Trap { occasion, ..after(0, fault, length) };
+        // The harmless jumps only make the next fault wait: for some output, and for the replay.
+        let traps = [
+            at(Occasion::Output, Fault::ClockJump, 0),
+            Trap { delay: random.u64(..5 * SECOND), ..at(Occasion::Output, Fault::Panic, 0) },
+            at(Occasion::Ready, Fault::ClockJump, 0),
+            at(Occasion::Output, Fault::FullDisk, 4),
+        ];
+        let mut scenario = scenario(1, (750 << 10, 1 << 30), vec![workload], &traps);
+        scenario.machines[0].staging = 20_000;
+        scenario
+    });
+    assert!(tally.count("jobs failed by a panic") > 0, "{tally}");
+}

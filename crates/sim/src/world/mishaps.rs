@@ -113,7 +113,9 @@ impl World<'_> {
             Fault::SlowMachine | Fault::KeyRevoked | Fault::SeatCrash | Fault::CrashWithKeeper => {
                 self.machine_where(Worker::has_shards, machine)
             }
-            Fault::BadDisk => self.machine_where(|worker| worker.budget.disk.used() > 0, machine),
+            Fault::BadDisk | Fault::FullDisk => {
+                self.machine_where(|worker| worker.budget.disk.used() > 0, machine)
+            }
             _ => machine,
         };
         self.foresee(fault, machine, until);
@@ -177,6 +179,10 @@ impl World<'_> {
                 self.restart(machine, until);
             }
             Fault::BadDisk => worker.into_iter().for_each(|worker| worker.disk.fail(until, coin)),
+            Fault::FullDisk => worker.into_iter().for_each(|worker| {
+                worker.disk.fail(until, false);
+                worker.budget.disk.offer(0, false);
+            }),
             Fault::SlowMachine => mishaps.slow_machine = (Some(machine), until),
             Fault::SlowPaths => mishaps.slow_paths_until = until.max(mishaps.slow_paths_until),
             Fault::SlowKeys => mishaps.slow_keys_until = until.max(mishaps.slow_keys_until),

@@ -152,6 +152,12 @@ impl Checkpoints {
         }
     }
 
+    /// The same, even just after a refusal. For a run that stands still: its backlog will not fall, and it tries only once.
+    pub fn demand(&mut self, now: Time) {
+        self.refusal = None;
+        self.urge(now);
+    }
+
     /// The number of the last that was ordered.
     pub fn last(&self) -> u64 {
         self.number

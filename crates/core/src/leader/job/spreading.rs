@@ -62,7 +62,7 @@ pub(super) fn for_backlogs(
             .then(|| Move::To(layout, Reason::Backlog.saying(cause)))
     };
     as_move(spread(scope, present, graph, cycles), "a backlog needs the room of more workers").or_else(|| {
-        let layout = cycles.iter().find_map(|cycle| on_larger(scope, present, graph, cycle))?;
+        let layout = cycles.iter().find_map(|cycle| on_larger(scope, present, placement, cycle))?;
         as_move(layout, "a backlog needs the room of a larger worker")
     })
 }
@@ -90,17 +90,37 @@ fn spread(scope: &Scope, present: &Layout, graph: &Graph, cycles: &[Arc<Cycle>])
     layout
 }
 
-/// Takes a cycle's full queues from the smallest of their workers to the roomiest candidate, if that has more.
-fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> Option<Layout> {
+/// Takes a cycle's full queues from the smallest of their workers for which some candidate has more room.
+fn on_larger(scope: &Scope, present: &Layout, placement: &Placement, cycle: &Cycle) -> Option<Layout> {
+    let graph = placement.graph();
     let full = cycle.hops.iter().filter(|hop| hop.full.is_some()).map(|hop| graph.channel(hop.channel));
-    let ends = BTreeSet::from_iter(full.flat_map(|channel| [channel.writer, channel.reader]));
+    let ends = BTreeSet::from_iter(full.clone().flat_map(|channel| [channel.writer, channel.reader]));
+    let worker = |process: ProcessId| present.slots[process as usize].worker;
     let size = |&process: &ProcessId| {
-        let index = present.slots[process as usize].worker;
-        let (_, member) = scope.members.find(present.workers[index as usize].id)?;
+        let (_, member) = scope.members.find(present.workers[worker(process) as usize].id)?;
         let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
-        Some((member.profile.memory.max(held), index))
+        Some((member.profile.memory.max(held), worker(process)))
     };
-    let (size, from) = ends.iter().filter_map(size).min()?;
+    BTreeSet::from_iter(ends.iter().filter_map(size)).into_iter().find_map(|(size, from)| {
+        // Only a reader's disk takes a backlog. Processes bring all their queues, of which a cycle may have just one.
+        let queued =
+            ends.iter().filter(|&&end| worker(end) == from).map(|&end| placement.queued.of(end as usize));
+        let spilled = full
+            .clone()
+            .any(|channel| worker(channel.reader) == from)
+            .then(|| cycle.backlog.max(queued.sum()));
+        Some(handing_over(present, graph, &ends, from, larger(scope, present, from, size, spilled)?))
+    })
+}
+
+/// The roomiest candidate that has more than this `size` in memory, or with its disk clearly more than is `spilled`.
+fn larger<'a>(
+    scope: &'a Scope,
+    present: &Layout,
+    from: u32,
+    size: u64,
+    spilled: Option<u64>,
+) -> Option<&'a Member> {
     let others = candidates(scope, false).into_iter().map(|(_, member)| member);
     let (_, own) = scope.members.find(present.workers[from as usize].id)?;
     // A spare would take over just what lies here, so it must offer more than this worker does.
@@ -114,10 +134,10 @@ fn on_larger(scope: &Scope, present: &Layout, graph: &Graph, cycle: &Cycle) -> O
     let others = others.filter(|member| member.contact() != own.contact() && !is_like_spare(member));
     let room = |member: &&Member| member.status.room + member.status.disk_room;
     // A like worker's empty disk would only fill up as this one has.
-    let is_larger =
-        |member: &&Member| member.status.room > size || room(member) > size.max(cycle.backlog / 2 * 3);
-    let larger = others.filter(is_larger).max_by_key(room)?;
-    Some(handing_over(present, graph, &ends, from, larger))
+    let is_larger = |member: &&Member| {
+        member.status.room > size || spilled.is_some_and(|spilled| room(member) > size.max(spilled / 2 * 3))
+    };
+    others.filter(is_larger).max_by_key(room)
 }
 
 /// Takes some processes, with their groups, from the worker with this index to another. A spare takes its place.

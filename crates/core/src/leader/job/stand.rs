@@ -64,7 +64,7 @@ impl Stand {
             scope.job.checkpoint.as_ref().is_some_and(|last| last.run == scope.run && last.number > after);
         match is_reached {
             true => *self = Self::Reached,
-            false => checkpoints.urge(scope.io.now),
+            false => checkpoints.demand(scope.io.now),
         }
         is_reached
     }
