@@ -167,12 +167,12 @@ impl Members {
     }
 
     /// Whether some of these, of which this leader has heard nothing, may still be on their way. They get longer
-    /// if a run would be lost without them.
+    /// if a run would be lost without them. One whose address a member has is either that member or gone.
     pub fn expects_more_of(&self, workers: &[Contact], now: Time, has_run: bool) -> bool {
-        workers
-            .iter()
-            .any(|worker| !self.links.contains_key(&worker.id) && !self.lost.contains_key(&worker.id))
-            && now < self.arrivals.expected_until(workers, has_run)
+        now < self.arrivals.expected_until(workers, has_run) && {
+            let taken = BTreeSet::from_iter(self.by_link.values().map(|member| member.contact().address));
+            workers.iter().any(|worker| !taken.contains(&worker.address) && self.loss(worker.id).is_none())
+        }
     }
 
     /// When every worker that is up can be taken to stay, and no more to come.
