@@ -64,6 +64,8 @@ pub(super) struct Checkpoints {
     workers: usize,
     least_rest: Time,
     rest: Time,
+    /// How long the store had been busy with a checkpoint, at the last commit.
+    store_time: Time,
     /// The last that was ordered, the last that was told to hurry, and the last that was committed.
     number: u64,
     urged: u64,
@@ -102,6 +104,7 @@ impl Checkpoints {
             workers,
             least_rest,
             rest: least_rest,
+            store_time: 0,
             number: 0,
             urged: 0,
             committed: 0,
@@ -230,6 +233,8 @@ impl Checkpoints {
         };
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
         (self.committed_at, self.is_overdue) = (now, false);
+        // A store is slow if it was so twice running. Once may be an outage, which leaves this checkpoint stale.
+        let store_time = std::mem::replace(&mut self.store_time, store_time).min(store_time);
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
         self.rest =
             self.least_rest.max(idle_rest).max(for_bytes).max((2 * store_time).min(LONGEST_REST_FOR_STORE));
@@ -267,5 +272,22 @@ impl Checkpoints {
             self.state = State::Resting(now + self.least_rest);
         }
         was_under_way
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_store_lengthens_the_rest_and_an_outage_does_not() {
+        let mut checkpoints = Checkpoints::new(1, 1);
+        let rests = [10, 12_000, 10, 2000, 2000, 9000, 9000, 10].map(|store_ms| {
+            checkpoints.state = State::Committing(0);
+            checkpoints.note_output();
+            checkpoints.note_committed(0, store_ms * MILLISECOND);
+            checkpoints.rest / MILLISECOND
+        });
+        assert_eq!(rests, [250, 250, 250, 250, 4000, 4000, 8000, 250]);
     }
 }
