@@ -96,6 +96,12 @@ fn floors_have_every_token_that_a_restore_needs() {
     summary(8006718);
 }
 
+/// Each has a drill too.
+#[test]
+fn a_backlog_causes_no_needless_pause_or_moves() {
+    [9010585, 9108418].into_par_iter().for_each(|seed| drop(summary(seed)));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let forwards: Vec<_> = (0..100).map(summary).collect();
