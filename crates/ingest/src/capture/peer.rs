@@ -104,10 +104,10 @@ pub async fn settle(inbox: &Inbox, mut peer: Option<Peer>) -> Result<()> {
     let stations: Vec<_> = inbox.lock().stations().collect();
     loop {
         sleep(SETTLE_EVERY).await;
-        let overdue = inbox.lock().overdue().unwrap_or(0);
         // One failure stands for the whole round, which would otherwise take a timeout for each stream.
         let mut has_failed = false;
         for &station in &stations {
+            let overdue = inbox.lock().overdue_of(station).unwrap_or(0);
             loop {
                 let Some(mut positions) =
                     inbox.lock().stream_mut(station).unsettled(overdue, BYTES_PER_QUESTION)

@@ -215,12 +215,13 @@ impl Clock {
 
     /// [Settles](Route::settle) every route. What one keeps moves the time on, and may make another's frames overdue.
     fn settle(&mut self) {
-        let now = self.reviewed.now;
+        let (now, was_overdue) = (self.reviewed.now, self.overdue.unwrap_or(0));
         while let Some((terms, time)) = self.terms.as_ref().zip(self.time(now)) {
             let (before, overdue) = (self.judged.kept.len(), time.saturating_sub(terms.lateness));
             self.overdue = Some(overdue);
             self.routes.values_mut().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
             if self.judged.kept.len() == before {
+                self.routes.values_mut().for_each(|it| it.await_backlog(now, was_overdue, terms));
                 break;
             }
             for Arrival { frame, .. } in &self.judged.kept[before..] {
@@ -290,20 +291,38 @@ impl Clock {
 
     /// The lead of a frame with no delay.
     fn time_of(&self, timeline: &Timeline) -> i64 {
-        self.median(timeline, |pace| pace.quickest)
+        self.median(timeline, |_, pace| pace.quickest)
     }
 
     /// That of the stations' leads, without their delays. The date decides between two middles.
-    fn median(&self, timeline: &Timeline, lead: fn(&Pace) -> i64) -> i64 {
+    fn median(&self, timeline: &Timeline, lead: impl Fn(Station, &Pace) -> i64) -> i64 {
         let heard = timeline.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= timeline.heard_at);
         let delay = |station| self.delay(station).map_or(0, |it| it.latest);
-        let mut all = Vec::from_iter(heard.map(|(&station, pace)| lead(pace) + delay(station)));
+        let mut all = Vec::from_iter(heard.map(|(&station, pace)| lead(station, pace) + delay(station)));
         all.sort_unstable();
         std::cmp::min_by_key(all[(all.len() - 1) / 2], all[all.len() / 2], |it| it.abs_diff(self.date()))
     }
 
-    pub fn delay(&self, station: Station) -> Option<Delay> {
+    fn delay(&self, station: Station) -> Option<Delay> {
         self.routes.get(&station)?.delay
+    }
+
+    /// What a station's delay will come to, if all routes stay as they are. A delay follows a slower route by only a
+    /// 64th of the time that passes, and a listener's next life has nothing else to go by.
+    pub fn lasting_delay(&self, station: Station) -> Option<Delay> {
+        let (delay, tremor) = (self.delay(station)?, (self.rate.signed(JITTER) / 4).max(1));
+        let lead = |station, pace: &Pace| {
+            let timely = self.routes.get(&station).and_then(|it| it.timely_lead);
+            timely.map_or(pace.quickest, |it| it.min(pace.quickest))
+        };
+        let lasting = self.believed.as_ref().and_then(|believed| {
+            let pace = believed.stations.get(&station)?;
+            let is_slower = pace.quickest - lead(station, pace) > tremor;
+            let time = self.median(believed, lead);
+            (is_slower || self.time_of(believed) - time > tremor).then(|| time - lead(station, pace))
+        });
+        // Each new value is written to a disk.
+        Some(lasting.map_or(delay, |it| Delay { latest: it / tremor * tremor, ..delay }))
     }
 
     fn terms_of(&self, timeline: &Timeline) -> Terms {
@@ -315,7 +334,7 @@ impl Clock {
             if dated.contains(&time) { (dated.end - time).clamp(near, lateness) } else { lateness };
         Terms {
             time,
-            lag: (time - self.median(timeline, |pace| pace.latest)).max(0),
+            lag: (time - self.median(timeline, |_, pace| pace.latest)).max(0),
             heard_at: timeline.heard_at,
             first: time - if is_ahead { near } else { lateness }..=time + quickest,
             measured_over: rate.bytes(RECENT),
@@ -394,16 +413,19 @@ impl Clock {
                 .iter()
                 .filter(|(station, pace)| pace.last.1 + RECENT >= rival.heard_at || is_open(*station))
                 .count();
-            if is_dated(rival) && !is_dated(believed) {
+            // Its last frames may be a backlog's.
+            let has_date =
+                is_dated(believed) || self.time_of(believed).abs_diff(self.date()) <= rate.bytes(DATE_WITHIN);
+            if is_dated(rival) && !has_date {
                 return has(PROOF_WITH_DATE) && voices > 0 && voices >= loyal;
             }
             let jump = rival.running(rate, now).abs_diff(believed.running(rate, now));
             // Between two times that nothing confirms, the one that was kept for longer is the better guess.
-            let outlasts = !is_dated(believed) && has(3 * LONGEST_PROOF) && rival.proof() > believed.proof();
+            let outlasts = !has_date && has(3 * LONGEST_PROOF) && rival.proof() > believed.proof();
             // One antenna alone cannot take the time further from a date that agreed with it.
             let (time, other) = (self.time_of(believed), self.time_of(rival));
             let is_nearer = time.abs_diff(self.date()) < other.abs_diff(self.date());
-            let of_date = usize::from(is_dated(believed) && is_nearer && !self.stands(rival.first.1));
+            let of_date = usize::from(has_date && is_nearer && !self.stands(rival.first.1));
             // Stations that have outvoted it don't take that back by falling silent.
             let is_against = |(station, pace): &(&Station, &Pace)| {
                 pace.last.1 >= rival.first.1 + RECENT

@@ -46,7 +46,7 @@ pub struct Held {
     /// Where their samples go, if they are wanted as whole blocks and not as frames.
     pub(crate) sheets: Option<Sheets>,
     pub(crate) senders: Senders,
-    late: Late,
+    pub(super) late: Late,
     bytes: u64,
     pub(super) capacity: u64,
     /// Delays differ by this many bytes' time for no reason.

@@ -45,6 +45,11 @@ impl Late {
         self.slower.is_some()
     }
 
+    /// The lead of a frame that is on time.
+    pub fn timely_lead(&self) -> Option<i64> {
+        self.pace.map(|it| it.quickest)
+    }
+
     pub fn hold(&mut self, positions: Range<u64>, at: Duration) {
         self.frames.insert(positions.end, (positions.start, at));
     }

@@ -1,6 +1,7 @@
 //! Putting antennas' frames in order of time, and judging when a missing one is overdue.
 
 mod clock;
+mod gain;
 mod held;
 mod late;
 mod pace;
@@ -199,7 +200,7 @@ impl Assembler {
 
     /// What is known of a route that [follows](Assembler::follow) a statement.
     pub fn measurement(&self, station: Station) -> Option<Measurement> {
-        let (statement, delay) = (*self.statements.get(&station)?, self.clock.delay(station)?);
+        let (statement, delay) = (*self.statements.get(&station)?, self.clock.lasting_delay(station)?);
         Some(Measurement { statement, rate: self.rate.0, delay })
     }
 
@@ -227,6 +228,7 @@ impl Assembler {
             && closed < u64::MAX
             && end
                 <= self
+                    .clock
                     .overdue_of(station)
                     .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         let skew = self.clock.skew(&arrival);
@@ -273,7 +275,10 @@ impl Assembler {
         }
         self.clock.judged.doubted.retain(|_| self.makes_blocks);
         let (dropped, lateness) = (self.keep(0), self.clock.wait_for_holes());
-        self.streams.values_mut().for_each(|held| held.review(moment.now, lateness, self.rate));
+        for (&station, held) in &mut self.streams {
+            held.review(moment.now, lateness, self.rate);
+            self.clock.routes.entry(station).and_modify(|it| it.timely_lead = held.late.timely_lead());
+        }
         dropped
     }
 
@@ -316,9 +321,11 @@ impl Assembler {
         self.clock.overdue
     }
 
-    /// The same for one station, whose holes may be [overdue sooner](Assembler::set_overtaking).
-    pub(crate) fn overdue_of(&self, station: Station) -> Option<u64> {
-        self.clock.overdue_of(station)
+    /// The same for one station, whose holes may be [overdue sooner](Assembler::set_overtaking). It does not pass a
+    /// frame that came in time, and waits for its sender to catch up.
+    pub fn overdue_of(&self, station: Station) -> Option<u64> {
+        let awaited = self.clock.routes.get(&station).and_then(Route::awaited);
+        Some(self.clock.overdue_of(station)?.min(awaited.unwrap_or(u64::MAX)))
     }
 
     /// The position that the antennas have reached.

@@ -17,8 +17,9 @@
 //! | most of a listener's antennas step together | the listener's time follows them. One antenna alone cannot take it further from the date |
 //!
 //! After a break, an even sender's frames are kept at once. Those of a sender with bursts wait for about four
-//! bursts, but never past their deadline. A route that drops over 30 ms and returns with a new delay is
-//! doubted, since a stepped clock gives the very same packets.
+//! bursts, but not past their deadline. Only while their sender is [catching up](super::gain) does the deadline
+//! wait for them. A route that drops over 30 ms and returns with a new delay is doubted, since a stepped clock
+//! gives the very same packets.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -102,12 +103,16 @@ fn checksum(Arrival { frame, .. }: &Arrival) -> u32 {
 pub struct Route {
     /// Unknown until it is stated, recalled or measured.
     pub delay: Option<Delay>,
+    /// The lead of a frame that is not [late](super::late). It follows a slower route within the lateness.
+    pub timely_lead: Option<i64>,
     /// How many samples have been kept, while its delay is being measured.
     measuring: Option<u64>,
     /// The lead of its frames when the delay last changed.
     lead: Option<i64>,
     /// That of the frames that are kept, and who sent the last.
     kept: Option<(Pace, SocketAddr)>,
+    /// The quickest of them. Unlike the pace's, it does not fade while frames are held up.
+    best: Option<i64>,
     /// Their positions and checksums, in order. One that was taken back has no checksum, so nothing agrees with it.
     notes: VecDeque<(u64, Option<u32>)>,
     /// Where the last doubt ended. A late frame from before that has the wrong clock.
@@ -115,6 +120,7 @@ pub struct Route {
     /// What a doubted clock has last gone back over. Only an even pace tells its new frames there from late old ones.
     contested: Range<u64>,
     runs: BTreeMap<SocketAddr, Run>,
+    awaited: Option<u64>,
 }
 
 impl Route {
@@ -139,7 +145,7 @@ impl Route {
         };
         slowest -= lag;
         if let Some((pace, _)) = &self.kept {
-            (slowest, quickest) = (slowest.min(pace.quickest), quickest.max(pace.quickest));
+            (slowest, quickest) = (slowest.min(pace.quickest), quickest.max(self.best.unwrap_or(quickest)));
         }
         let offset = lead.clamp(slowest, quickest) - lead;
         if offset.abs() <= terms.jitter { 0 } else { offset }
@@ -240,7 +246,7 @@ impl Route {
         if is_old || offset < 0 && is_contested {
             judged.doubted.push(arrival.clone());
         } else {
-            run.add(arrival.clone());
+            run.add(arrival.clone(), terms);
         }
         self.runs.insert(sender, run);
         Some(arrival)
@@ -250,12 +256,17 @@ impl Route {
     pub fn settle(&mut self, now: Duration, overdue: u64, terms: &Terms, judged: &mut Judged) {
         let room = terms.memory / self.runs.values().filter_map(Run::first).count().max(1) as u64;
         let is_overdue = |it: &Arrival| it.frame.position < overdue || it.at + terms.patience < now;
-        let must_go = |run: &Run, first: &Arrival| is_overdue(first) || run.cost() > room;
         let mut runs = std::mem::take(&mut self.runs);
         while let Some((sender, mut run)) = runs.pop_first() {
             if terms.heard_at > run.began {
                 run.lag = Some(run.lag.map_or(terms.lag, |it| it.min(terms.lag)));
             }
+            let may_wait = self.is_catching_up(&run, now, terms);
+            if may_wait {
+                let is_too_late = |it: &Arrival| self.offset(it.lead, 0, terms) > terms.lateness as i64;
+                run.make_room(room, is_too_late, &mut judged.doubted);
+            }
+            let must_go = |run: &Run, first: &Arrival| !may_wait && is_overdue(first) || run.cost() > room;
             let is_due = run.first().is_some_and(|it| must_go(&run, it));
             // A frame waits for its turn, since a clock that was set right may yet go over it.
             let stretches = run.stretches(
@@ -265,15 +276,33 @@ impl Route {
             let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
             if let Some(right) = joined.or_else(|| self.timely(&run, &stretches, is_due, terms)) {
                 self.accept(&mut run, right, &stretches, terms, judged);
-                runs.extend(run.rest().map(|it| (sender, it)));
+                runs.extend(run.rest(terms).map(|it| (sender, it)));
             } else {
                 run.shed(must_go, terms, &mut judged.doubted);
                 let is_known =
                     |it: &Stretch| it.has_shown_its_delay(self.pace(), terms) || self.is_early(it, terms);
-                run.is_open = run.first().is_some() && !stretches.last().is_some_and(is_known);
+                run.is_open = run.first().is_some() && (may_wait || !stretches.last().is_some_and(is_known));
                 self.runs.extend((run.is_latest || run.first().is_some()).then_some((sender, run)));
             }
         }
+    }
+
+    /// Whether a run may be a right clock's backlog, of which more is to come.
+    fn is_catching_up(&self, run: &Run, now: Duration, terms: &Terms) -> bool {
+        let is_early = self.offset(run.pace.quickest, 0, terms) < 0;
+        run.is_latest && run.is_sound() && !is_early && run.gain.may_go_on(now, terms)
+    }
+
+    /// Finds what is [awaited](Route::awaited). Frames below `was_overdue` were overdue at the last call.
+    pub fn await_backlog(&mut self, now: Duration, was_overdue: u64, terms: &Terms) {
+        let from = self.awaited.map_or(was_overdue, |it| it.min(was_overdue));
+        let backlogs = self.runs.values().filter(|it| self.is_catching_up(it, now, terms));
+        self.awaited = backlogs.filter_map(|it| it.first_from(from)).min();
+    }
+
+    /// The position of the first frame that came in time, and waits for its sender to catch up.
+    pub fn awaited(&self) -> Option<u64> {
+        self.awaited
     }
 
     /// Whether a run's break has been filled by frames that it overtook. If they go on past an early one, its clock was
@@ -296,7 +325,7 @@ impl Route {
     ) {
         let &Stretch { first: (mut start, began), pace, rise, .. } = right;
         let was_early = all.iter().any(|it| it.first.0 < start && self.is_early(it, terms));
-        if was_early || !run.is_sound() || run.began + terms.patience < began {
+        if was_early || !run.is_sound() || run.gain.at + terms.patience < began {
             // Its break may be where a wrong clock was set right.
             if rise > terms.jitter && self.contested.start < pace.last.0 {
                 start = start.max(self.contested.end);
@@ -334,7 +363,10 @@ impl Route {
             let lag = run.lag.filter(|_| is_sound && keeps_up).unwrap_or(0);
             let before = self.pace().filter(|_| is_sound).map(|it| it.latest.max(it.slowest + rise));
             self.offset(pace.quickest, lag, terms) == 0
-                || before.is_some_and(|it| pace.quickest + terms.jitter >= it)
+                || before
+                    .into_iter()
+                    .chain(self.timely_lead.filter(|_| is_sound))
+                    .any(|it| pace.quickest + terms.jitter >= it)
         };
         // After one stretch has shown a wrong time, no other gets the benefit of the doubt.
         let (mut first, mut is_sound) = (None, run.is_sound());
@@ -343,7 +375,10 @@ impl Route {
             if self.is_early(stretch, terms) {
                 (first, is_sound) = (None, false);
             } else if is_timely(stretch, is_sound) {
-                first = first.or(Some(stretch));
+                // The end of a backlog speaks for all of it.
+                first = first
+                    .filter(|it: &&Stretch| !is_sound || it.pace.last.1 >= run.gain.at)
+                    .or(Some(stretch));
                 if is_shown {
                     return first;
                 }
@@ -358,14 +393,18 @@ impl Route {
         let (position, note) = (arrival.frame.position, (arrival.frame.position, Some(checksum(&arrival))));
         let spread = self.pace().map_or(0, |it| it.quickest.abs_diff(it.slowest));
         let needed = terms.proof(spread).max(terms.measured_over);
-        // A backlog counts only for the time that it took to come.
+        // A backlog shows no delay.
         let gain = self.pace().map_or(0, |it| (arrival.lead - it.quickest).max(0) as u64);
-        let shown = (arrival.frame.samples.len() as u64).saturating_sub(gain);
+        let shown = (arrival.frame.samples.len() as u64).saturating_sub(gain.saturating_mul(SPREADS));
         self.measuring = self.measuring.map(|it| it + shown).filter(|&it| it < needed);
         if self.notes.back().is_none_or(|last| last.0 < position) {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);
             *sender = arrival.sender;
+            if pace.quickest - arrival.lead <= terms.jitter {
+                let faded = self.best.map(|it| it - arrival.frame.samples.len() as i64 / 64);
+                self.best = faded.max(Some(pace.quickest));
+            }
             self.notes.push_back(note);
             while self.notes.pop_front_if(|first| first.0 + terms.reach < position).is_some() {}
         } else if let Err(at) = self.notes.binary_search_by_key(&position, |it| it.0) {
@@ -390,9 +429,10 @@ impl Route {
         }
     }
 
-    /// Forgets all but the delay, and returns the frames that waited.
+    /// Forgets all but a measured delay, and returns the frames that waited.
     pub fn restart(&mut self) -> impl Iterator<Item = Arrival> + use<> {
-        let Self { runs, .. } = std::mem::replace(self, Self::new(self.delay));
+        let delay = self.delay.filter(|_| self.is_measured());
+        let Self { runs, .. } = std::mem::replace(self, Self::new(delay));
         runs.into_values().flat_map(Run::into_frames)
     }
 

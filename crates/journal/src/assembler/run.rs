@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Arrival;
+use super::gain::Gain;
 use super::pace::Pace;
 use super::route::Terms;
 
@@ -23,11 +24,18 @@ pub struct Stretch {
     pub rise: i64,
     /// The bytes after its first frame.
     length: u64,
+    gain: Gain,
 }
 
 impl Stretch {
     fn new(arrival: &Arrival) -> Self {
-        Self { first: (arrival.frame.position, arrival.at), pace: Pace::new(arrival), rise: 0, length: 0 }
+        Self {
+            first: (arrival.frame.position, arrival.at),
+            pace: Pace::new(arrival),
+            rise: 0,
+            length: 0,
+            gain: Gain::new(arrival),
+        }
     }
 
     /// Returns whether the frame belongs to it.
@@ -35,6 +43,7 @@ impl Stretch {
         let belongs = frame.end() > self.pace.last.0 && terms.follows(&self.pace, frame.position);
         if belongs {
             self.pace.hear(arrival);
+            self.gain.hear(arrival, terms);
             self.rise = self.rise.max(lead - self.pace.slowest);
             self.length += frame.samples.len() as u64;
         }
@@ -48,7 +57,8 @@ impl Stretch {
         let change =
             before.map_or(u64::MAX, |it| it.quickest.abs_diff(quickest)).min(terms.jitter as u64 / SPREADS);
         let usual = before.map_or(0, |it| it.quickest.abs_diff(it.typical));
-        self.length >= terms.proof(quickest.abs_diff(slowest).max(usual).max(change))
+        !self.gain.goes_on(terms)
+            && self.length >= terms.proof(quickest.abs_diff(slowest).max(usual).max(change))
     }
 }
 
@@ -63,6 +73,7 @@ pub struct Run {
     /// Whether it had yet to show any delay when it was last looked at.
     pub is_open: bool,
     pub began: Duration,
+    pub gain: Gain,
     /// The least [lag](Terms::lag) that the stations have had since.
     pub lag: Option<i64>,
     /// By position.
@@ -81,6 +92,7 @@ impl Run {
             has_stepped: false,
             is_open: true,
             began: arrival.at,
+            gain: Gain::new(arrival),
             lag: None,
             waiting: BTreeMap::new(),
             cost: 0,
@@ -89,8 +101,9 @@ impl Run {
     }
 
     /// A run of the frames that still wait, with nothing against it.
-    pub fn rest(self) -> Option<Self> {
-        let new = Self::new(self.first()?);
+    pub fn rest(self, terms: &Terms) -> Option<Self> {
+        let mut new = Self::new(self.first()?);
+        self.waiting.values().for_each(|it| new.gain.hear(it, terms));
         Some(Self {
             last: self.last,
             is_latest: self.is_latest,
@@ -102,6 +115,11 @@ impl Run {
 
     pub fn first(&self) -> Option<&Arrival> {
         self.waiting.values().next()
+    }
+
+    /// The first position from this one on that has a frame.
+    pub fn first_from(&self, position: u64) -> Option<u64> {
+        self.waiting.range(position..).next().map(|(&position, _)| position)
     }
 
     pub fn cost(&self) -> u64 {
@@ -132,7 +150,8 @@ impl Run {
         end
     }
 
-    pub fn add(&mut self, arrival: Arrival) {
+    pub fn add(&mut self, arrival: Arrival, terms: &Terms) {
+        self.gain.hear(&arrival, terms);
         self.pace.hear(&arrival);
         self.cost += arrival.frame.cost();
         self.cost -= self.waiting.insert(arrival.frame.position, arrival).map_or(0, |it| it.frame.cost());
@@ -146,6 +165,16 @@ impl Run {
 
     pub fn into_frames(self) -> impl Iterator<Item = Arrival> {
         self.waiting.into_values()
+    }
+
+    /// Gives up first frames that can be spared until the others fit. That says nothing against their clock.
+    pub fn make_room(&mut self, room: u64, is_spare: impl Fn(&Arrival) -> bool, doubted: &mut Vec<Arrival>) {
+        while self.cost > room
+            && let Some(first) = self.waiting.first_entry().filter(|it| is_spare(it.get()))
+        {
+            self.cost -= first.get().frame.cost();
+            doubted.push(first.remove());
+        }
     }
 
     /// Gives up its first frames, for as long as they must go.

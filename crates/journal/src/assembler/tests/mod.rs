@@ -2,6 +2,7 @@ mod backlogs;
 mod bursts;
 mod late;
 mod routes;
+mod stalls;
 
 use std::ops::Range;
 
@@ -59,8 +60,8 @@ impl Night {
             self.origin.or(self.assembler.first().map(|first| first - first % RATE.bytes(span(SECOND))));
         let Some(origin) = self.origin else { return };
         self.assembler.start_at(origin);
-        let overdue = self.assembler.overdue().unwrap_or(0);
         for station in Vec::from_iter(self.assembler.stations()) {
+            let overdue = self.assembler.overdue_of(station).unwrap_or(0);
             let (held, bytes) =
                 (self.assembler.stream_mut(station), self.journal.entry(station).or_default());
             held.settle(overdue);

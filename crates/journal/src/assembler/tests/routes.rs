@@ -532,3 +532,40 @@ fn a_stall_of_all_senders_hides_no_step_back_from_a_new_listener() {
     }
     assert_eq!(bad, []);
 }
+
+/// So many of five routes get slower at 5 s, with no break. At `until` the first antenna falls silent for 1.5 s, and
+/// the listener restarts meanwhile or not.
+fn assert_slower_routes_lose_nothing(slower: Station, by: i64, until: i64, restarts: bool) {
+    let (mut night, case) = (Night::new(5, 0, true), format!("{slower}, {by}, {until}, {restarts}"));
+    let listener = |old: &Assembler| {
+        let mut new = Assembler::new(RATE, 0..5, span(SECOND), 1 << 20);
+        (0..5).for_each(|it| new.follow(it, Statement::default(), old.measurement(it)));
+        new
+    };
+    night.assembler = listener(&night.assembler);
+    for now in 0..20 * SECOND {
+        for station in 0..5 {
+            let (by, back) = (by * i64::from(station < slower), until + 150 * i64::from(station == 0));
+            send_by_routes(&mut night, station, &[(0, 0..500), (by, 500..until), (by, back + 5..9999)]);
+            // Its first frames after that are held up, and come together.
+            for sent in (back..back + 5).filter(|_| now == back + by + 4) {
+                send_by_routes(&mut night, station, &[(now - sent, sent..sent + 1)]);
+            }
+        }
+        night.step();
+        if restarts && now == until + 40 {
+            night.assembler = listener(&night.assembler);
+        }
+    }
+    assert_eq!(night.flaws(0), (Vec::from_iter(until..until + 150), vec![]), "{case}");
+    (1..5).for_each(|station| assert_eq!(night.flaws(station), (vec![], vec![]), "{case}"));
+}
+
+#[test]
+fn a_route_that_has_lately_got_slower_is_known_after_a_silence_or_a_restart() {
+    for (slower, by) in [1, 2, 3, 5].into_iter().flat_map(|it| [5, 12, 25].map(|by| (it, by))) {
+        for (until, restarts) in [700, 900].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            assert_slower_routes_lose_nothing(slower, by, until, restarts);
+        }
+    }
+}
