@@ -16,12 +16,11 @@ pub struct Gain {
     /// That one's end, and the end of the furthest since.
     since: (u64, u64),
     is_first: bool,
-    heard_at: Duration,
 }
 
 impl Gain {
     pub fn new(&Arrival { ref frame, at, lead, .. }: &Arrival) -> Self {
-        Self { at, lead, since: (frame.end(), frame.end()), is_first: true, heard_at: at }
+        Self { at, lead, since: (frame.end(), frame.end()), is_first: true }
     }
 
     pub fn hear(&mut self, arrival: &Arrival, terms: &Terms) {
@@ -32,7 +31,7 @@ impl Gain {
         if arrival.lead > self.lead + terms.jitter {
             *self = Self { is_first: false, ..Self::new(arrival) };
         } else {
-            (self.since.1, self.heard_at) = (self.since.1.max(arrival.frame.end()), arrival.at);
+            self.since.1 = self.since.1.max(arrival.frame.end());
         }
     }
 
@@ -47,6 +46,6 @@ impl Gain {
 
     /// Whether quicker ones may yet come.
     pub fn may_go_on(&self, now: Duration, terms: &Terms) -> bool {
-        !self.has_ended(terms) && now <= self.heard_at + terms.patience
+        !self.has_ended(terms) && now <= self.at + terms.patience
     }
 }

@@ -120,3 +120,20 @@ fn a_step_within_a_backlog_is_not_saved_because_it_is_soon_set_right() {
         plan.fault.end = plan.fault.start + random.i64(10..4 * SECOND);
     });
 }
+
+#[test]
+fn a_sender_that_sticks_at_one_frame_after_a_break_holds_no_gap_back() {
+    let mut night = Night::new(3, 0, true);
+    for now in 0..6 * SECOND {
+        if now >= 5 * SECOND {
+            let (position, samples) = ((DUSK + 480) as u64 * FRAME, samples(480, 1).to_vec().into());
+            _ = night.assembler.hear(
+                Frame { station: 0, position, samples },
+                ([10, 0, 0, 1], 1).into(),
+                span(now),
+            );
+        }
+        night.run(1, |station, _| (station > 0 || now < 4 * SECOND).then_some(0));
+    }
+    assert!(night.journal[&0].len() as u64 >= 570 * FRAME);
+}
