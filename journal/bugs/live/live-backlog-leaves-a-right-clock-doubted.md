@@ -29,5 +29,5 @@ On real workers, four antennas began 2.5 to 5 s late, with the two builds by tur
 **Test.** `crates/journal/src/assembler/tests/backlogs.rs`. The trial now starts its sender before the second job, since a frame that is sent beyond the lateness may rightly be a gap.
 
 **Left.** Frames within a backlog that has breaks of over 30 ms can still be doubted until the sender has caught up, as on [a route that drops packets as it changes](../../decisions/clocks-and-routes.md).
-With stalls of up to 5 s amid 11 s of 40% loss, 46 of 300 nights lost frames that came in time, and 47 with the first rule. None of those doubts lasted.
+With stalls of up to 5 s amid 11 s of 40% loss, 46 of 300 nights lost frames that came in time, and 47 with the first rule. None of those doubts lasted. [A later rule](../../decisions/judging-a-backlog-by-its-end.md) fixed that.
 The full-size night in which listeners took seven senders for stepped clocks may have met this bug. That was not checked.

@@ -569,3 +569,14 @@ fn a_route_that_has_lately_got_slower_is_known_after_a_silence_or_a_restart() {
         }
     }
 }
+
+/// Every delay between a route's least and its latest passes for one that it has had.
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_forward_by_less_than_its_route_has_slowed_is_a_gap() {
+    let night = planned_night(5, 0, |station, sent| match station {
+        0 => Some((25 * i64::from(sent >= 500), 12 * i64::from(sent >= 3000))),
+        _ => Some((0, 0)),
+    });
+    assert!(night.flaws(0).1.is_empty(), "saved at a wrong time");
+}

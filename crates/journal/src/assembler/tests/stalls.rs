@@ -108,6 +108,15 @@ fn a_lossy_sender_that_stalls_loses_no_frame_that_came_in_time() {
     check(|_, _| {});
 }
 
+/// The first frames of their backlog give most antennas a delay of 1 s, which puts the time that far ahead.
+#[test]
+#[should_panic(expected = "frames are lost")]
+fn a_sender_that_begins_late_by_just_the_lateness_loses_nothing() {
+    let mut random = fastrand::Rng::with_seed(500_468);
+    let [lost, _] = Plan::new(&mut random).flaws(&mut random);
+    assert!(lost.is_empty(), "frames are lost");
+}
+
 #[test]
 fn a_step_within_a_backlog_is_never_saved() {
     check(with_step);
