@@ -64,3 +64,6 @@ The mean is also a frame's wait. They are what is lost if every listener that he
 - The holders' simulator has late frames, so its nights changed, and the searches for planted bugs start at new seeds.
 - `holders/heard_frames_are_lost` once lost one frame in each of two cases, while the host kept half of the CPU. One was in a block that ended some 30 ms before all were killed;
   the other was sent 0.65 s after its only listener was started. Both fit a slow machine, but this rule was not ruled out. On a quiet machine it passed six of six, with the rule and without.
+  The script asked for more than is promised: a block on a disk 30 ms after its end, though its sender might be 0.25 s late, and a frame saved that was sent whether or not its listener was up.
+  On starved cores blocks took up to 2 s to a disk in memory, and in three of four runs a restart took over 1.1 s seven times running. A frame sent 0 to 0.55 s after its listener began was saved, eight times of eight.
+  The script now waits for both events, and a drill in the simulator holds the 30 ms. The failed run's logs were gone, so its cause is inferred.

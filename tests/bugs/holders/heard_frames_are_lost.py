@@ -1,5 +1,6 @@
 """Frames reach a listener in good time, and then: all workers are killed; or the listener had heard nothing before, and so knows no time;
-or it has restarted since it drafted their block. Right: they are saved, as in the controls. The last 0.12 s before a kill are not counted."""
+or it has restarted since it drafted their block. Right: they are saved, as in the controls. Some two blocks in a row are on a disk within 75 ms.
+A starved machine can hold any one up, so the simulator has the exact bound: `a_power_cut_just_after_a_block_loses_none_of_it`."""
 
 import functools
 import operator
@@ -9,19 +10,33 @@ from concurrent.futures import ThreadPoolExecutor
 from _leads_live import *
 
 
+def is_written(disks, frame):
+    return any(samples(0, frame) in path.read_bytes() for disk in disks for path in disk.glob("*.segment"))
+
+
+def time_to_disk(c, end):
+    """Of the block that ends before this frame."""
+    until(end / FPS)
+    assert comes_true(lambda: is_written(c.disks, end - 1), 5, 0.002), "a block was never written"
+    return time.time() - end / FPS
+
+
 def all_killed(c, antennas, start, silence):
-    """Four times. The antennas fall silent this long before each kill."""
-    heard, routes = set(), antennas.routes
+    """Four times, just as one of them has written the last of seven blocks. The antennas fall silent this long before each kill."""
+    heard, routes, waits = set(), antennas.routes, []
     for turn in range(4):
-        until(start + 1 + 6 * turn + random.random() * 0.4)
-        end = int((time.time() - 0.12 - start) * FPS)
-        heard.update(range(end - 70, end))
+        until(start + 6 * turn)
+        assert comes_true(lambda: is_written(c.disks, int((time.time() - 0.3) * FPS)), 30), "nobody listens"
+        first = (int(time.time() * 10) + 1) * 10
+        waits += [time_to_disk(c, end) for end in range(first + 10, first + 71, 10)]
+        heard.update(frame - start * FPS for frame in range(first, first + 70))
         if silence:
             antennas.routes = {}
             time.sleep(silence)
         c.kill(0, 1, 2)
         c.start(0, 1, 2)
         antennas.routes = routes
+    assert min(map(max, waits, waits[1:])) < 0.075, f"blocks took these seconds to be written: {waits}"
     return heard
 
 
@@ -33,16 +48,25 @@ def hears_alone(c, antennas, start, count):
 
 
 def restarts(c, antennas, start, does):
-    """With a lateness of 2 s, one frame comes 1.5 s late, and only to listener 2."""
-    late = start * FPS + 405
-    antennas.loses = lambda _, frame, port: frame == late
-    until(start + 4.9)
-    if does:
-        c.kill(2)
-        c.start(2)
-    until(start + 5.55)
-    socket.socket(type=socket.SOCK_DGRAM).sendto(packet(0, late), ("127.0.0.1", c.ports[2]))
-    return range(25 * FPS)
+    """With a lateness of 2 s, one frame comes 1.5 s late, and only to listener 2. It counts if that was listening by then."""
+    lives = lambda: c.log("worker2").count("the map has this worker listen")
+    for second in range(4, 23, 3):
+        late = (start + second) * FPS + 5
+        antennas.loses = lambda _, frame, port, late=late: frame == late
+        is_withheld, before = time.time() < start + second, lives()
+        until(start + second + 0.1)
+        assert comes_true(functools.partial(is_written, c.disks[2:], late + 1), 30, 0.01), "it drafts nothing"
+        if does:
+            c.kill(2)
+            c.start(2)
+        until(start + second + 1.55)
+        assert comes_true(lambda before=before: lives() >= before + does, 30, 0.01), (
+            "it does not listen again"
+        )
+        socket.socket(type=socket.SOCK_DGRAM).sendto(packet(0, late), ("127.0.0.1", c.ports[2]))
+        if is_withheld and time.time() < start + second + 2:
+            return [late - start * FPS]
+    raise AssertionError("no frame could be sent in time")
 
 
 def trial(case):
