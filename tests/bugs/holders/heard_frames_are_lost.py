@@ -65,7 +65,7 @@ def restarts(c, antennas, start, does):
         )
         socket.socket(type=socket.SOCK_DGRAM).sendto(packet(0, late), ("127.0.0.1", c.ports[2]))
         if is_withheld and time.time() < start + second + 2:
-            return [late - start * FPS]
+            return set(range(25 * FPS)) - {missed * FPS + 5 for missed in range(4, second, 3)}
     raise AssertionError("no frame could be sent in time")
 
 
