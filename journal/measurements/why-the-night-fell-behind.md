@@ -47,3 +47,7 @@ That needed 16 servers and 400 workers, but no antennas. So the workers shared 1
 | | several keys, and tries that list but copy no log | 42 s | 3.5 s | 13,300 | 756 | 2, 2 s |
 
 On Zen 5 with a quarter of the server's cores, this smaller trial showed nothing: every build kept up. There a server has 16 peers and not 420, and the output has no dumps.
+
+## After the change
+
+The next questions need the full size again. Does the night now outlast a slow server? Do the moves explain its 11.1 s against 5.8? And if a short night keeps up, do ten minutes with faults?
