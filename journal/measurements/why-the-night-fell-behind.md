@@ -51,3 +51,5 @@ On Zen 5 with a quarter of the server's cores, this smaller trial showed nothing
 ## After the change
 
 The next questions need the full size again. Does the night now outlast a slow server? Do the moves explain its 11.1 s against 5.8? And if a short night keeps up, do ten minutes with faults?
+
+No short night kept up. Does a quarter of the array last ten minutes with faults, and save the right bytes?
