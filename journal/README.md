@@ -158,6 +158,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Judging floors](decisions/judging-floors.md): deadlocks across lives, and planting wrong rules
 - [The history check](decisions/history-check.md): record what real clients see under faults, and judge it afterwards.
 - [The NumPy model](decisions/numpy-model.md): an exact model finds small mistakes, and one in floating point checks the formula.
+- [The manual](decisions/manual.md): it keeps what a user acts on, and the modules keep the rules by which kahn decides.
 - [One harness](decisions/one-harness-for-scripts.md): the bugs' scripts share one implementation, with a thin subclass in each folder.
 - [CI's schedule](decisions/ci-schedule.md): groups run side by side, with temporary files in memory.
 

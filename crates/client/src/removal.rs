@@ -1,4 +1,6 @@
 //! Removing a job, in steps that can each be taken again.
+//!
+//! The design is explained in `journal/decisions/operating-commands.md`.
 
 use std::io::{ErrorKind, Write};
 use std::path::Path;

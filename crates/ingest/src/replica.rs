@@ -1,4 +1,6 @@
 //! A local copy of the state that a log's records add up to.
+//!
+//! As stored, a lane's snapshot or commit may end before its checksums of freed bytes.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;

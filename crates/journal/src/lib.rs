@@ -12,6 +12,8 @@
 //!
 //! The network, the log and the disk are reached through [`World`], and time through tokio's clock, so a simulation
 //! runs this very code.
+//!
+//! The design is explained in `journal/decisions/holders.md`.
 
 #![forbid(unsafe_code)]
 

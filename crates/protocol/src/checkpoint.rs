@@ -2,6 +2,11 @@
 //!
 //! Each worker writes its pieces back to back into objects. The last starts with a manifest that says where they are.
 //! Every piece and manifest starts with the format's version, and has a CRC-32 in the extent that names it.
+//!
+//! A snapshot has a checksum for each port: a sum of XXH3 hashes of tokens, each seeded with its index. An older one
+//! without them is restored unchecked. A large state may lie in objects of earlier checkpoints, and a live or mended
+//! job has each of those again as `NAME-twin`. A merged manifest, `RUN-CHECKPOINT-all`, is followed by the run's
+//! workers and seats.
 
 use std::ops::Range;
 

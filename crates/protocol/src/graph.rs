@@ -1,4 +1,6 @@
 //! The stored form of a job's resolved graph, with which a leader needs none of the job's kinds.
+//!
+//! If it is missing or of another version, the leader resolves the network again.
 
 use bytes::Bytes;
 use kahn_network::{Graph, GraphProcess};

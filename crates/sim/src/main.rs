@@ -1,4 +1,16 @@
 //! Runs a range of seeds, and lists those that break a promise.
+//!
+//! # Reading a trace
+//!
+//! The trace starts with the network as a TOML file, the channels' numbers, the machines and the faults to come. Each
+//! later line starts with the virtual time in seconds. It is long, so filter it:
+//!
+//! - `FAULT` shows a fault striking.
+//! - `FINDS` shows what a detector reports.
+//! - `LOG` shows a record of the log.
+//! - `gets` and `does` show a node's inputs and actions, and a shard's messages.
+//! - `is at` shows every process of a run. `p3:Write(7)[26>25>16 in 0+64]` waits to write channel 7, on which 26
+//!   tokens are written, 25 received and 16 read, with shares of 0 and 64 bytes at the writer and the reader.
 
 use std::process::ExitCode;
 use std::sync::atomic::AtomicU64;

@@ -1,4 +1,6 @@
 //! Taking connections, so that whoever reaches the port can hold little of the server, and not for long.
+//!
+//! The server takes 384 connections, each with 5 s for a request of up to 32 KiB.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;

@@ -1,6 +1,12 @@
 //! The suspects: live workers that runs should do without if they can.
 //!
 //! Being a suspect is never a ban. A job that cannot be placed without its suspects is placed on them.
+//!
+//! - If a path between two workers fails in two runs in a row, one is a suspect for 15 s, and twice as long each time
+//!   after.
+//! - So is a worker whose download fails for 30 s, if another can make it.
+//! - If the store answers others, but not one worker for 9 s, or fails all its large puts for 25 s, that worker is a
+//!   suspect until the store answers it. Slowness alone doesn't count.
 
 use std::collections::BTreeMap;
 

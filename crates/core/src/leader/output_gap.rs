@@ -4,6 +4,8 @@
 //! leader measures the rate at which they come, and lengthens the gap until that rate is bearable. Each object must also be
 //! deleted one day, so long unpaced jobs get a longer gap too.
 //!
+//! The gap is 20 to 750 ms, and a cluster saves about 100 objects a second.
+//!
 //! The design is explained in `journal/decisions/own-waits.md` and `what-rm-costs.md`.
 
 use std::collections::BTreeMap;

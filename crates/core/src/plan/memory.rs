@@ -1,4 +1,9 @@
 //! The memory that placement reserves for processes and their queues.
+//!
+//! Queued tokens take up to 1.4 times their length. If all have one size, the factor is 1.07 for sizes under 1 KiB,
+//! and 1.01 for powers of two from 16 KiB. A token that a `fork` shares counts in each queue. Very large tokens are
+//! reserved several times over: two for each channel, one more if it leaves its thread, one for a sink, and one or
+//! two for each thread.
 
 use std::collections::BTreeMap;
 

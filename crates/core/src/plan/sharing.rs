@@ -2,6 +2,9 @@
 //!
 //! Each queue reserves memory for all of its tokens, so a job whose branches hold the same ones overdraws. Its
 //! checkpoint has them once for each queue. A worker that restores it overdrawn keeps equal tokens only once.
+//!
+//! That works only for queues that come straight from a `fork`, and only if their tokens are all of one size, from 1
+//! KiB.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -3,6 +3,8 @@
 //! A run notes a write in its label, and then looks for a fence. A mend puts the fence, and then reads the label. So one
 //! of them sees the other, even if the run had no label yet.
 //!
+//! A fence is text: the job's folder, a space, and the last run that is kept out.
+//!
 //! The design is explained in `journal/decisions/output-outside-is-recorded.md`.
 
 use std::fs::{self, Permissions};

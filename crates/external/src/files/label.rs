@@ -4,6 +4,9 @@
 //! last. Before a write, a run first notes in its label where the write will end, and then looks whether that label is
 //! still in place. A new run first replaces the label, and then reads the old one's note. So either the old run sees
 //! that it is replaced, or the new one sees the write, even one that has yet to happen. No lock is held across a pause.
+//!
+//! A label is a tag, two little-endian words, and then the job's folder, its store's names and the jobs that had the
+//! file before, parted by zeros.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};

@@ -1,5 +1,9 @@
 //! Sources that read a file.
 //!
+//! A worker reads the file whole again if it has a copy, or the file's times have changed. On a file system whose
+//! times are not trusted (`docs/promises.md#your-code-and-input`), each worker reads it whole once, and checks every
+//! read too.
+//!
 //! The design is explained in `journal/decisions/inputs-are-checked-whole.md`.
 
 use std::fs::File;

@@ -1,6 +1,8 @@
 //! The workers' own journal of an array's antennas: its map, the jobs that read it, and the service that holds it.
 //!
 //! The rules are in [`kahn_journal`]. This is their network, log and disk.
+//!
+//! Its logs are stored as postcard. A listener's sign of life may end after its count.
 
 mod bystander;
 mod delays;

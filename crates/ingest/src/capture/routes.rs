@@ -1,4 +1,6 @@
 //! Keeping the routes' delays in the job's catalog, so that a restart does not take a stepped clock for a route.
+//!
+//! The design is explained in `journal/decisions/a-capture-records-its-routes.md`.
 
 use anyhow::Result;
 use tokio::time::sleep;

@@ -1,4 +1,6 @@
 //! Writing to the disk in batches, and freeing it.
+//!
+//! The design is explained in `journal/decisions/full-disks.md`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

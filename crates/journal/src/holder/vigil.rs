@@ -1,6 +1,8 @@
 //! Telling a listener that is cut off, paused or restarting from one that is lost.
 //!
 //! One that no owner asks leaves signs in the log. The machine of one that is paused or starting takes connections.
+//!
+//! The design is explained in `journal/decisions/waiting-for-a-listener.md`.
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -1,4 +1,14 @@
 //! What a worker checks as it starts, and what it tells its operator to change.
+//!
+//! It warns of these:
+//!
+//! - `--threads` is over the cores allowed, or `--memory` over nine tenths of the memory.
+//! - The hard limit on open files is under 8,192.
+//! - `--disk` is unwritable, in memory or too small, or a socket cannot hold 4 MiB.
+//! - The store or another worker is out of reach.
+//! - Its build lacks a kind, or that version of it, which a job needs.
+//!
+//! The design is explained in `journal/decisions/starting-a-cluster.md`.
 
 pub mod machine;
 mod reach;

@@ -1,4 +1,6 @@
 //! `submit`, and `run`, which also starts the workers and sees the job to its end.
+//!
+//! The design is explained in `journal/decisions/run-starts-workers-for-a-mend.md`.
 
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};

@@ -1,5 +1,15 @@
 //! Checks for ordinary mistakes in users' kinds, made while they run.
 //!
+//! At an early checkpoint, kahn looks for two mistakes, and fails the job if it finds either. It reads each saved
+//! state back (one of over 1 MiB only once), to see that it can be restored. It also runs a trial on up to 2,048 of
+//! the process's first tokens, after which the inputs end, to see that the output depends only on them and on
+//! `State`.
+//!
+//! So `open` and `fire` may be called on instances whose output is thrown away. Two processes of each kind on a
+//! worker have a trial. There is none for a kind that defines `sync`, declares over 8 MiB, or takes over 0.2 s to
+//! open or fire, nor for a sink that defines `open` or saves tokens of one byte. A trial also misses a mistake that
+//! shows only later in the stream, so run `Trial::check` on a whole input too.
+//!
 //! The design is explained in `journal/decisions/users-mistakes.md`.
 
 mod sample;

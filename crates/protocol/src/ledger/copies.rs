@@ -2,6 +2,8 @@
 //!
 //! A sink that writes a few bytes at a time has some in nearly every object of a night. With these, a reader needs
 //! only the chapters, and no call for each object.
+//!
+//! The design is explained in `journal/decisions/small-sinks-in-the-log.md`.
 
 use serde::{Deserialize, Serialize};
 

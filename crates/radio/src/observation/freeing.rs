@@ -1,5 +1,11 @@
 //! How much of an observation's output can be freed, so that the rest still makes products.
 //!
+//! These stay in the store:
+//!
+//! - all of `manifest`, `candidates` and `verdicts`;
+//! - until the job ends, the visibilities, weights and beams from the first integration that is not wholly saved;
+//! - two integrations more of `gains` and `gain_quality`, whose solutions are applied to the next.
+//!
 //! The design is explained in `journal/decisions/freeing-and-stated-positions.md`.
 
 use kahn_dsp::beamform::POWERS;

@@ -1,4 +1,6 @@
 //! The VLBI Data Interchange Format: a sequence of timestamped frames.
+//!
+//! The design is explained in `journal/decisions/damaged-recordings.md`.
 
 mod file;
 mod order;

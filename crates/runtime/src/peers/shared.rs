@@ -3,6 +3,8 @@
 //! The socket stays open. Its end tells that the other worker has gone, and a byte on it wakes one that is asleep. A
 //! busy worker finds new bytes by looking, so most messages cost no system call. Nothing is locked across the two, so
 //! either may die or stop at any moment.
+//!
+//! Workers of 1 GiB or more that have the same loopback address use shared memory, up to a 32nd of `--memory`.
 
 use std::fs::File;
 use std::io::{self, IoSlice, Read, Write};

@@ -4,8 +4,9 @@
 //!
 //! # Grants
 //!
-//! Grants that no sink has been proved to need share the *discretionary part* of the budget
-//! (`docs/memory.md#capacities`).
+//! Grants that no sink has been proved to need share the *discretionary part* of the budget: 30% of it less 8 MiB, or
+//! a tenth if that is more. Tokens cannot be taken back out of a queue, so that limit is what keeps the promise that a
+//! backlog of up to half of `--memory` always fits.
 //!
 //! - No stated capacity: 32 KiB within a thread, and otherwise 512 KiB or two tokens, and less if the writer has many
 //!   outputs. If over three quarters of those go to other threads, the rest get as much. A busy channel gets more: 0.3

@@ -7,6 +7,9 @@
 //! A channel between shards is also held back by its window. The writer widens that, and the reader's share follows
 //! if the reader is waiting for input. Until it has, the window is widened no further.
 //!
+//! A queue with no stated capacity gains slack while half of the budget is free: up to 3 s of its traffic, or just
+//! after a fork 12 s or 128 tokens. That causes no `grow` event.
+//!
 //! The design is explained in `journal/decisions/slack.md`.
 
 use kahn_protocol::time::{SECOND, Time};

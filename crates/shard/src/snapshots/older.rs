@@ -10,6 +10,8 @@
 //!
 //! The snapshots are kept for 20 s, or for up to two minutes if the backlog is that old. A checkpoint never goes back
 //! further than the one before it.
+//!
+//! The design is explained in `journal/decisions/light-checkpoints.md`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -12,6 +12,10 @@
 //! `queue` is one queue's part, `sizes` the memory that it works with, `route` what the shard does about it, and
 //! `restored` a backlog's way back from a checkpoint.
 //!
+//! A checkpoint first waits for a backlog to be read: a second for each 10 MiB, and 120 s at most. A job that is
+//! live, or is pausing for a mend, then copies the backlog to the store. Any other does so once it has not grown for
+//! 5 s, if it takes under half of the disk's room.
+//!
 //! The design is explained in `journal/decisions/spilling.md`.
 
 mod queue;

@@ -6,6 +6,8 @@
 //!
 //! A copy is named `INDEX-REVISION-SINCE`: it has the keys that were put after the revision `SINCE`, up to `REVISION`,
 //! when the cluster's log ended at `INDEX`. One since 0 is whole, and replaces those that sort before it.
+//!
+//! The store has one whole copy and up to 64 additions. Each is a CRC-32 and etcd's own reply.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -3,6 +3,8 @@
 //! A restore gives up whatever came after the point that it goes on from, and then uses the same indexes again. So etcd's
 //! key `restores` lists those points. Copies of the log have it too, and only a later state of the same history may be
 //! caught up with.
+//!
+//! The list is JSON. A restore also raises the count under `marks/` to the time in milliseconds.
 
 use serde::{Deserialize, Serialize};
 

@@ -2,6 +2,8 @@
 //!
 //! What has ended is never replayed, and so never compared. If the checkpoint were behind it, a restore could give the
 //! other branches other tokens, unseen. So an ending there counts only with a checkpoint that has all that led to it.
+//!
+//! The design is explained in `journal/decisions/endings-count-with-a-checkpoint.md`.
 
 use std::collections::BTreeSet;
 

@@ -1,5 +1,7 @@
 //! Deleting checkpoints that nothing can be restored from any more, the live input behind them, and output that was
 //! never committed.
+//!
+//! The design is explained in `journal/decisions/deletions.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

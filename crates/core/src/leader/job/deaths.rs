@@ -2,6 +2,9 @@
 //!
 //! That looks just like workers that are killed from outside, so it never fails a job. Such a process kills whichever
 //! worker it is on. So deaths are counted for each process, and the more one has had, the more seldom its job is tried.
+//!
+//! After three deaths with nothing saved in between, the job's runs begin up to 1 s apart. Each further death doubles
+//! that, up to 10 minutes.
 
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::ledger::{JobChange, RunId, WorkerId};

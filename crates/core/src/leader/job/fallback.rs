@@ -1,4 +1,7 @@
 //! Going back to an earlier restore point, when the latest cannot be restored.
+//!
+//! The order is the floors of the last run or of an earlier one, the checkpoint, and then the checkpoint before for a
+//! live or mended job, or the beginning for any other.
 
 use kahn_protocol::ledger::{RunChange, RunId};
 

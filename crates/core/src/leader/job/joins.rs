@@ -10,6 +10,8 @@
 //! queue of one that is given up on, and no queue has grown to free it. Only joins are waited for, since the rest lose nothing.
 //!
 //! A loop's entry has passed the end only once the loop has drained. It is given up on likewise, unless its backlog shrinks.
+//!
+//! A generator ends anyway, with a `stall` event, after 5 s with no progress, or 21 s behind a cycle or a full queue.
 
 use std::collections::{BTreeMap, BTreeSet};
 

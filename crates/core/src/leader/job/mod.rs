@@ -11,6 +11,8 @@
 //! | `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
 //! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `stragglers`, `spreading`, `moves` | its other parts |
 //! | `launch`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
+//!
+//! The design is explained in `journal/decisions/leaders-parts.md`.
 
 mod adoption;
 mod attendance;

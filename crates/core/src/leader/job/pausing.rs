@@ -3,6 +3,10 @@
 //! A user asks for this, or a process has failed: then another run takes it up to the failing firing, while the workers
 //! still have its code. One that hangs is treated alike.
 //!
+//! That run is given up after 60 s with no progress. If it lacks workers or stalls at the failing firing, it is given
+//! up after 5 s, unless the job is live or a mend is waiting. While a mend waits, a firing counts as hung once it has
+//! lasted 4 s, or 20 s in a replay.
+//!
 //! The design is explained in `journal/decisions/waits-for-a-rescue-and-the-store.md`.
 
 use kahn_network::ProcessId;

@@ -1,5 +1,16 @@
 //! Letting a worker go that is drained, slow or silent, and has not been lost.
 //!
+//! A spare takes over from a worker in two cases:
+//!
+//! - It is 90% busy, at under 70% of like workers' speed: after 1.5 s at a quarter of that speed, 3 s at half, or 6 s
+//!   at 60%. Recent moves make that longer. It stays if every spare was slow in the last 30 s, or the job has
+//!   `--no-balancing`.
+//! - It is silent: after 1.2 s, or longer if its heartbeats have been irregular. If over a tenth of the others are
+//!   silent too, or it has a sink that writes outside the store, it is instead lost after 3 s.
+//!
+//! Each takeover abandons the checkpoint that is under way, and only checkpoints free live input. So once a live job
+//! has had none for 20 s, only a lost worker makes it abandon a second one.
+//!
 //! The design is explained in `journal/decisions/stragglers.md`.
 
 use kahn_protocol::ledger::{Cause, Reason};

@@ -1,6 +1,11 @@
 //! Which errors of a process are worth another run, and when.
 //!
 //! The whole job starts again from its checkpoint, so a sink is opened afresh and replays what it had not synced.
+//!
+//! A worker that has fallen silent may only be paused, and still hold a sink's locks. So for two minutes after one is
+//! lost in that way, every error of a sink counts as temporary. A live worker drops a sink only after its present
+//! firing. So for two minutes after any restart, and for 5 s after a job is submitted again, so does an error in its
+//! `open` or `start`.
 
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 use kahn_retry::Backoff;

@@ -6,6 +6,8 @@
 //! Unless it listens on loopback, it also keeps all its threads busy for 0.2 to 0.8 s. A machine that keeps up less
 //! than 40% of its model's pace, because of a quota or other programs, counts as that much slower. Smaller differences
 //! are noise at that moment. They, and a machine that slows down later, are found while the job runs.
+//!
+//! `KAHN_LOG=kahn_core::leader=debug` prints the speeds at each placement.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;

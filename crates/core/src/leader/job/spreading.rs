@@ -4,6 +4,8 @@
 //! part of its backlog, and a second process on the same worker adds nothing. Those go to workers that have room.
 //! A backlog that cannot be spread, as in a group, goes whole to a worker that has more room than its own could give. So
 //! does a state that has outgrown its worker.
+//!
+//! A worker of the job has room if a quarter of its budget is free. The leader spreads up to eight times in a row.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};

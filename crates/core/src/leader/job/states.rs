@@ -1,4 +1,7 @@
 //! States that have grown past their declarations.
+//!
+//! Past twice its declaration, a process also needs room for a container to double. When there is none, it moves to a
+//! worker that has 3¼ times what it holds free.
 
 use std::collections::BTreeMap;
 

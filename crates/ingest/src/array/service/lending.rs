@@ -1,4 +1,6 @@
 //! The room that live input leaves to backlogs.
+//!
+//! Queues get half of the room that samples don't need, and their run ends 4 s before samples would lack room.
 
 use std::path::PathBuf;
 
