@@ -19,4 +19,6 @@ That leaves about 41,000 words, so the aim is **missed**.
 - Moving the formats of sinks, tokens and products, or a mend's refusals, into the source. Their readers are astronomers and operators, who may have only the wheel.
 - Moving whole pages out of `docs/`, which changes only the count.
 
+**Tried by a model that had not written it.** From the docs alone it ran a night on `kahn cluster`, wrote a stage and found a decision. Its six stumbles in the text were things unsaid or hard to find, such as the names of a tap's stages. Those were added.
+
 A much shorter manual needs a product with fewer rules, above all for restoring stores, mending and Python's states.
