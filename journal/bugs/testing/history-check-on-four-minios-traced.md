@@ -32,3 +32,12 @@ The locked mark is inferred for the run itself: a feeder stood still for 18 s, w
 ## What remains
 
 On a starved machine, `skewed` and `lagged` still replay for longer than the 15 s. In one such run, restarted workers also took 7 s to open a store that already took `curl`'s puts. That was not traced.
+
+All runs were on eight cores that builds shared, so the rows are no fair comparison.
+
+| | share of the CPU that the host kept | passed | longest pause of those |
+| --- | --- | --- | --- |
+| the check's disks and start fixed | 9 to 16% | 4 of 4 | 11.1 s |
+| | 29 to 41% | 0 of 4 | |
+| all of the above, with 262303f1 and a8f874fa, which speed up a restart | 0 to 16% | 14 of 14 | 3.1 s |
+| | 44% | 0 of 1: `skewed` replayed for 24 s | |
