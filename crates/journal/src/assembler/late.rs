@@ -20,6 +20,10 @@ pub struct Late {
     /// A frame is on time if it is within the jitter of the quickest of these.
     pace: Option<Pace>,
     slower: Option<Slower>,
+    /// The lead to which the pace last got slower, or has since recovered.
+    slowed_to: Option<i64>,
+    /// When it last recovered, if that is within the lateness. Its frames are then the quickest yet, and may still be late.
+    recovered_at: Option<Duration>,
 }
 
 /// The frames since the last one that was on time.
@@ -34,6 +38,9 @@ impl Late {
     pub fn hear(&mut self, arrival: &Arrival, jitter: u64) -> bool {
         let pace = self.pace.get_or_insert_with(|| Pace::new(arrival));
         pace.hear(arrival);
+        if let Some(lead) = self.slowed_to.as_mut().filter(|it| arrival.lead > **it + jitter as i64) {
+            (*lead, self.recovered_at) = (arrival.lead, Some(arrival.at));
+        }
         if pace.quickest.abs_diff(arrival.lead) <= jitter {
             self.slower = None;
         } else {
@@ -42,7 +49,7 @@ impl Late {
             slower.bytes += arrival.frame.samples.len() as u64;
             slower.pace.hear(arrival);
         }
-        self.slower.is_some()
+        self.slower.is_some() || self.recovered_at.is_some()
     }
 
     /// The lead of a frame that is on time.
@@ -81,10 +88,11 @@ impl Late {
         }
         self.frames.retain(|_, &mut (_, at)| now <= at + lateness);
         // A step would have shown by now, so it is the route that has changed.
+        self.recovered_at.take_if(|at| *at + lateness < now);
         let has_lasted =
             |it: &mut Slower| it.since + lateness <= it.pace.last.1 && it.bytes >= rate.bytes(lateness);
         if let Some(Slower { pace, .. }) = self.slower.take_if(has_lasted) {
-            self.pace = Some(pace);
+            (self.pace, self.slowed_to) = (Some(pace), Some(pace.quickest));
         }
     }
 

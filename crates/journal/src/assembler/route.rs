@@ -348,6 +348,12 @@ impl Route {
         self.delay.is_some() && self.measuring.is_none()
     }
 
+    /// Whether its kept frames had settled at this lead, though its delay may not have followed yet.
+    fn was_steady_at(&self, lead: i64, terms: &Terms) -> bool {
+        let all = self.pace().zip(self.timely_lead).map(|(pace, timely)| [pace.typical, timely]);
+        all.is_some_and(|all| all.iter().all(|it| (it - lead).abs() <= terms.jitter))
+    }
+
     fn is_early(&self, stretch: &Stretch, terms: &Terms) -> bool {
         self.offset(stretch.pace.quickest, 0, terms) < 0
     }
@@ -363,6 +369,7 @@ impl Route {
             let lag = run.lag.filter(|_| is_sound && keeps_up).unwrap_or(0);
             let before = self.pace().filter(|_| is_sound).map(|it| it.latest.max(it.slowest + rise));
             self.offset(pace.quickest, lag, terms) == 0
+                || self.was_steady_at(pace.quickest, terms)
                 || before
                     .into_iter()
                     .chain(self.timely_lead.filter(|_| is_sound))
@@ -396,6 +403,9 @@ impl Route {
         // A backlog shows no delay.
         let gain = self.pace().map_or(0, |it| (arrival.lead - it.quickest).max(0) as u64);
         let shown = (arrival.frame.samples.len() as u64).saturating_sub(gain.saturating_mul(SPREADS));
+        if let Some(delay) = self.delay.as_mut().filter(|it| self.measuring.is_some() && it.latest > 0) {
+            *delay = Delay::steady((delay.latest - gain as i64).max(0));
+        }
         self.measuring = self.measuring.map(|it| it + shown).filter(|&it| it < needed);
         if self.notes.back().is_none_or(|last| last.0 < position) {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));

@@ -489,13 +489,16 @@ async fn the_block_that_is_being_heard_at_a_power_cut_is_a_listed_gap() {
 
 #[tokio::test(start_paused = true)]
 async fn a_power_cut_just_after_a_block_loses_none_of_it() {
-    let drill = Drill::new(1, 3, &[0, 1, 2]);
-    sleep_until(drill.dusk + milliseconds(5030)).await;
-    drill.stop(&[0, 1, 2]);
-    drill.start(&[0, 1, 2]);
-    drill.at(8).await;
-    drill.job.catch_up().await.unwrap();
-    assert_eq!(drill.job.flaws(0, 0..5), 0);
+    for blocks in 0..10 {
+        let drill = Drill::new(1, 3, &[0, 1, 2]);
+        sleep_until(drill.dusk + milliseconds(5030 + 100 * blocks)).await;
+        drill.stop(&[0, 1, 2]);
+        drill.at(8).await;
+        drill.start(&[0, 1, 2]);
+        drill.job.catch_up().await.unwrap();
+        // A block has five frames.
+        assert_eq!([0..5, 5..6].map(|seconds| drill.job.flaws(0, seconds) as u64), [0, 50 - 5 * blocks]);
+    }
 }
 
 /// The old disk has all that the job's log knows to be released, but not all that was.

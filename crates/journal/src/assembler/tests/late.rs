@@ -88,3 +88,21 @@ fn the_late_last_frames_of_a_sender_that_stops_are_saved_within_the_lateness() {
         assert!(night.journalled() >= 505 && gaps.iter().all(|&it| it >= 505) && wrong.is_empty());
     }
 }
+
+#[test]
+fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
+    let mut bad = vec![];
+    for (pace, from) in [2, 5, 100].into_iter().flat_map(|it| [710, 720, 730, 740].map(|from| (it, from))) {
+        let night = planned_night(5, 0, |station, sent| {
+            let lag = if sent < 500 { 0 } else { (60 - (sent - 700) + (sent - 700) / pace).clamp(0, 60) };
+            match station {
+                0 if (from - 7..from).contains(&sent) => Some((lag + 4, 0)),
+                0 if (from..from + SECOND).contains(&sent) => Some((lag, -7)),
+                _ => Some((lag, 0)),
+            }
+        });
+        bad.extend((!night.flaws(0).1.is_empty()).then_some((pace, from)));
+        night.assert_lacks(1, 0..0);
+    }
+    assert_eq!(bad, []);
+}

@@ -580,3 +580,16 @@ fn a_step_forward_by_less_than_its_route_has_slowed_is_a_gap() {
     });
     assert!(night.flaws(0).1.is_empty(), "saved at a wrong time");
 }
+
+#[test]
+fn a_clock_that_is_set_right_soon_after_its_route_got_slower_is_heard_again() {
+    for (by, error) in [(11, -20), (11, 40), (25, -7), (25, 60)] {
+        let night = planned_night(5, 0, |station, sent| match station {
+            0 => Some((by * i64::from(sent >= 500), error * i64::from((850..950).contains(&sent)))),
+            _ => Some((0, 0)),
+        });
+        // A doubt ends within the lateness.
+        let (gaps, wrong) = night.flaws(0);
+        assert!(gaps.iter().all(|it| (850..980).contains(it)) && wrong.is_empty(), "{by}, {error}");
+    }
+}

@@ -82,7 +82,7 @@ impl Plan {
 fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
     let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
     // These have rare coincidences.
-    let rare = [249, 315, 699, 783, 896, 1085, 1346, 1388, 1469, 2603];
+    let rare = [249, 315, 699, 783, 896, 1085, 1346, 1388, 1469, 2603, 500468];
     let mut bad = vec![];
     for seed in (0..200).chain(rare).chain((500_000..).take(more)) {
         let mut random = fastrand::Rng::with_seed(seed);
@@ -106,15 +106,6 @@ fn with_step(plan: &mut Plan, random: &mut fastrand::Rng) {
 #[test]
 fn a_lossy_sender_that_stalls_loses_no_frame_that_came_in_time() {
     check(|_, _| {});
-}
-
-/// The first frames of their backlog give most antennas a delay of 1 s, which puts the time that far ahead.
-#[test]
-#[should_panic(expected = "frames are lost")]
-fn a_sender_that_begins_late_by_just_the_lateness_loses_nothing() {
-    let mut random = fastrand::Rng::with_seed(500_468);
-    let [lost, _] = Plan::new(&mut random).flaws(&mut random);
-    assert!(lost.is_empty(), "frames are lost");
 }
 
 #[test]
