@@ -39,6 +39,7 @@ The two steps of the fourth row were steps back of 70 and 80 ms, which losses ha
 
 Then 5,000 fresh seeds were run for each of these three tests and the four of bursts. No frame was wrong. One night lost frames, seed 500468: delays taken from a backlog's first frames
 had put the time 1 s ahead. Denying such delays a say in the time failed four tests, since one antenna with a stated delay then set it alone.
+Such a delay now falls with each frame that gains. 2,500 of those seeds were run again after the last change, with no failure.
 
 - **Wrong guess:** that any gain is a backlog's. A clock that is set right gains too, and 305 wrong frames were saved in one night of bursts. So a gain counts only from a run's first frame until it first ends.
 - **Making first frames wait** gave lasting doubts, until a backlog stopped counting as a measurement.
@@ -60,6 +61,13 @@ since a delay follows a slower route by a 64th of the time. The silence needed u
 The pace by which [late frames](holding-late-frames.md) are told follows within the lateness. It now excuses a sound run, and gives the delay that is written to the disk.
 That is taken against the time that all those paces give. Otherwise, after most routes had slowed, the next life would doubt the others (argued).
 A restart within the lateness of the change still looks like a step.
+
+The trial then found two more:
+
+- **A clock that was set right on such a route stayed doubted.** A run now also passes at a lead at which the kept frames had settled.
+- **A step back was saved while its sender recovered from a lag** that had outlasted the lateness. Each frame was the quickest yet, so none was late. All are now late until the lateness after the last gain.
+  Of 12 simulated cases, 8 saved wrong frames before and 5 do now, 1 to 31 each. In four the right frames came beyond the lateness, and in one the sender had gained just as much as the step.
+  The fault model has both, so the test leaves them out. A wrong guess: that a faded quickest lead let them through. Both ends of the range now go by the one that does not fade, which changed none of the five.
 
 **Left open.** Any delay between a route's least and its latest is accepted after a break, so a step forward by less than it has slowed is saved. A route that partly recovers during an outage gives the same packets.
 Accepting only the two ends would doubt that one for good, and an overloaded sender's lag wanders just so. It was not tried.

@@ -144,8 +144,8 @@ impl Route {
             None => terms.first.clone().into_inner(),
         };
         slowest -= lag;
-        if let Some((pace, _)) = &self.kept {
-            (slowest, quickest) = (slowest.min(pace.quickest), quickest.max(self.best.unwrap_or(quickest)));
+        if let Some(best) = self.best {
+            (slowest, quickest) = (slowest.min(best), quickest.max(best));
         }
         let offset = lead.clamp(slowest, quickest) - lead;
         if offset.abs() <= terms.jitter { 0 } else { offset }

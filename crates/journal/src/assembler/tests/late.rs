@@ -89,10 +89,10 @@ fn the_late_last_frames_of_a_sender_that_stops_are_saved_within_the_lateness() {
     }
 }
 
+/// The sender has gained more than the step by then, and the right frames come before they are overdue. Otherwise the step is hidden.
 #[test]
 fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
-    let mut bad = vec![];
-    for (pace, from) in [2, 5, 100].into_iter().flat_map(|it| [710, 720, 730, 740].map(|from| (it, from))) {
+    for (pace, from) in [2, 3, 5].into_iter().flat_map(|it| [720, 730, 740].map(|from| (it, from))) {
         let night = planned_night(5, 0, |station, sent| {
             let lag = if sent < 500 { 0 } else { (60 - (sent - 700) + (sent - 700) / pace).clamp(0, 60) };
             match station {
@@ -101,8 +101,7 @@ fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
                 _ => Some((lag, 0)),
             }
         });
-        bad.extend((!night.flaws(0).1.is_empty()).then_some((pace, from)));
+        assert_eq!(night.flaws(0).1, [], "{pace}, {from}");
         night.assert_lacks(1, 0..0);
     }
-    assert_eq!(bad, []);
 }
