@@ -77,6 +77,17 @@ pub(super) fn fits(scope: &Scope, placement: &Placement, layout: &Layout, pieces
     laid_out(scope, placement, &candidates(scope, true), layout, pieces).is_some()
 }
 
+/// This layout, or if these pieces don't fit in that, any of the same workers in which they do.
+pub(super) fn refitted(
+    scope: &Scope,
+    placement: &Placement,
+    layout: &Layout,
+    pieces: &[PieceEntry],
+) -> Option<Layout> {
+    let chosen = among(&candidates(scope, true), &layout.workers)?;
+    Some(plan(scope, placement, pieces, &chosen, Terms::Alone(Some(&layout.slots))).ok()?.layout)
+}
+
 /// Whether a run's workers could restore these pieces, or those that a drain leaves could.
 pub(super) fn could_restore(
     scope: &Scope,

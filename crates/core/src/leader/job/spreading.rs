@@ -17,7 +17,7 @@ use kahn_protocol::ledger::Reason;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::candidates;
-use super::fitting::fits;
+use super::fitting::{fits, refitted};
 use super::moves::Move;
 use super::placement::Placement;
 use super::roster::Layout;
@@ -61,10 +61,15 @@ pub(super) fn for_backlogs(
         (layout != *present && fits(scope, placement, &layout, pieces))
             .then(|| Move::To(layout, Reason::Backlog.saying(cause)))
     };
-    as_move(spread(scope, present, graph, cycles), "a backlog needs the room of more workers").or_else(|| {
+    let (spread, more) = (spread(scope, present, graph, cycles), "a backlog needs the room of more workers");
+    let to_larger = || {
         let layout = cycles.iter().find_map(|cycle| on_larger(scope, present, placement, cycle))?;
         as_move(layout, "a backlog needs the room of a larger worker")
-    })
+    };
+    // Other backlogs can fill the worker that it leaves so far that its checkpoint could not be restored there.
+    let afresh =
+        || as_move((spread != *present).then(|| refitted(scope, placement, &spread, pieces))??, more);
+    as_move(spread.clone(), more).or_else(to_larger).or_else(afresh)
 }
 
 fn spread(scope: &Scope, present: &Layout, graph: &Graph, cycles: &[Arc<Cycle>]) -> Layout {
