@@ -33,6 +33,6 @@ Moves in 24 seeds of `a_job_is_not_moved_for_its_backlog_again_and_again`, which
 | and the room that its own worker has left is added (rejected) | not run | 90 |
 | all the queues count, and a disk only for a reader | not run | at most 72 |
 
-The seed now makes three moves, is out of memory, and finishes with more.
+The seed now makes two moves, is out of memory, and finishes with more.
 
 **Not built:** remembering the layouts that have been tried. With many like workers there is always a new one.

@@ -28,7 +28,7 @@ Thirteen scripts still send from a thread of their own, and `timely_night` still
 
 **A control that ran out of memory.** That of `core/kill_pauses_a_job_that_the_rest_can_hold` did so in one of six runs. Four lines on three workers usually take three moves.
 The run that was kept made one, and then no more, though one line had 8.5 of its 16 MiB. A spread goes by the room that workers last reported, and only to one with a quarter of its budget free.
-So the layout depends on timing, and probably that run had no such worker. This is not fixed.
+So the layout depends on timing, and probably that run had no such worker. That guess [was wrong](../core/core-spread-refused-by-its-checkpoint.md).
 
 **Not explained.** MinIO once did not start within 40 s. It started 600 times of 600 afterwards. The scripts now show its log.
 
