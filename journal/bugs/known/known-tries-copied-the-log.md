@@ -21,6 +21,8 @@ A listing waits for the slowest of a store's servers.
 It still divides by what was saved when the job caught up, adds what may have been on its way before the spell, and has the same bounds.
 
 It says WRONG on the build before this fix (1.52, and 31 copies), on d23b0ef and on df82f81, in one run each on a busy machine.
+With the fix, 23 runs on six cores, at a load of about 100, gave 1.04 to 1.08. Two runs on more crowded cores gave 1.16 and 1.23.
+Seven others, while the host kept a third to a half of the CPU and builds took most of the rest, failed the script's control before the slow spell. The build before the fix fell behind there too.
 
 **Not changed.** The script's proxy buffers whole puts, which hides their motion, so the repeats remain. The script's CPU time has no hot spot: in 30 calm seconds the 32 workers
 took 21 s, MinIO 7, the proxy 3 and etcd 2.
