@@ -32,6 +32,25 @@ By reading, the known delay followed a slower route at a 64th of real time, so f
 
 Stalls of up to 5 s amid 40% loss, whose cost only the simulator had shown, lost 16 timely frames in one real night of four.
 
+One more was met by chance, when the crowded machine held the sender up. If it has lagged for longer than the lateness, and a clock steps back while it catches up, frames that overtake were saved at a wrong time.
+The first guess, that any backlog would do, was wrong. Sending the record again showed the bug, and its earlier part the lag.
+
+### After the fixes
+
+The build of 686d2563 was not optimized.
+
+| trial | c41b78b0 | a84a380d | 686d2563 |
+| --- | --- | --- | --- |
+| a slower route, then a silence, restarts or a power cut | a gap to the end | right | right |
+| overtaking after a lag | 10 wrong frames a step | the same | right |
+| a sender that repeats one late frame | a gap | holds the job up | a gap |
+| stalls amid 40% loss: nights that lost timely frames | 1 of 4 | 0 of 2 | 0 of 5 |
+| random routes, stalls, silences and loss: nights that failed | 1 of 2 | 0 of 2 | 0 of 5 |
+| the same with steps | 2 of 2 | 2 of 2 | 4 of 8 |
+| a step forward after a slower route | 200 wrong frames | the same | the same |
+
+In each of the four random nights that still failed, that antenna had stepped forward by no more than its route had slowed. That is a [known issue](../../docs/known-issues.md).
+
 ## The earlier rules
 
 One run each.
