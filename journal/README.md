@@ -111,6 +111,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Clocks and routes](decisions/clocks-and-routes.md): after a break in its timestamps, a station is believed only at a delay that it has had.
 - [Judging bursts](decisions/judging-bursts.md): the frames after a break are accepted or doubted together, by their quickest.
 - [Holding late frames](decisions/holding-late-frames.md): a late frame waits until its clock is known not to have stepped back.
+- [Judging a backlog](decisions/judging-a-backlog-by-its-end.md): frames after a break wait until their sender has caught up.
 - [A capture's routes](decisions/a-capture-records-its-routes.md): their delays are in the job's catalog, so a doubt outlasts a restart.
 - [Events about lost input](decisions/lost-and-gap-events.md): `gap` is what never came, and `lost` what is no longer held. Replaces [withheld gaps](bugs/holders/holders-given-up-gap-in-saved-samples.md).
 - [Waiting for a listener](decisions/waiting-for-a-listener.md): a gap waits only for one that may have the frame, and only until the disks are about to fill.
@@ -177,6 +178,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Gaps under packet loss](measurements/gaps-under-packet-loss.md): every gap of three nights, against a record of who got each frame.
 - [The last rules, tried from outside](measurements/trials-from-outside.md): each held alone, but a slower route and then a break did not.
 - [The present build beside the release](measurements/beside-the-release.md), on separate machines.
+- [Why the long night fell behind](measurements/why-the-night-fell-behind.md): one slow store server.
 - [Separate machines, up to 82c55b8](measurements/real-machines-before.md): the earlier clusters' figures.
 - [Machines of one core](measurements/one-core-machines.md): the full array on 400, with faults.
 
