@@ -4,7 +4,7 @@
 
 **Ports.** A Rust test's worker could not listen, since its port was taken. Ports were drawn at random, or taken from the kernel's own range and let go. Each test program now gives every port once, from below that range.
 
-**Scripts that must keep time.** Some fail their own controls if their sender is a quarter of a second late. `known/repeated_puts_swamp_the_store` counts bytes that are put but not saved yet: 2 of 15 runs passed its bound of 1.5 at a load near 100, one of them before any change to puts.
+**Scripts that must keep time.** Some fail their own controls if their sender is a quarter of a second late. `known/repeated_puts_swamp_the_store` counts bytes that are put but not saved yet: 2 of 15 runs passed its bound of 1.5 at a load near 100, one of them before any change to puts. That was only a third of it: [the rest was a bug](../known/known-tries-copied-the-log.md).
 Those in `timed.txt` now run last, a few at once. No limit has changed, but they meet less load than they did.
 
 **Senders that were late.** `holders/heard_frames_are_lost` failed on a quiet machine: its sender was 0.29 s late. Its seven senders were real-time threads of one interpreter.
@@ -28,7 +28,7 @@ Thirteen scripts still send from a thread of their own, and `timely_night` still
 
 **A control that ran out of memory.** That of `core/kill_pauses_a_job_that_the_rest_can_hold` did so in one of six runs. Four lines on three workers usually take three moves.
 The run that was kept made one, and then no more, though one line had 8.5 of its 16 MiB. A spread goes by the room that workers last reported, and only to one with a quarter of its budget free.
-So the layout depends on timing, and probably that run had no such worker. This is not fixed.
+So the layout depends on timing, and probably that run had no such worker. That guess [was wrong](../core/core-spread-refused-by-its-checkpoint.md).
 
 **Not explained.** MinIO once did not start within 40 s. It started 600 times of 600 afterwards. The scripts now show its log.
 
