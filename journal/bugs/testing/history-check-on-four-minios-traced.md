@@ -38,6 +38,6 @@ All runs were on eight cores that builds shared, so the rows are no fair compari
 | | share of the CPU that the host kept | passed | longest pause of those |
 | --- | --- | --- | --- |
 | the check's disks and start fixed | 9 to 16% | 4 of 4 | 11.1 s |
-| | 29 to 41% | 0 of 4 | |
+| | 29 to 41% | 1 of 5 | 9.4 s |
 | all of the above, with 262303f1 and a8f874fa, which speed up a restart | 0 to 16% | 14 of 14 | 3.1 s |
 | | 44% | 0 of 1: `skewed` replayed for 24 s | |
