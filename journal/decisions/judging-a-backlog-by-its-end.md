@@ -67,7 +67,7 @@ The trial then found two more:
 - **A clock that was set right on such a route stayed doubted.** A run now also passes at a lead at which the kept frames had settled.
 - **A step back was saved while its sender recovered from a lag** that had outlasted the lateness. Each frame was the quickest yet, so none was late. All are now late until the lateness after the last gain.
   Of 12 simulated cases, 8 saved wrong frames before and 5 do now, 1 to 31 each. In four the right frames came beyond the lateness, and in one the sender had gained just as much as the step.
-  The fault model has both, so the test leaves them out. A wrong guess: that a faded quickest lead let them through. Both ends of the range now go by the one that does not fade, which changed none of the five.
+  They were first left out of the test, as if the fault model covered them. But that promises a gap, so they are an expected failure. A wrong guess: that a faded quickest lead let them through. Both ends of the range now go by the one that does not fade, which changed none of the five.
 
 **Left open.** Any delay between a route's least and its latest is accepted after a break, so a step forward by less than it has slowed is saved. A route that partly recovers during an outage gives the same packets.
 Accepting only the two ends would doubt that one for good, and an overloaded sender's lag wanders just so. It was not tried.

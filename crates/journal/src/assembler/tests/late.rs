@@ -89,10 +89,9 @@ fn the_late_last_frames_of_a_sender_that_stops_are_saved_within_the_lateness() {
     }
 }
 
-/// The sender has gained more than the step by then, and the right frames come before they are overdue. Otherwise the step is hidden.
-#[test]
-fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
-    for (pace, from) in [2, 3, 5].into_iter().flat_map(|it| [720, 730, 740].map(|from| (it, from))) {
+/// A sender lags for longer than the lateness, and its clock steps back at each of these times while it catches up.
+fn step_back_after_a_long_lag(paces: &[i64], times: &[i64]) {
+    for (pace, from) in paces.iter().flat_map(|&it| times.iter().map(move |&from| (it, from))) {
         let night = planned_night(5, 0, |station, sent| {
             let lag = if sent < 500 { 0 } else { (60 - (sent - 700) + (sent - 700) / pace).clamp(0, 60) };
             match station {
@@ -101,7 +100,19 @@ fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
                 _ => Some((lag, 0)),
             }
         });
-        assert_eq!(night.flaws(0).1, [], "{pace}, {from}");
+        assert_eq!(night.flaws(0).1, [], "saved at a wrong time: {pace}, {from}");
         night.assert_lacks(1, 0..0);
     }
+}
+
+/// The sender has gained more than the step by then, and the right frames come before they are overdue.
+#[test]
+fn a_step_back_is_not_saved_once_its_sender_has_made_up_some_of_a_long_lag() {
+    step_back_after_a_long_lag(&[2, 3, 5], &[720, 730, 740]);
+}
+
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
+    step_back_after_a_long_lag(&[2, 5, 100], &[710, 720, 730, 740]);
 }
