@@ -42,6 +42,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### Checkpoints and recovery
 
 - [Checkpoints](decisions/checkpoints.md): they hold no input back, and wait for a backlog to drain before they write it.
+- [Quick restarts](decisions/quick-restarts.md): what a job waits for when all its workers die just after an outage of the store.
 - [Light checkpoints](decisions/light-checkpoints.md): a second series, outside the store, shortens the replay after a failure.
 - [Failure domains](decisions/failure-domains.md): one measure of shared risk, for listeners, keepers and the standby.
 - [A status without S3](decisions/status-without-s3.md): clients keep the descriptor, sealed.
@@ -159,6 +160,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Judging floors](decisions/judging-floors.md): deadlocks across lives, and planting wrong rules
 - [The history check](decisions/history-check.md): record what real clients see under faults, and judge it afterwards.
 - [The NumPy model](decisions/numpy-model.md): an exact model finds small mistakes, and one in floating point checks the formula.
+- [The manual](decisions/manual.md): it keeps what a user acts on, and the modules keep the rules by which kahn decides.
 - [One harness](decisions/one-harness-for-scripts.md): the bugs' scripts share one implementation, with a thin subclass in each folder.
 - [CI's schedule](decisions/ci-schedule.md): groups run side by side, with temporary files in memory.
 
