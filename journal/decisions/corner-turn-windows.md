@@ -11,7 +11,7 @@ though with larger writes too.
 
 ## The changes, both taken back
 
-They are af42817e and a473954d. Neither showed a gain, and the one full-size night that had them [fell behind](../measurements/beside-the-release.md), for a cause that is unknown.
+They are af42817e and a473954d. Neither showed a gain, and the one full-size night that had them [fell behind](../measurements/beside-the-release.md), as [later nights without them](../measurements/why-the-night-fell-behind.md) did.
 
 - **A port starts with room for up to 48 tokens,** and not 20, as far as the same eighth of a worker's memory allows. A worker of 2 GiB with a packer and a channel has room for about 30, by reckoning.
   My first version asked for 48 outright, which would have cut that worker's other queues down to the same 200 kB. 64 would let the channels' queues hold 40 GB, which a checkpoint's markers must cross.

@@ -17,7 +17,7 @@ These are nights of 50 s with 1,200 antennas, in this order, on Zen 5 with 16 Mi
 | c41b78b0 | one server keeps a quarter of its cores | no beam saved for 40 s; 51 s behind, until the server was well | 86 | | 7 to 34 s |
 | d23b0ef | likewise | no beam saved after the first 8 s of sky | 90 | | over 40 s, twice in three |
 
-**One slow store server brings the failure back, in both builds.** The long night had no trace, so that it was the same failure is an inference: it had such a server, the same idle workers and the same silent `status`.
+**One slow store server stops both builds.** The long night had such a server, and the same silent `status`, but no trace. I took that for its whole cause, which was [wrong](#after-the-change).
 
 ### What one slow server did
 
@@ -48,8 +48,49 @@ That needed 16 servers and 400 workers, but no antennas. So the workers shared 1
 
 On Zen 5 with a quarter of the server's cores, this smaller trial showed nothing: every build kept up. There a server has 16 peers and not 420, and the output has no dumps.
 
+## Why this version had twice the lag on Zen 5
+
+Its beams were stored within about a second, and its CPU was that of d23b0ef. But it moved eight seats. At six looks of seven, the worker that the others awaited was a spare that had just taken one, up to 4.8 s behind them.
+Between moves the night won little back. The machines that were left were really starved: their hosts withheld about one core of two. Yet d23b0ef stayed on such machines, and held 6 s.
+
+So the moves are the likely cause. That is not proved: the night without balancing that should have shown it got other hosts.
+These machines' tunnels also delay the first packets between two that have not talked lately, which makes a move dearer than a real network would.
+
 ## After the change
 
-The next questions need the full size again. Does the night now outlast a slow server? Do the moves explain its 11.1 s against 5.8? And if a short night keeps up, do ten minutes with faults?
+The next questions needed the full size again. Does the night now outlast a slow server? Do the moves explain the lag? And if a short night keeps up, do ten minutes with faults?
 
-No short night kept up. Does a quarter of the array last ten minutes with faults, and save the right bytes?
+The machines turned out to be Zen 3, as for the long night. 0.1% of packets were dropped on purpose in all four nights, so the runs cannot tell that from the processors.
+
+| build | night | sky saved in the first 50 s | workers' cores | `status` took |
+| --- | --- | --- | --- | --- |
+| 3c323f0f | | 16 s | 100 | 6 s |
+| d23b0ef | | 19 s | 99 | 5 s |
+| 3c323f0f | `--no-balancing` | 20 s | 115 | 5 s |
+| 3c323f0f | one store server keeps a quarter of its cores | 24 s | 118 | 5, 6, 14 s |
+
+**On these machines neither build makes half of real time, even with a sound store.** The store took a beam in 0.1 to 0.7 s. The workers' machines used under half of their cores, but the fullest got 0.7 of a core and had 1.1 withheld.
+Every channel needs every packer, so those set the pace, and a different one was awaited at each look. That is enough to explain the long night's pace. The differences between the rows may only be the hosts' moods: the best had the slow server.
+
+That server no longer stopped the saving. There were about 800 listings in the first minute of sky, against 4,600, though with half as much output due. No leader changed within any of the eight nights.
+
+No short night kept up, so the ten minutes were not run at full size.
+
+### Senders that were taken for stepped clocks
+
+The six senders with the most gaps in each night all had drops counted by their own interfaces, under both builds. But under 3c323f0f some antennas lost far more than their neighbours on the same sender:
+one lost 97% in the first night, and six lost 80 to 100% in the last. Listeners said that two of them, whose lines I read, came 30 to 140 ms "earlier than due", from before the first sample on.
+The hosts withheld 1.2 of those senders' three cores. So a delay was probably measured while the sender's packets queued, and was too long. d23b0ef has no such check. This is open, and has no test.
+
+## Ten minutes on a quarter of the array
+
+Does a quarter of the array last ten minutes with faults, and save the right bytes? It does (digest 6a6efd16d0ef8b61), and [Performance](../../docs/performance.md#ten-minutes-on-100-workers) has the lags.
+Generators then made 2.16 times real time on those workers.
+
+The worst lag began with the leader's death. The first leader left six slow machines, and never went back to one. The second gave one seat to four of those six in turn, at 195, 208, 227 and 238 s, while spares stood unused.
+Speeds are kept only in the leader's memory, which would explain it; why it preferred those machines was not traced. From 413 s on it also went back to machines that it had left itself, but by then it had few other spares.
+The next thing to build is a choice of spare that heeds the time that a machine's host withholds. A new leader could see that at once.
+
+## Also seen, and not changed
+
+While 1,200 antennas' logs are first written, this version lists the marks 5,000 to 8,000 times, and d23b0ef about 4,000 times. Each append of an idle process begins a check of its own.
