@@ -41,3 +41,11 @@ All runs were on eight cores that builds shared, so the rows are no fair compari
 | | 29 to 41% | 1 of 5 | 9.4 s |
 | all of the above, with 262303f1 and a8f874fa, which speed up a restart | 0 to 16% | 14 of 14 | 3.1 s |
 | | 44% | 0 of 1: `skewed` replayed for 24 s | |
+
+## A withheld descriptor
+
+A later run failed on a calm machine, with 3c323f0f. One server lost its power at 30.0 s. Every command that began from 31 to 74 s got no answer for `kahn-store.json`, while `curl`'s 725 puts after 45 s all succeeded.
+The running jobs finished, but `recorded` needed a new feeder, and stood still for 100 s. The dead server probably held that key's lock, to heal it after an earlier fault. That is inferred: the check's probe uses this very key as its control.
+
+This is kahn's to fix, since every other object that all processes need has a way round a locked key. The check was left as it is. A second copy is no small change: the file holds the cluster's key, which can be replaced,
+and its time of writing tells a bucket from a copy. `known/locked_descriptor_stops_new_commands` shows the failure with a proxy.
