@@ -1,4 +1,4 @@
-//! A client's own copy of a bucket's descriptor, with which it finds etcd and the workers while S3 is away.
+//! A client's own copy of a bucket's descriptor, with which it finds etcd and the workers while S3 withholds that.
 //!
 //! It has the cluster's key, so it is sealed with the S3 secret, and gives nobody more than that secret does.
 //! All of this blocks. The design is explained in `journal/decisions/status-without-s3.md`.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::PutMode;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::anchor::Anchor;
 use crate::bookmark::Bookmark;
@@ -33,7 +33,7 @@ pub const LOG: &str = "log";
 pub const NAMED_LOGS: &str = "logs";
 pub const MARKS: &str = "marks";
 
-/// Whoever can do without a bucket waits no longer for its descriptor.
+/// A client that has a bookmark waits no longer for a bucket's descriptor.
 const BUCKET_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A location where a store is, or may be made.
@@ -90,11 +90,24 @@ impl Site {
         self.open_found(&root, found, Claim::None).await
     }
 
+    /// A dead MinIO server can leave the descriptor locked for minutes. A listing takes no lock, and shows whether it
+    /// has been written since the bookmark was.
+    async fn find_by_bookmark(&self, root: &Root) -> Option<Found> {
+        let Root::S3(objects) = root else { return None };
+        sleep(BUCKET_PATIENCE).await;
+        let noted = self.bookmarked().await.ok()??;
+        let written = objects.listed_time(descriptor::NAME).await.ok()??;
+        (noted.place == Place::in_bucket(self.location.to_string(), written)).then_some(noted)
+    }
+
+    async fn bookmarked(&self) -> Result<Option<Found>> {
+        let bookmark = Bookmark::of(self);
+        off_thread(&self.location, move || Ok(bookmark.and_then(|it| it.read()))).await
+    }
+
     /// See [`Store::open_even_without_objects`].
     pub async fn open_even_without_objects(&self) -> Result<Store> {
-        let bookmark = Bookmark::of(self);
-        let Some(noted) = off_thread(&self.location, move || Ok(bookmark.and_then(|it| it.read()))).await?
-        else {
+        let Some(noted) = self.bookmarked().await? else {
             return self.open_existing().await;
         };
         let root = self.root().await?;
@@ -132,7 +145,10 @@ impl Site {
     }
 
     async fn load_if_mounted(&self, root: &Root) -> Result<Option<Found>> {
-        let found = self.load(root).await?;
+        let found = tokio::select! {
+            found = self.load(root) => found?,
+            Some(noted) = Box::pin(self.find_by_bookmark(root)) => Some(noted),
+        };
         let Root::Directory(path) = root.clone() else { return Ok(found) };
         let cluster = found.as_ref().map(|found| found.descriptor.cluster.clone());
         off_thread(&self.location, move || Mounts::of_this_user().check(&path, cluster.as_deref())).await?;

@@ -1,5 +1,5 @@
 """A bucket serves everything but kahn-store.json, as MinIO does while a dead server holds that key's lock.
-Right: a command that starts meanwhile works."""
+Right: a command works meanwhile, on a machine that has used the store, unless that file has been written since."""
 
 from _known import *
 
@@ -7,16 +7,28 @@ from _harness.proxy import Proxy as PlainProxy
 
 with Site() as site:
     store, minio = bucket(site)
-    withheld = []
-    link = PlainProxy(minio.port, lambda data: time.sleep(120 * any(key in data for key in withheld)))
-    network = site.network("j", {"source": {"kind": "count"}, "out": {"kind": "sink"}}, [("source", "out")])
+    locked, withheld = [], []
 
-    def submit():
-        return site.start(
-            KAHN, "submit", network, "--store", store, env={"AWS_ENDPOINT_URL": link.url}
-        ).wait()
+    def withhold(request):
+        if any(key in request for key in locked):
+            withheld.append(request)
+            time.sleep(120)
 
-    assert submit() == 0, "it fails with nothing withheld"
-    withheld.append(b"/kahn-store.json ")
-    code = submit()
-verdict(code and f"submit exited with {code}", "submit did without that key")
+    link = PlainProxy(minio.port, withhold)
+
+    def submits(name):
+        processes = {"source": {"kind": "count"}, "out": {"kind": "sink"}}
+        network = site.network(name, processes, [("source", "out")])
+        env = {"AWS_ENDPOINT_URL": link.url, "XDG_STATE_HOME": str(site.dir / "state")}
+        code = site.start(KAHN, "submit", network, "--store", store, env=env).wait()
+        exists = site.kahn(store, "status", name, check=False).returncode == 0
+        assert exists == (code == 0), f"submit exited with {code}"
+        return exists
+
+    assert submits("first"), "it fails with nothing withheld"
+    locked.append(b"/kahn-store.json ")
+    faults = ["submit needed that key"] * (not submits("second"))
+    assert withheld, "nothing asked for that key"
+    site.kahn(store, "init", "--new-key")
+    faults += ["submit went by an outdated copy"] * submits("third")
+verdict("; ".join(faults), "submit did without that key, until the file was written")

@@ -39,6 +39,14 @@ impl Objects {
         self.delete_key(&path, &place).await.map(|()| put.version.is_some())
     }
 
+    /// When an object beside the prefix's folders was written, in Unix seconds, if a listing has it.
+    pub async fn listed_time(&self, name: &str) -> Result<Option<i64>> {
+        let (path, place) = self.locate(name)?;
+        let list = |server| ObjectStore::list_with_delimiter(server, Some(&self.prefix));
+        let listed = self.call(&place, timeouts("list", 0), list).await?.objects;
+        Ok(listed.iter().find(|it| it.location == path).map(|it| it.last_modified.timestamp()))
+    }
+
     /// A server that is restarting denies objects that exist. So a denial counts only from one that has just
     /// stored another object and shown it. Also returns when the object was written, in Unix seconds.
     pub async fn get_or_prove_absent<'a>(&'a self, name: &str) -> Result<(Bytes, i64)> {
