@@ -11,7 +11,7 @@ Only the last option was built.
 | Keep the descriptor on the client, readable by its user alone | The key would outlive the S3 secret, in backups of home directories |
 | **Keep it sealed with the S3 secret** | It gives nobody more than the secret does. A client with a cloud role has no secret, and so no copy |
 
-The copy is used only when the bucket's own cannot be had, and etcd refuses it once the store has been moved or given a new key. Nothing can be written through it.
+The copy is used only when the bucket's own cannot be had, and etcd refuses it once the store has been moved or given a new key. Nothing can be written through it while S3 is away. It later got [a second use](../bugs/testing/history-check-on-four-minios-traced.md#a-withheld-descriptor).
 Whether etcd has been restored cannot be told without the bucket's marks, so such a status is never `confirmed`.
 
 A job that has stopped has its list of sinks in the bucket, so its status still waits for that.

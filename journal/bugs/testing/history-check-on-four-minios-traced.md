@@ -47,5 +47,12 @@ All runs were on eight cores that builds shared, so the rows are no fair compari
 A later run failed on a calm machine, with 3c323f0f. One server lost its power at 30.0 s. Every command that began from 31 to 74 s got no answer for `kahn-store.json`, while `curl`'s 725 puts after 45 s all succeeded.
 The running jobs finished, but `recorded` needed a new feeder, and stood still for 100 s. The dead server probably held that key's lock, to heal it after an earlier fault. That is inferred: the check's probe uses this very key as its control.
 
-This is kahn's to fix, since every other object that all processes need has a way round a locked key. The check was left as it is. A second copy is no small change: the file holds the cluster's key, which can be replaced,
-and its time of writing tells a bucket from a copy. `known/locked_descriptor_stops_new_commands` shows the failure with a proxy.
+One of twelve more runs failed in the same way. The check was left as it is, since other objects that all processes need have a way round a locked key.
+
+| option | verdict |
+| --- | --- |
+| A second copy in the bucket | Not built. The file holds the cluster's key, which can be replaced, and its time of writing tells a bucket from a copy |
+| The client's [sealed copy](../../decisions/status-without-s3.md), vouched for by etcd and the marks | A review found that it could write to the dead log of a store that had been emptied and made anew. It also left `submit` out |
+| **That copy, if a listing shows the same time of writing** | A listing takes no lock. It costs a command 2 s while the key is withheld, and nothing otherwise |
+
+`known/locked_descriptor_stops_new_commands` shows it with a proxy. Its first form failed 20 times of 20 before the change.
