@@ -87,7 +87,7 @@ With no drop it lost nothing, in 9 of 9. A clock that steps forward gives those 
 
 ## Ten minutes on a quarter of the array
 
-Does a quarter of the array last ten minutes with faults, and save the right bytes? It does (digest 6a6efd16d0ef8b61), and [Performance](../../docs/performance.md#ten-minutes-on-100-workers) has the lags.
+Does a quarter of the array last ten minutes with faults, and save the right bytes? It does (digest 6a6efd16d0ef8b61), and [another entry](live-runs.md#ten-minutes-on-100-workers) has the lags.
 Generators then made 2.16 times real time on those workers.
 
 The worst lag began with the leader's death. The first leader left six slow machines, and never went back to one. The second gave one seat to four of those six in turn, at 195, 208, 227 and 238 s, while spares stood unused.
