@@ -5,7 +5,7 @@
 The deadlock and recovery promises fail in interleavings that real processes reach once in thousands of
 runs, and cannot repeat. An outside test also cannot see whether a growth was needed: a false one leaves the
 output right. So the state machines do no I/O, and a second driver runs them under a seed.
-[docs/simulator.md](../../docs/simulator.md) says what it draws and checks.
+[crates/sim/README.md](../../crates/sim/README.md) says what it draws and checks.
 
 ## Choices
 
