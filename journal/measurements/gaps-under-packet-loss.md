@@ -37,5 +37,5 @@ Here the follower was ahead of 17 of 22 exports that were made in mid-night, eac
 
 ## Waits
 
-The script's bounds on time were passed three times. The first night stood for 13.4 s (10) while two of three listeners were cut off, which is [the wait for frames that they may have heard](../../docs/holders.md#what-is-a-gap), by the look of it.
+The script's bounds on time were passed three times. The first night stood for 13.4 s (10) while two of three listeners were cut off, which is [the wait for frames that they may have heard](../../docs/live.md#when-a-night-waits-for-a-listener), by the look of it.
 The second stood for 6 and 9 s (5) with no fault, while the machine's load was over 300. Neither was traced.

@@ -4,7 +4,7 @@ Found by an independent tester (a model). After a power cut one holder came back
 
 **Cause.** After 9 s a change of holders went on with whatever had answered, and called the rest a gap.
 
-**Fix.** No timeout ends that wait ([the rules](../../../docs/holders.md)). After 5 s the next epoch begins at the present, and the stretch between is *in doubt*. Once the disks answer, the owner seals it in pieces, each an epoch that is put into the middle of the log. `kahn give-up` is for disks that never return.
+**Fix.** No timeout ends that wait ([the rules](../../../docs/live.md)). After 5 s the next epoch begins at the present, and the stretch between is *in doubt*. Once the disks answer, the owner seals it in pieces, each an epoch that is put into the middle of the log. `kahn give-up` is for disks that never return.
 
 **Test.** `a_stretch_waits_for_good_disks_however_late_while_later_blocks_are_released` and `two_old_disks_do_not_outvote_a_good_one_that_is_late` in `crates/journal/src/sim/drills.rs`; the simulation's black-outs; the trial `released_samples_survive_random_faults`.
 
