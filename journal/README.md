@@ -56,6 +56,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
 - [What a life waited for on real workers](decisions/lives-on-real-workers.md): readers, holders and gatherers.
 - [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
+- [Spares after a new leader](decisions/spares-after-a-new-leader.md): the log keeps who has lost a seat, and they are chosen last.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
 

@@ -92,7 +92,7 @@ Generators then made 2.16 times real time on those workers.
 
 The worst lag began with the leader's death. The first leader left six slow machines, and never went back to one. The second gave one seat to four of those six in turn, at 195, 208, 227 and 238 s, while spares stood unused.
 Speeds are kept only in the leader's memory, which would explain it; why it preferred those machines was not traced. From 413 s on it also went back to machines that it had left itself, but by then it had few other spares.
-The next thing to build is a choice of spare that heeds the time that a machine's host withholds. A new leader could see that at once.
+The log now [keeps who has lost a seat](../decisions/spares-after-a-new-leader.md).
 
 ## Also seen, and not changed
 

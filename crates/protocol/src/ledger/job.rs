@@ -17,6 +17,9 @@ use crate::lives::Lives;
 use crate::plan::Contact;
 use crate::usage::Usage;
 
+/// The log never learns that a worker is gone for good, so it forgets the earliest beyond so many.
+const MOST_UNSEATED: usize = 256;
+
 /// What is known of a job.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Job {
@@ -53,6 +56,9 @@ pub struct Job {
     /// The seats that have changed hands in its latest run.
     #[serde(default, skip_serializing_if = "Lives::is_empty")]
     pub lives: Lives,
+    /// The workers that have lost a seat in any of its runs, the latest last. What was wrong with one may not be over.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unseated: Vec<super::WorkerId>,
     /// The most workers that it has had since it was last submitted.
     pub most_workers: u32,
     /// The most budget that they have had together.
@@ -280,6 +286,7 @@ impl Job {
             archive: None,
             workers: vec![],
             lives: Lives::default(),
+            unseated: vec![],
             most_workers: 0,
             most_memory: 0,
             origin: None,
@@ -483,7 +490,11 @@ impl Job {
                 }
             }
             &RunChange::Life(seat, worker) => {
-                self.heard.remove(&std::mem::replace(&mut self.workers[seat as usize], worker).id);
+                let last = std::mem::replace(&mut self.workers[seat as usize], worker).id;
+                self.heard.remove(&last);
+                self.unseated.retain(|&id| id != last);
+                self.unseated.push(last);
+                self.unseated.drain(..self.unseated.len().saturating_sub(MOST_UNSEATED));
                 self.lives.begin(seat, worker);
                 self.taken_in_run.clear();
                 self.strays.entry(self.run).or_default().note_life();

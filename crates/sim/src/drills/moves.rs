@@ -98,3 +98,16 @@ fn workers_are_drained_and_come_back_in_turn_for_under_a_second() {
     let (seeds, tally) = assert_lag(half_busy(4, 55), &drains, SECOND);
     assert!(tally.count("lives") >= 2 * seeds, "{tally}");
 }
+
+/// A share that went back to the slow machine would have to move again.
+#[test]
+fn a_new_leader_gives_no_share_to_a_machine_that_was_left_as_slow() {
+    let needless_moves = [Fault::SeatCrash, Fault::CrashWithKeeper].map(|fault| {
+        let traps = [after(4, Fault::SlowMachine, 40), after(6, Fault::LeaderCrash, 30), after(4, fault, 26)];
+        let moves = |seed| {
+            super::drill(seed, 10, AMPLE_MEMORY, &[half_busy(4, 30)], &traps).count("moves to even the load")
+        };
+        seeds(24).into_par_iter().map(|seed| moves(seed).abs_diff(1)).sum::<u64>()
+    });
+    assert_eq!(needless_moves, [0, 0], "after a new life, and after a restart");
+}

@@ -23,6 +23,11 @@ pub(super) fn candidates<'a>(scope: &'a Scope, with_suspects: bool) -> Chosen<'a
     scope.members.iter().filter(is_fit).collect()
 }
 
+/// A key that puts first the workers that have never lost a seat in the job, and last the one that did so most recently.
+pub(super) fn last_unseating(scope: &Scope, member: &Member) -> Option<usize> {
+    scope.job.unseated.iter().position(|&id| id == member.contact().id)
+}
+
 /// The budget of those of these workers that are up.
 pub(super) fn memory_of(scope: &Scope, workers: &[Contact]) -> u64 {
     workers

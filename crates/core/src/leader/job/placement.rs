@@ -9,7 +9,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
 
-use super::candidates::{Chosen, Promised, contacts, memory_of};
+use super::candidates::{Chosen, Promised, contacts, last_unseating, memory_of};
 use super::costs::Costs;
 use super::loading::Loaded;
 use super::order::Order;
@@ -84,7 +84,7 @@ impl Placement {
 
     /// Puts the best workers first: those that it had, then the least loaded and the fastest.
     /// Listeners come first for a job that reads antennas, and after the others for any other. The
-    /// leader and its standby come after those, and spares that have proved slow come last.
+    /// leader and its standby come after those, and spares that have lost a seat or proved slow come last.
     pub fn rank(&self, scope: &Scope, chosen: &mut Chosen) {
         let (_, index) = self.last_places(scope);
         let speeds = self.hosts(scope, chosen).into_iter().map(|host| Reverse(host.speed.to_bits()));
@@ -97,6 +97,7 @@ impl Placement {
             (
                 index(member),
                 is_slow,
+                last_unseating(scope, member),
                 is_unsuited,
                 load,
                 link == Link::Own,

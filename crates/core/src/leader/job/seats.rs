@@ -9,14 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
-use kahn_protocol::ledger::{RunChange, WorkerId};
+use kahn_protocol::ledger::RunChange;
 use kahn_protocol::lives::Seat;
 use kahn_protocol::load::Load;
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::planted::Planted;
-use kahn_protocol::time::Time;
 
-use super::candidates::{Chosen, candidates};
+use super::candidates::{Chosen, candidates, last_unseating};
 use super::floors::{Search, Whole};
 use super::placement::Placement;
 use super::planning::{Shortage, Terms, plan};
@@ -49,8 +48,6 @@ pub(super) struct Seats {
     with_endings: BTreeSet<Seat>,
     /// By shard, as in its last [`Load`].
     unserved: BTreeMap<Slot, BTreeSet<Seat>>,
-    /// When workers lost their seats. What was wrong with one may not be over.
-    unseated_at: BTreeMap<WorkerId, Time>,
     /// The spares that are connected to the present lives, and the members' count of changes when it last looked.
     warm: (BTreeSet<Link>, u64),
 }
@@ -127,14 +124,13 @@ impl Seats {
         };
         spares.extend(candidates(scope, false).into_iter().find(is_unused).filter(|_| self.is_planned(seat)));
         placement.rank(scope, &mut spares);
-        spares.sort_by_key(|(_, it)| (it.is_quiet(scope.io.now), self.unseated_at.get(&it.contact().id)));
+        spares.sort_by_key(|(_, it)| (it.is_quiet(scope.io.now), last_unseating(scope, it)));
         spares.into_iter().map(|(_, member)| member).find(would_do).map(Member::contact)
     }
 
     /// Logs a seat's next life. From now on the last one has no link, so its news is not taken.
     pub fn vacate(&mut self, scope: &mut Scope, roster: &mut Roster, seat: Seat, next: Contact) {
-        let last = std::mem::replace(&mut roster.layout.workers[seat as usize], next);
-        self.unseated_at.insert(last.id, scope.io.now);
+        roster.layout.workers[seat as usize] = next;
         roster.links.retain(|_, index| *index != seat as usize || Planted::AnySaves.is_on());
         self.vacant.insert(seat, Vacancy::Unplanned);
         scope.commit(RunChange::Life(seat, next));
