@@ -6,11 +6,13 @@ use std::sync::Arc;
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, News, Profile, Status, Timings};
+use kahn_protocol::directive::Notice;
 use kahn_protocol::floors::{FloorId, Height};
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT};
 use kahn_protocol::load::MachineTime;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, Time};
+use kahn_shard::Report;
 
 use crate::election::{Election, Victory};
 use crate::io::{Action, Closing, Input, Io, Link};
@@ -148,7 +150,13 @@ impl Node {
                 self.standby_links.remove(&link);
                 election.closed(io, link, how == Closing::Refused);
             }
-            (Input::Report(run, thread, report), _) => self.worker.take_report(io, run, thread, report),
+            (Input::Report(run, thread, report), _) => {
+                // The leader would plan a refused restore again at once, unless it first hears what the disk now offers.
+                if matches!(report, Report::Notice(Notice::DiskLost(_))) && self.worker.is_starting(run) {
+                    self.status_at = 0;
+                }
+                self.worker.take_report(io, run, thread, report)
+            }
             (Input::Split(run, split), _) => self.worker.take_split(run, *split),
             (Input::PeerLost(run, peer), _) => self.worker.lose_peer(run, peer),
             (Input::Listening(listening), _) => {

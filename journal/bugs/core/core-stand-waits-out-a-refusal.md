@@ -15,4 +15,4 @@ A frozen backlog cannot fall, and the urge was older than the refusal. A pause f
 **What failed:** Drills with the backlog behind a loop. Their checkpoint is always under way, but began while the backlog was small, and is not refused.
 `BadDisk` shows only at the next write, which a frozen run never makes, so the drill has `FullDisk`.
 
-**Left:** A job whose restore a failing disk refuses is restarted at once, again and again. One drill made some 35 such runs, 10 ms apart, and then finished right.
+**Also found:** [A restore that a disk refused was tried again at once](../recovery/recovery-refused-restore-is-tried-at-once.md).

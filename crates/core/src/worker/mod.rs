@@ -139,6 +139,10 @@ impl Worker {
         self.runs.is_empty()
     }
 
+    pub fn is_starting(&self, run: Tenure) -> bool {
+        self.runs.get(&run).is_some_and(|run| run.started.is_none())
+    }
+
     pub fn pass_on(&mut self, run: Tenure, news: News) {
         if let Some(run) = self.runs.get_mut(&run) {
             run.outbox.push(news);

@@ -152,6 +152,7 @@ impl Availability {
                     is_for_memory || is_excused || is_leaders || is_doomed,
                     "a run is lost for nothing: {cause}"
                 );
+                tally.add("failures", 1);
                 tally.add("runs lost only to an earlier death", (is_doomed && !is_excused).into());
                 tally.add("turns given up for memory", (cause.reason == Reason::NoRoomToGrow).into());
             }

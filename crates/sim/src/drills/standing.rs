@@ -53,3 +53,16 @@ fn a_mend_that_leaves_no_memory_for_a_backlog_on_disk_is_out_of_memory() {
     let tally = (0..40).into_par_iter().map(mended).reduce(Tally::default, Tally::merge);
     assert!(tally.count("mends that add a stage") > 0, "{tally}");
 }
+
+/// The disk has begun to refuse writes, which nothing shows until the restore makes one.
+#[test]
+fn a_disk_that_refuses_a_restore_costs_one_restart() {
+    let restarts = |seed| {
+        let traps = [after(8, Fault::BadDisk, 6), after(0, Fault::Cancel, 0)];
+        let tally =
+            run_with_disks(seed, 1, (700 << 10, 1 << 30), vec![standing(494, 4096, [0; 8], 1)], &traps);
+        (tally.count("writes that a disk refused") > 0).then(|| tally.count("failures"))
+    };
+    let restarts: Vec<_> = super::seeds(12).into_par_iter().filter_map(restarts).collect();
+    assert!(!restarts.is_empty() && restarts.iter().all(|&count| count <= 1), "{restarts:?}");
+}
