@@ -18,6 +18,7 @@ mod misjudged;
 mod moves;
 mod nights;
 mod noise;
+mod overload;
 mod own_sinks;
 #[cfg(debug_assertions)]
 mod planted;

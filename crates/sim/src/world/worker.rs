@@ -173,7 +173,7 @@ impl World<'_> {
         let (machine, born) = (worker.machine, worker.born);
         let (moment, trace) = (self.moment(machine, born), self.trace);
         let worker = self.worker(index);
-        let (mut wanted, mut copies) = (0, vec![]);
+        let (mut wanted, mut copies, was_leader) = (0, vec![], worker.node.is_leader());
         for input in worker.inbox.drain(..) {
             if let Input::Report(_, _, Report::ShortOfMemory { needs_floors: true, .. }) = input {
                 wanted = u64::MAX;
@@ -209,6 +209,11 @@ impl World<'_> {
             if self.workers[index].is_none() {
                 return;
             }
+        }
+        let (spell, length) = self.weather.slow_takeovers.clone();
+        if spell.contains(&now) && !was_leader && self.worker(index).node.is_leader() {
+            self.worker(index).paused_until = now + length;
+            self.tally.add("slow takeovers", 1);
         }
         self.wake_node(index, due.saturating_add(born).max(now + MICROSECOND));
     }
