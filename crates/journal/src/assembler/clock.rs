@@ -105,6 +105,11 @@ impl Timeline {
         self.stations.values().filter(move |pace| pace.last.1 >= since).map(|pace| pace.last.0)
     }
 
+    /// The stations that have a say in its time.
+    fn voices(&self) -> impl Iterator<Item = (&Station, &Pace)> {
+        self.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= self.heard_at)
+    }
+
     /// The lower quartile of its stations, since running late only delays a gap and running early makes one.
     /// One that is far behind half of them has no say, however few they are: no step ahead of all is admitted, so it
     /// is the one that has stepped.
@@ -296,9 +301,9 @@ impl Clock {
 
     /// That of the stations' leads, without their delays. The date decides between two middles.
     fn median(&self, timeline: &Timeline, lead: impl Fn(Station, &Pace) -> i64) -> i64 {
-        let heard = timeline.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= timeline.heard_at);
         let delay = |station| self.delay(station).map_or(0, |it| it.latest);
-        let mut all = Vec::from_iter(heard.map(|(&station, pace)| lead(station, pace) + delay(station)));
+        let mut all =
+            Vec::from_iter(timeline.voices().map(|(&station, pace)| lead(station, pace) + delay(station)));
         all.sort_unstable();
         std::cmp::min_by_key(all[(all.len() - 1) / 2], all[all.len() / 2], |it| it.abs_diff(self.date()))
     }
@@ -332,8 +337,11 @@ impl Clock {
         let is_ahead = (dated.end..dated.end + lateness).contains(&time);
         let quickest =
             if dated.contains(&time) { (dated.end - time).clamp(near, lateness) } else { lateness };
+        let mut leads = Vec::from_iter(timeline.voices().map(|(_, pace)| pace.quickest));
+        leads.sort_unstable();
         Terms {
             time,
+            peers: [leads[leads.len() / 2], leads[leads.len() - 1]],
             lag: (time - self.median(timeline, |_, pace| pace.latest)).max(0),
             heard_at: timeline.heard_at,
             first: time - if is_ahead { near } else { lateness }..=time + quickest,
@@ -365,9 +373,7 @@ impl Clock {
     /// would then seem to have found a quicker route, and be held to that for good.
     fn is_stale(&self) -> bool {
         let Some(believed) = &self.believed else { return false };
-        let mut heard =
-            believed.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= believed.heard_at);
-        heard.any(|(station, _)| self.routes.get(station).is_some_and(Route::is_broken_off))
+        believed.voices().any(|(station, _)| self.routes.get(station).is_some_and(Route::is_broken_off))
     }
 
     /// Changes from an antenna that is [astray](Clock::astray) to another that is not, since the date is known to be
@@ -381,8 +387,28 @@ impl Clock {
         Some(lone)
     }
 
+    /// Gives the stations whose frames have gone on unbroken their delays by a rival's time, if the others have only moved
+    /// within the lateness, as a starved sender's do.
+    fn carry_over(&mut self, rival: usize) {
+        let (Some(believed), rival) = (&self.believed, &self.rivals[rival]) else { return };
+        let shift = self.time_of(rival) - self.time_of(believed);
+        let have_moved = rival.stations.keys().all(|it| believed.stations.contains_key(it));
+        if !have_moved || shift.abs() > self.rate.signed(self.lateness) {
+            return;
+        }
+        for (station, _) in
+            believed.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= rival.heard_at)
+        {
+            let route = self.routes.get_mut(station).filter(|it| !it.is_broken_off());
+            if let Some(delay) = route.and_then(|it| it.delay.as_mut()) {
+                *delay = Delay { least: delay.least + shift, latest: delay.latest + shift };
+            }
+        }
+    }
+
     /// Judges all frames that wait by a rival's time.
     fn believe(&mut self, rival: usize) {
+        self.carry_over(rival);
         let mut frames =
             Vec::from_iter(self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting)));
         frames.extend(self.routes.values_mut().flat_map(Route::restart));
@@ -425,7 +451,13 @@ impl Clock {
             // One antenna alone cannot take the time further from a date that agreed with it.
             let (time, other) = (self.time_of(believed), self.time_of(rival));
             let is_nearer = time.abs_diff(self.date()) < other.abs_diff(self.date());
-            let of_date = usize::from(has_date && is_nearer && !self.stands(rival.first.1));
+            // Nor can it take the time only a part of the way back to where it was.
+            let falls_short = |(station, pace): (&Station, &Pace)| {
+                let route = self.routes.get(station).zip(self.terms.as_ref());
+                route.is_some_and(|(it, terms)| it.falls_short(pace.quickest, terms))
+            };
+            let is_astray = is_nearer || rival.stations.iter().all(falls_short);
+            let of_date = usize::from(has_date && is_astray && !self.stands(rival.first.1));
             // Stations that have outvoted it don't take that back by falling silent.
             let is_against = |(station, pace): &(&Station, &Pace)| {
                 pace.last.1 >= rival.first.1 + RECENT

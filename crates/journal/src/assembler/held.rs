@@ -47,6 +47,8 @@ pub struct Held {
     pub(crate) sheets: Option<Sheets>,
     pub(crate) senders: Senders,
     pub(super) late: Late,
+    /// The first [late](Late) frame that must not fall due yet, as of the last review.
+    pub(super) awaited: Option<u64>,
     bytes: u64,
     pub(super) capacity: u64,
     /// Delays differ by this many bytes' time for no reason.
@@ -65,6 +67,7 @@ impl Held {
             sheets,
             senders,
             late,
+            awaited: None,
             bytes: 0,
             capacity,
             jitter,
@@ -140,6 +143,8 @@ impl Held {
             lateness,
             rate,
         );
+        // The rest of a backlog needs room too.
+        self.awaited = self.late.awaited(now, rate).filter(|_| self.bytes <= self.capacity / 2);
     }
 
     /// Takes out a sender's [late](Late) frames, since its clock has stepped back. Gives their positions and samples.

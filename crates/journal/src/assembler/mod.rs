@@ -1,6 +1,7 @@
 //! Putting antennas' frames in order of time, and judging when a missing one is overdue.
 
 mod clock;
+mod floor;
 mod gain;
 mod held;
 mod late;
@@ -193,8 +194,8 @@ impl Assembler {
     ) {
         if self.statements.insert(station, id) != Some(id) {
             let measured = measured.filter(|it| (it.statement, it.rate) == (id, self.rate.0));
-            let delay = measured.map(|it| it.delay).or(delay.map(|it| Delay::steady(self.rate.signed(it))));
-            self.clock.routes.insert(station, Route::new(delay));
+            let route = Route::new(measured.map(|it| it.delay), delay.map(|it| self.rate.signed(it)));
+            self.clock.routes.insert(station, route);
         }
     }
 
@@ -276,7 +277,9 @@ impl Assembler {
         self.clock.judged.doubted.retain(|_| self.makes_blocks);
         let (dropped, lateness) = (self.keep(0), self.clock.wait_for_holes());
         for (&station, held) in &mut self.streams {
+            held.late.excuse(self.clock.routes.get(&station).and_then(|it| it.floor.record));
             held.review(moment.now, lateness, self.rate);
+            held.late.overdue = self.clock.overdue_of(station);
             self.clock.routes.entry(station).and_modify(|it| it.timely_lead = held.late.timely_lead());
         }
         dropped
@@ -322,10 +325,11 @@ impl Assembler {
     }
 
     /// The same for one station, whose holes may be [overdue sooner](Assembler::set_overtaking). It does not pass a
-    /// frame that came in time, and waits for its sender to catch up.
+    /// frame that came in time, and waits for its sender to catch up or because it is [late].
     pub fn overdue_of(&self, station: Station) -> Option<u64> {
         let awaited = self.clock.routes.get(&station).and_then(Route::awaited);
-        Some(self.clock.overdue_of(station)?.min(awaited.unwrap_or(u64::MAX)))
+        let late = self.streams.get(&station).and_then(|it| it.awaited);
+        Some(awaited.into_iter().chain(late).fold(self.clock.overdue_of(station)?, u64::min))
     }
 
     /// The position that the antennas have reached.

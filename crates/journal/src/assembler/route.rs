@@ -11,7 +11,7 @@
 //! | what happens | result |
 //! | --- | --- |
 //! | timestamps stay consecutive, and come earlier or later | a change of route, or a sender that stalled. Nothing is lost |
-//! | timestamps break off, and the quickest frames after that come within 30 ms of a delay that the antenna has had | lost packets, or an antenna that was off. Its frames are kept |
+//! | timestamps break off, and the quickest frames after that come within 30 ms of [a delay that is known](delays) | lost packets, or an antenna that was off. Its frames are kept |
 //! | they go on with any other delay | the antenna is **doubted**: a gap, whose event gives the offset. It ends when the clock is right again |
 //! | two antennas are first heard over 0.9 s apart, and only the slower fits the date | the other is doubted |
 //! | most of a listener's antennas step together | the listener's time follows them. One antenna alone cannot take it further from the date |
@@ -21,6 +21,8 @@
 //! wait for them. A route that drops over 30 ms and returns with a new delay is doubted, since a stepped clock
 //! gives the very same packets.
 
+mod delays;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::{Range, RangeInclusive};
@@ -28,6 +30,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::floor::Floor;
 use super::pace::Pace;
 use super::run::{Run, SPREADS, Stretch};
 use super::senders::MOST_SENDERS;
@@ -54,6 +57,8 @@ impl Delay {
 pub struct Terms {
     /// The lead of a frame with no delay.
     pub time: i64,
+    /// The quickest leads of the middle station and of the quickest, whatever their delays.
+    pub peers: [i64; 2],
     /// How much later than that the stations' last frames came.
     pub lag: i64,
     /// When the last of them came.
@@ -80,6 +85,16 @@ impl Terms {
         spread.saturating_mul(SPREADS).min(self.lateness)
     }
 
+    /// By how much the quickest frames of a steady route differ. Long bursts make that larger.
+    pub fn tremor(&self, quickest: i64, typical: i64) -> i64 {
+        ((quickest - typical) / 4).clamp(self.jitter / 4, self.jitter)
+    }
+
+    /// The quickest of some leads that is within the jitter of this one.
+    fn near(&self, lead: i64, others: impl IntoIterator<Item = i64>) -> Option<i64> {
+        others.into_iter().filter(|it| (it - lead).abs() <= self.jitter).max()
+    }
+
     /// Whether there is no break between these frames and a position. A hole that is shorter than the jitter is none.
     pub fn follows(&self, frames: &Pace, position: u64) -> bool {
         position <= frames.last.0 + self.jitter as u64
@@ -103,6 +118,8 @@ fn checksum(Arrival { frame, .. }: &Arrival) -> u32 {
 pub struct Route {
     /// Unknown until it is stated, recalled or measured.
     pub delay: Option<Delay>,
+    is_stated: bool,
+    pub floor: Floor,
     /// The lead of a frame that is not [late](super::late). It follows a slower route within the lateness.
     pub timely_lead: Option<i64>,
     /// How many samples have been kept, while its delay is being measured.
@@ -124,8 +141,10 @@ pub struct Route {
 }
 
 impl Route {
-    pub fn new(delay: Option<Delay>) -> Self {
-        Self { delay, ..Self::default() }
+    pub fn new(recalled: Option<Delay>, stated: Option<i64>) -> Self {
+        let delay = recalled.or(stated.map(Delay::steady));
+        let floor = Floor::new(delay.is_some().into());
+        Self { delay, is_stated: stated.is_some(), floor, ..Self::default() }
     }
 
     pub fn sender(&self) -> Option<SocketAddr> {
@@ -134,21 +153,6 @@ impl Route {
 
     fn pace(&self) -> Option<Pace> {
         self.kept.map(|(pace, _)| pace)
-    }
-
-    /// By how much a lead is later than any delay that the route has had, or earlier if that is negative.
-    /// It is 0 within the jitter, and if `lag` explains it.
-    fn offset(&self, lead: i64, lag: i64, terms: &Terms) -> i64 {
-        let (mut slowest, mut quickest) = match self.delay.filter(|_| self.is_measured()) {
-            Some(Delay { least, latest }) => (terms.time - least.max(latest), terms.time - least.min(latest)),
-            None => terms.first.clone().into_inner(),
-        };
-        slowest -= lag;
-        if let Some(best) = self.best {
-            (slowest, quickest) = (slowest.min(best), quickest.max(best));
-        }
-        let offset = lead.clamp(slowest, quickest) - lead;
-        if offset.abs() <= terms.jitter { 0 } else { offset }
     }
 
     /// Whether the frame that was kept for its time has the same samples, if there is one.
@@ -211,7 +215,12 @@ impl Route {
         let is_right = match run.as_ref().filter(|it| it.has_stepped) {
             _ if is_behind => offset == 0,
             // A clock that has stepped back comes to follow the kept frames again, but late.
-            Some(run) => follows && offset == 0 && !terms.follows(&run.pace, position),
+            Some(run) => {
+                follows
+                    && offset == 0
+                    && self.is_set_right_by(arrival.lead, terms)
+                    && !terms.follows(&run.pace, position)
+            }
             None => follows,
         };
         if is_right {
@@ -260,6 +269,7 @@ impl Route {
         while let Some((sender, mut run)) = runs.pop_first() {
             if terms.heard_at > run.began {
                 run.lag = Some(run.lag.map_or(terms.lag, |it| it.min(terms.lag)));
+                run.time.get_or_insert(terms.time - terms.lag);
             }
             let may_wait = self.is_catching_up(&run, now, terms);
             if may_wait {
@@ -273,6 +283,7 @@ impl Route {
                 if is_due && run.is_sound() || !self.is_measured() { u64::MAX } else { run.last },
                 terms,
             );
+            run.ceiling = self.ceiling(&run, &stretches, terms).or(run.ceiling);
             let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
             if let Some(right) = joined.or_else(|| self.timely(&run, &stretches, is_due, terms)) {
                 self.accept(&mut run, right, &stretches, terms, judged);
@@ -280,7 +291,7 @@ impl Route {
             } else {
                 run.shed(must_go, terms, &mut judged.doubted);
                 let is_known =
-                    |it: &Stretch| it.has_shown_its_delay(self.pace(), terms) || self.is_early(it, terms);
+                    |it: &Stretch| it.has_shown_its_delay(self.pace(), terms) || run.is_early(it, terms);
                 run.is_open = run.first().is_some() && (may_wait || !stretches.last().is_some_and(is_known));
                 self.runs.extend((run.is_latest || run.first().is_some()).then_some((sender, run)));
             }
@@ -324,7 +335,7 @@ impl Route {
         judged: &mut Judged,
     ) {
         let &Stretch { first: (mut start, began), pace, rise, .. } = right;
-        let was_early = all.iter().any(|it| it.first.0 < start && self.is_early(it, terms));
+        let was_early = all.iter().any(|it| it.first.0 < start && run.is_early(it, terms));
         if was_early || !run.is_sound() || run.gain.at + terms.patience < began {
             // Its break may be where a wrong clock was set right.
             if rise > terms.jitter && self.contested.start < pace.last.0 {
@@ -334,7 +345,7 @@ impl Route {
             judged.doubted.extend(run.take(|it| it.frame.position < start || is_old(it)));
             self.right_from = start;
         }
-        let leads = all.iter().filter(|it| !self.is_early(it, terms)).map(|it| it.pace.quickest);
+        let leads = all.iter().filter(|it| !run.is_early(it, terms)).map(|it| it.pace.quickest);
         let quickest = leads.fold(pace.quickest, i64::max);
         self.measuring = self.delay.map_or(Some(0), |_| self.measuring);
         self.delay.get_or_insert(Delay::steady(terms.time - quickest));
@@ -348,16 +359,6 @@ impl Route {
         self.delay.is_some() && self.measuring.is_none()
     }
 
-    /// Whether its kept frames had settled at this lead, though its delay may not have followed yet.
-    fn was_steady_at(&self, lead: i64, terms: &Terms) -> bool {
-        let all = self.pace().zip(self.timely_lead).map(|(pace, timely)| [pace.typical, timely]);
-        all.is_some_and(|all| all.iter().all(|it| (it - lead).abs() <= terms.jitter))
-    }
-
-    fn is_early(&self, stretch: &Stretch, terms: &Terms) -> bool {
-        self.offset(stretch.pace.quickest, 0, terms) < 0
-    }
-
     /// The first of a run's stretches that is known to come when it is due, or seems to and can wait no longer.
     fn timely<'a>(&self, run: &Run, all: &'a [Stretch], is_due: bool, terms: &Terms) -> Option<&'a Stretch> {
         let rise = all.iter().map(|it| it.rise).max()?;
@@ -368,8 +369,9 @@ impl Route {
                 && self.offset(pace.latest, terms.lag, terms) == 0;
             let lag = run.lag.filter(|_| is_sound && keeps_up).unwrap_or(0);
             let before = self.pace().filter(|_| is_sound).map(|it| it.latest.max(it.slowest + rise));
-            self.offset(pace.quickest, lag, terms) == 0
-                || self.was_steady_at(pace.quickest, terms)
+            self.offset(pace.quickest, lag, terms) <= 0
+                && (!run.has_stepped || self.is_set_right(pace.quickest, terms))
+                || self.was_steady_at(pace.quickest, run, terms)
                 || before
                     .into_iter()
                     .chain(self.timely_lead.filter(|_| is_sound))
@@ -379,7 +381,7 @@ impl Route {
         let (mut first, mut is_sound) = (None, run.is_sound());
         for stretch in all {
             let is_shown = stretch.has_shown_its_delay(self.pace(), terms);
-            if self.is_early(stretch, terms) {
+            if run.is_early(stretch, terms) {
                 (first, is_sound) = (None, false);
             } else if is_timely(stretch, is_sound) {
                 // The end of a backlog speaks for all of it.
@@ -411,6 +413,7 @@ impl Route {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);
             *sender = arrival.sender;
+            self.floor.hear(&arrival, pace, terms);
             if pace.quickest - arrival.lead <= terms.jitter {
                 let faded = self.best.map(|it| it - arrival.frame.samples.len() as i64 / 64);
                 self.best = faded.max(Some(pace.quickest));
@@ -427,9 +430,10 @@ impl Route {
     pub fn review(&mut self, since: Duration, terms: &Terms) {
         if let (Some(delay), Some((pace, _))) = (&mut self.delay, &self.kept) {
             let latest = terms.time - pace.quickest;
-            // The time is made of the delays, and would wander if they followed every tremor, which long bursts make larger.
-            let tremor = ((pace.quickest - pace.typical) / 4).clamp(terms.jitter / 4, terms.jitter);
-            if pace.last.1 >= since && (latest - delay.latest).abs() > tremor {
+            // The time is made of the delays, and would wander if they followed every tremor.
+            if pace.last.1 >= since
+                && (latest - delay.latest).abs() > terms.tremor(pace.quickest, pace.typical)
+            {
                 // A delay also falls while most other routes get slower, and this one was no quicker for that.
                 let gain = self.lead.replace(pace.quickest).map_or(0, |before| pace.quickest - before);
                 let is_quicker = 2 * gain > (delay.latest - latest).abs();
@@ -442,7 +446,9 @@ impl Route {
     /// Forgets all but a measured delay, and returns the frames that waited.
     pub fn restart(&mut self) -> impl Iterator<Item = Arrival> + use<> {
         let delay = self.delay.filter(|_| self.is_measured());
-        let Self { runs, .. } = std::mem::replace(self, Self::new(delay));
+        let floor = Floor::new(self.floor.steadiness);
+        let new = Self { delay, is_stated: self.is_stated, floor, ..Self::default() };
+        let Self { runs, .. } = std::mem::replace(self, new);
         runs.into_values().flat_map(Run::into_frames)
     }
 
@@ -470,7 +476,9 @@ impl Route {
     /// The runs that no passing delay explains, each with its [offset](Route::offset).
     pub fn doubts(&self, terms: &Terms) -> impl Iterator<Item = (SocketAddr, &Pace, i64)> {
         self.runs.iter().filter_map(move |(&sender, run)| {
-            let offset = self.offset(run.pace.quickest, 0, terms);
+            let early =
+                run.ceiling.map(|it| it - run.pace.quickest).filter(|&it| it < -terms.jitter && !run.is_open);
+            let offset = early.unwrap_or_else(|| self.offset(run.pace.quickest, 0, terms));
             (offset < 0 || offset > 0 && !run.is_sound()).then_some((sender, &run.pace, offset))
         })
     }

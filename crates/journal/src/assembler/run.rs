@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Arrival;
+use super::floor::Floor;
 use super::gain::Gain;
 use super::pace::Pace;
 use super::route::Terms;
@@ -74,8 +75,13 @@ pub struct Run {
     pub is_open: bool,
     pub began: Duration,
     pub gain: Gain,
+    pub floor: Floor,
     /// The least [lag](Terms::lag) that the stations have had since.
     pub lag: Option<i64>,
+    /// Their lead as it began, without their delays.
+    pub time: Option<i64>,
+    /// The quickest lead that a right clock could have given it, when it was last looked at.
+    pub ceiling: Option<i64>,
     /// By position.
     waiting: BTreeMap<u64, Arrival>,
     cost: u64,
@@ -93,7 +99,10 @@ impl Run {
             is_open: true,
             began: arrival.at,
             gain: Gain::new(arrival),
+            floor: Floor::default(),
             lag: None,
+            time: None,
+            ceiling: None,
             waiting: BTreeMap::new(),
             cost: 0,
             doubted: None,
@@ -131,6 +140,10 @@ impl Run {
         !self.has_stepped && self.doubted.is_none()
     }
 
+    pub fn is_early(&self, stretch: &Stretch, terms: &Terms) -> bool {
+        self.ceiling.is_some_and(|it| stretch.pace.quickest > it + terms.jitter)
+    }
+
     /// Whether it has other samples for a frame's time.
     pub fn contradicts(&self, Arrival { frame, .. }: &Arrival) -> bool {
         self.waiting.get(&frame.position).is_some_and(|it| it.frame.samples != frame.samples)
@@ -153,6 +166,7 @@ impl Run {
     pub fn add(&mut self, arrival: Arrival, terms: &Terms) {
         self.gain.hear(&arrival, terms);
         self.pace.hear(&arrival);
+        self.floor.hear(&arrival, &self.pace, terms);
         self.cost += arrival.frame.cost();
         self.cost -= self.waiting.insert(arrival.frame.position, arrival).map_or(0, |it| it.frame.cost());
     }

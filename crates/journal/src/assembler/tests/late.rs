@@ -112,7 +112,34 @@ fn a_step_back_is_not_saved_once_its_sender_has_made_up_some_of_a_long_lag() {
 }
 
 #[test]
-#[should_panic(expected = "saved at a wrong time")]
 fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
     step_back_after_a_long_lag(&[2, 5, 100], &[710, 720, 730, 740]);
+}
+
+#[test]
+fn no_step_back_is_saved_at_any_point_of_a_recovery() {
+    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+    let mut bad = vec![];
+    for seed in (0..250).chain((500_000..).take(more)) {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (most, pace) = (random.i64(LATENESS + 1..120), [2, 3, 5, 10, 100][random.usize(..5)]);
+        let until = [600, 700, 3000][random.usize(..3)];
+        let (from, step, by) = (until + random.i64(0..most + 20), random.i64(4..25), random.i64(1..28));
+        let night = planned_night(5, 0, |station, sent| {
+            let lag = (most - (sent - until) + (sent - until) / pace).clamp(0, most) * i64::from(sent >= 500);
+            match station {
+                0 if (from - step..from).contains(&sent) => Some((lag + by, 0)),
+                0 if (from..from + SECOND).contains(&sent) => Some((lag, -step)),
+                _ => Some((lag, 0)),
+            }
+        });
+        let (gaps, wrong) = night.flaws(0);
+        if !wrong.is_empty() || gaps.last() > Some(&(from + 3 * SECOND)) || night.flaws(1) != (vec![], vec![])
+        {
+            let case =
+                format!("a lag of {most} until {until}, at {pace}; a step of {step} at {from}, by {by}");
+            bad.push(format!("seed {seed}: {} wrong, gaps to {:?}; {case}", wrong.len(), gaps.last()));
+        }
+    }
+    assert!(bad.is_empty(), "{} nights failed:\n{}", bad.len(), bad.join("\n"));
 }

@@ -1,8 +1,10 @@
 mod backlogs;
 mod bursts;
+mod delays;
 mod late;
 mod routes;
 mod stalls;
+mod starved;
 
 use std::ops::Range;
 

@@ -4,7 +4,7 @@ use super::*;
 
 impl Night {
     /// States the first antenna's delay, or has it measured again.
-    fn state(&mut self, id: u64, delay: Option<i64>) {
+    pub fn state(&mut self, id: u64, delay: Option<i64>) {
         self.assembler.follow(0, Statement { id, delay: delay.map(span) }, None);
     }
 }
@@ -310,7 +310,7 @@ fn a_first_frame_that_was_held_up_does_not_set_the_delay() {
 
 impl Night {
     /// Runs for 40 s. `plan` gives the delay and the clock's error of each station's frames, or nothing for a lost one.
-    fn planned(mut self, mut plan: impl FnMut(Station, i64) -> Option<(i64, i64)>) -> Self {
+    pub fn planned(mut self, mut plan: impl FnMut(Station, i64) -> Option<(i64, i64)>) -> Self {
         let mut on_the_way = BTreeMap::<i64, Vec<_>>::new();
         for now in 0..40 * SECOND {
             for station in Vec::from_iter(self.assembler.stations()) {
@@ -570,9 +570,7 @@ fn a_route_that_has_lately_got_slower_is_known_after_a_silence_or_a_restart() {
     }
 }
 
-/// Every delay between a route's least and its latest passes for one that it has had.
 #[test]
-#[should_panic(expected = "saved at a wrong time")]
 fn a_step_forward_by_less_than_its_route_has_slowed_is_a_gap() {
     let night = planned_night(5, 0, |station, sent| match station {
         0 => Some((25 * i64::from(sent >= 500), 12 * i64::from(sent >= 3000))),
