@@ -114,6 +114,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Judging bursts](decisions/judging-bursts.md): the frames after a break are accepted or doubted together, by their quickest.
 - [Holding late frames](decisions/holding-late-frames.md): a late frame waits until its clock is known not to have stepped back.
 - [Judging a backlog](decisions/judging-a-backlog-by-its-end.md): frames after a break wait until their sender has caught up.
+- [Steps show against a steady delay](decisions/steps-show-against-a-steady-delay.md): starved senders, slowed routes, and steps back during a recovery.
 - [A capture's routes](decisions/a-capture-records-its-routes.md): their delays are in the job's catalog, so a doubt outlasts a restart.
 - [Events about lost input](decisions/lost-and-gap-events.md): `gap` is what never came, and `lost` what is no longer held. Replaces [withheld gaps](bugs/holders/holders-given-up-gap-in-saved-samples.md).
 - [Waiting for a listener](decisions/waiting-for-a-listener.md): a gap waits only for one that may have the frame, and only until the disks are about to fill.

@@ -70,6 +70,6 @@ The trial then found two more:
   They were first left out of the test, as if the fault model covered them. But that promises a gap, so they are an expected failure. A wrong guess: that a faded quickest lead let them through. Both ends of the range now go by the one that does not fade, which changed none of the five.
 
 **Left open.** Any delay between a route's least and its latest is accepted after a break, so a step forward by less than it has slowed is saved. A route that partly recovers during an outage gives the same packets.
-Accepting only the two ends would doubt that one for good, and an overloaded sender's lag wanders just so. It was not tried.
+Accepting only the two ends would doubt that one for good, and an overloaded sender's lag wanders just so. Both this and the step back were [taken up later](steps-show-against-a-steady-delay.md).
 
 Whether either loss is what the full-size night met, when it took seven senders for stepped clocks, is not known.

@@ -83,7 +83,7 @@ one lost 97% in the first night, and six lost 80 to 100% in the last. Listeners 
 The hosts withheld 1.2 of those senders' three cores. So a delay was probably measured while the sender's packets queued, and was too long. d23b0ef has no such check. This is open, and has no test.
 
 Simulated nights agree. One sender of five came 60 to 250 ms late for its first 1.5 to 6 s, and was then on time. If it dropped 40 ms or more on the way, it lost the rest of the night, in 27 cases of 27.
-With no drop it lost nothing, in 9 of 9. A clock that steps forward gives those very packets, so no test can ask that they be kept. A fix needs other evidence, such as the other antennas of that sender.
+With no drop it lost nothing, in 9 of 9. A clock that steps forward gives those very packets, so no test can ask that they be kept. A fix needs other evidence, such as the other antennas of that sender. [The later fix](../decisions/steps-show-against-a-steady-delay.md) uses the lag's unsteadiness and the width of the hole.
 
 ## Ten minutes on a quarter of the array
 

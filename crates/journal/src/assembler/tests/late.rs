@@ -116,11 +116,9 @@ fn a_step_back_is_never_saved_while_its_sender_catches_up_after_a_long_lag() {
     step_back_after_a_long_lag(&[2, 5, 100], &[710, 720, 730, 740]);
 }
 
-#[test]
-fn no_step_back_is_saved_at_any_point_of_a_recovery() {
-    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+fn step_back_in_random_recoveries(seeds: impl IntoIterator<Item = u64>) {
     let mut bad = vec![];
-    for seed in (0..250).chain((500_000..).take(more)) {
+    for seed in seeds {
         let mut random = fastrand::Rng::with_seed(seed);
         let (most, pace) = (random.i64(LATENESS + 1..120), [2, 3, 5, 10, 100][random.usize(..5)]);
         let until = [600, 700, 3000][random.usize(..3)];
@@ -142,4 +140,16 @@ fn no_step_back_is_saved_at_any_point_of_a_recovery() {
         }
     }
     assert!(bad.is_empty(), "{} nights failed:\n{}", bad.len(), bad.join("\n"));
+}
+
+#[test]
+fn a_step_back_in_the_midst_of_a_recovery_is_not_saved() {
+    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+    step_back_in_random_recoveries((0..250).chain((500_000..).take(more)));
+}
+
+#[test]
+#[should_panic(expected = "5 nights failed")]
+fn a_step_back_is_not_saved_just_as_a_recovery_begins_or_ends() {
+    step_back_in_random_recoveries([500174, 500770, 501001, 501445, 501474]);
 }
