@@ -325,7 +325,7 @@ impl Assembler {
     }
 
     /// The same for one station, whose holes may be [overdue sooner](Assembler::set_overtaking). It does not pass a
-    /// frame that came in time, and waits for its sender to catch up or because it is [late].
+    /// frame that came in time, and waits for its sender to catch up or because it is late.
     pub fn overdue_of(&self, station: Station) -> Option<u64> {
         let awaited = self.clock.routes.get(&station).and_then(Route::awaited);
         let late = self.streams.get(&station).and_then(|it| it.awaited);
