@@ -18,7 +18,7 @@ from side_by_side import Plan, measure
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SERVICES = Path(os.environ.get("KAHN_SERVICES_DIR", ROOT / "target/services")).resolve()
-# `operator/_own_kinds.py` fills it, with an earlier release too.
+# `operator/_own_kinds.py` fills it, with earlier releases too.
 BUILDS = Path(os.environ.get("KAHN_BUILDS", ROOT / "target/own-builds")).resolve()
 RELEASE = BUILDS / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
@@ -33,7 +33,9 @@ DISKS = cycle(os.environ.get("KAHN_TEST_DISKS", "").splitlines() or [None])
 ENVIRONMENT = {
     "OLD": str(RELEASE / "target/quick/kahn"),
     "OLD_PYTHON": str(RELEASE / "python/src"),
+    "D23B0EF": str(BUILDS / "source-d23b0ef/target/quick/kahn"),
     **os.environ,
+    "PYTHONPATH": str(HERE),
     "KAHN_BUILDS": str(BUILDS),
     "CARGO_NET_OFFLINE": "true",
     "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
@@ -62,7 +64,9 @@ def run(name):
 
 def needs_missing_history(name):
     shallow = subprocess.check_output(["git", "rev-parse", "--is-shallow-repository"], cwd=ROOT)
-    return shallow.strip() == b"true" and re.search(r'"OLD"|"82c55b8"', (HERE / f"{name}.py").read_text())
+    return shallow.strip() == b"true" and re.search(
+        r'"OLD"|"D23B0EF"|"82c55b8"', (HERE / f"{name}.py").read_text()
+    )
 
 
 def planned(name):
