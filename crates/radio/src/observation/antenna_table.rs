@@ -70,8 +70,10 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
     let text = text.trim_start_matches('\u{feff}');
 
     // Where the comma is the decimal mark, spreadsheets part the cells with something else.
-    let header =
-        text.split(['\r', '\n']).find(|line| line.contains(char::is_alphabetic) && !line.starts_with('#'));
+    let is_heading = |line: &&str| {
+        line.contains(char::is_alphabetic) && !line.trim_start_matches([' ', '\t', '"']).starts_with('#')
+    };
+    let header = text.split(['\r', '\n']).find(is_heading);
     let delimiter = header.unwrap_or_default().bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b',');
     let mut reader = csv::ReaderBuilder::new();
     reader.delimiter(delimiter).has_headers(false).flexible(true).trim(csv::Trim::All);
@@ -86,17 +88,14 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
         number += text[std::mem::replace(&mut counted, start)..start].matches(line_end).count();
         let line = format!("line {number}");
         // A stray quote makes one cell of all the lines up to the next.
-        let is_antenna = |line: &str| {
-            let cells = line.split(char::from(delimiter));
-            cells.filter(|cell| cell.trim().ends_with(|it: char| it.is_ascii_digit())).count() >= 3
-        };
+        let is_antenna = |line: &str| has_place(line.split(char::from(delimiter)));
         let lines = text[start..reader.position().byte() as usize].split(['\r', '\n']);
         ensure!(
             !lines.skip(1).any(is_antenna),
             "{line}: a quotation mark makes one cell of this and the next antennas' lines; close it, or take it out"
         );
-        let is_remark =
-            record[0].starts_with('#') && (columns.is_none() || record.iter().skip(1).all(str::is_empty));
+        // One that would be an antenna but for its `#` may be meant as a name.
+        let is_remark = record[0].starts_with('#') && (columns.is_none() || !has_place(record.iter()));
         if is_remark || record.iter().all(str::is_empty) {
             continue;
         }
@@ -115,6 +114,11 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
     ensure!(!antennas.is_empty(), "it needs a line that names the columns, and then a line for each antenna");
     marks.check()?;
     Ok(antennas)
+}
+
+/// Whether enough of these cells look like numbers for an antenna's place.
+fn has_place<'a>(cells: impl Iterator<Item = &'a str>) -> bool {
+    cells.filter(|cell| cell.trim().ends_with(|it: char| it.is_ascii_digit())).count() >= 3
 }
 
 /// Which of `.` and `,` is a table's decimal mark. The other would part thousands.
@@ -200,14 +204,30 @@ impl<'a> Row<'a> {
             "it starts with `#`; delete the line to leave the antenna out, or else the `#`"
         );
         ensure!(
-            !["total", "sum"].contains(&&*record[0].to_lowercase()),
+            !["total", "totals", "sum", "average", "mean"]
+                .contains(&record[0].to_lowercase().trim_end_matches(':')),
             "it seems to be a spreadsheet's total, and no antenna; delete the line, or give it another name"
+        );
+        // Nothing tells which cell is missing, and all after it would be in the wrong column.
+        let needed = columns.iter().rposition(|column| column.is_some_and(|name| name != "notes"));
+        let needed = needed.map_or(0, |last| last + 1);
+        ensure!(
+            record.len() >= needed,
+            "it has {} cells, and the heading has {needed}; add what is missing, or a `{}` for each empty cell",
+            record.len(),
+            char::from(marks.delimiter).escape_default()
         );
         let cell = |(index, cell): (usize, &'a str)| {
             let column = columns.get(index).copied().flatten();
             Ok((column.with_context(|| format!("{cell:.40?} is in no named column"))?, cell))
         };
-        let cells = record.iter().enumerate().filter(|(_, cell)| !cell.is_empty()).map(cell);
+        let mut cells = Vec::from_iter(record);
+        // A name may have a `#` too, as in `dish #3`.
+        let last = columns.iter().rposition(Option::is_some).unwrap_or(0);
+        if let Some((before, _)) = record.get(last).and_then(|cell| cell.split_once(" # ")) {
+            cells.splice(last.., [before.trim_end()]);
+        }
+        let cells = cells.into_iter().enumerate().filter(|(_, cell)| !cell.is_empty()).map(cell);
         Ok(Self { cells: cells.collect::<Result<_>>()?, marks })
     }
 

@@ -145,7 +145,7 @@ fn by_polarisation<'a>(band: Band, key: &str, given: &'a Value) -> Result<Vec<&'
     Ok(list.iter().collect())
 }
 
-fn describe(antennas: &[Antenna], index: usize) -> String {
+pub fn describe(antennas: &[Antenna], index: usize) -> String {
     antennas[index].origin.clone().unwrap_or_else(|| format!("antenna {index}"))
 }
 

@@ -167,7 +167,11 @@ impl ArrayFile {
             labels: antennas::labels(&self.antennas.listed, band)?,
             given: None,
         };
-        let given = self.gains.as_ref().map(|file| file.read(&self.directory, &instrument)).transpose()?;
+        let given = self
+            .gains
+            .as_ref()
+            .map(|file| file.read(&self.directory, &instrument, &self.antennas.listed))
+            .transpose()?;
         Ok(Instrument { given, ..instrument })
     }
 

@@ -1,4 +1,4 @@
-//! As much of FITS as a table of gains needs: headers, an image, and one column of a binary table.
+//! As much of FITS as a table of gains needs: headers, an image, and columns of a binary table.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -88,17 +88,27 @@ impl<'a> Unit<'a> {
         }
     }
 
-    /// A binary table's column of doubles.
-    pub fn column(&self, name: &str) -> Result<Vec<f64>> {
+    /// A binary table's column that has `N` doubles in each row.
+    pub fn doubles<const N: usize>(&self, name: &str) -> Result<Vec<[f64; N]>> {
+        let row = |cell: &Vec<u8>| {
+            let values = <[_; N]>::try_from(cell.as_chunks().0).ok();
+            Ok(values.with_context(|| format!("its {name} is not {N} numbers"))?.map(f64::from_be_bytes))
+        };
+        self.column(name, "D")?.iter().map(row).collect()
+    }
+
+    /// A binary table's column of texts.
+    pub fn texts(&self, name: &str) -> Result<Vec<String>> {
+        let text = |cell: &Vec<u8>| String::from_utf8_lossy(cell).trim_end_matches(['\0', ' ']).to_owned();
+        Ok(self.column(name, "A")?.iter().map(text).collect())
+    }
+
+    /// The bytes of each row's cell in a column of one type.
+    fn column(&self, name: &str, letter: &str) -> Result<Vec<Vec<u8>>> {
         let [row_bytes, rows] = self.shape()?[..] else { bail!("it has no table where {name} should be") };
         let mut offset = 0_u64;
         for field in 1..=self.number("TFIELDS")? as u16 {
             let form = self.text(&format!("TFORM{field}"))?;
-            if self.text(&format!("TTYPE{field}"))? == name && matches!(form, "D" | "1D") {
-                ensure!(offset < row_bytes && rows < self.file.metadata()?.len() / row_bytes, TRUNCATED);
-                let cell = |row| Ok(self.read(row * row_bytes + offset, 1, f64::from_be_bytes)?[0]);
-                return (0..rows).map(cell).collect();
-            }
             let letters = form.trim_start_matches(|it: char| it.is_ascii_digit());
             let width = match letters {
                 "A" | "L" | "B" => 1,
@@ -107,12 +117,21 @@ impl<'a> Unit<'a> {
                 "D" | "K" => 8,
                 _ => break,
             };
-            offset += width * u64::from(form[..form.len() - letters.len()].parse::<u32>().unwrap_or(1));
+            let bytes = width * u64::from(form[..form.len() - letters.len()].parse::<u32>().unwrap_or(1));
+            if self.text(&format!("TTYPE{field}"))? == name && letters == letter {
+                let fits =
+                    offset + bytes <= row_bytes && rows < self.file.metadata()?.len() / row_bytes.max(1);
+                ensure!(fits, TRUNCATED);
+                return (0..rows)
+                    .map(|row| self.read(row * row_bytes + offset, bytes, u8::from_be_bytes))
+                    .collect();
+            }
+            offset += bytes;
         }
-        bail!("its table has no column {name} of doubles")
+        bail!("its table has no column {name} of the type {letter}")
     }
 
-    fn read<const N: usize>(&self, offset: u64, count: u64, parse: fn([u8; N]) -> f64) -> Result<Vec<f64>> {
+    fn read<const N: usize, T>(&self, offset: u64, count: u64, parse: fn([u8; N]) -> T) -> Result<Vec<T>> {
         let mut bytes = vec![[0; N]; count as usize];
         self.file.read_exact_at(bytes.as_flattened_mut(), self.data + offset).context(TRUNCATED)?;
         Ok(bytes.into_iter().map(parse).collect())

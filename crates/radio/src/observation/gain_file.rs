@@ -7,11 +7,15 @@ use kahn_process::prelude::*;
 use num_complex::Complex32;
 
 use super::Instrument;
+use super::antennas::{Antenna, describe};
 use super::fits::Unit;
+use super::geodesy::Place;
 use crate::given::{GivenGains, PackedGains};
 
 /// Outside these amplitudes, an input's samples would be all rounding or all saturation.
 const AMPLITUDES: std::ops::RangeInclusive<f32> = 1.0 / 64.0..=16.0;
+/// In metres along each axis. No two antennas are nearer.
+const SAME_PLACE: f64 = 0.1;
 /// The codes of X and Y.
 const JONES: [f64; 2] = [-5.0, -6.0];
 
@@ -24,9 +28,14 @@ pub struct GainFile {
 }
 
 impl GainFile {
-    /// The gains of the file's last time, for an instrument's inputs and channels.
-    pub fn read(&self, directory: &Path, instrument: &Instrument) -> Result<GivenGains> {
-        let gains = read(&directory.join(&self.path), instrument);
+    /// The gains of the file's latest time, for the inputs and channels of an instrument with these antennas.
+    pub fn read(
+        &self,
+        directory: &Path,
+        instrument: &Instrument,
+        antennas: &[Antenna],
+    ) -> Result<GivenGains> {
+        let gains = read(&directory.join(&self.path), instrument, antennas);
         Ok(GivenGains {
             gains: PackedGains(gains.with_context(|| format!("the gains in {}", self.path.display()))?),
             hold: self.hold || instrument.field.catalogue().sources.is_empty(),
@@ -34,7 +43,36 @@ impl GainFile {
     }
 }
 
-fn read(path: &Path, instrument: &Instrument) -> Result<Vec<Complex32>> {
+/// The antennas' rows in a file's `table`, by their numbers.
+///
+/// A number that nobody stated is only a place in a list, which a deleted line changes. So it needs the row's name or
+/// position to bear it out, and a stated one is refused if those point to another row.
+fn rows(table: &Unit, instrument: &Instrument, antennas: &[Antenna]) -> Result<Vec<Option<u64>>> {
+    let site = instrument.site.context("the array has no site")?;
+    let site = Place { latitude: site.latitude, longitude: site.longitude, height: site.height };
+    let (indices, names) = (table.doubles("ANTINDEX")?, table.texts("ANTNAME")?);
+    let positions = Vec::from_iter(table.doubles("ANTXYZ")?.into_iter().map(|offset| site.turned(offset)));
+    let (numbers, own_positions) = (table.doubles("ANTARR")?, instrument.layout.positions());
+    let row = |index: usize| {
+        let (antenna, position) = (&antennas[index], own_positions[index]);
+        let number = antenna.number.unwrap_or(index as u32);
+        let Some(row) = numbers.iter().position(|&[it]| it == f64::from(number)) else { return Ok(None) };
+        let is_same = |&entry: &usize| {
+            antenna.name.as_ref() == Some(&names[entry])
+                || positions[entry].iter().zip(position).all(|(a, b)| (a - b).abs() < SAME_PLACE)
+        };
+        let same = Vec::from_iter((0..names.len()).filter(is_same).map(|entry| indices[entry]));
+        ensure!(
+            same.contains(&[f64::from(number)]) || antenna.number.is_some() && same.is_empty(),
+            "its antenna {number} has neither the name nor the place of {}; give each antenna the `number` that it had when the gains were solved",
+            describe(antennas, index)
+        );
+        Ok(Some(row as u64))
+    };
+    (0..antennas.len()).map(row).collect()
+}
+
+fn read(path: &Path, instrument: &Instrument, listed: &[Antenna]) -> Result<Vec<Complex32>> {
     ensure!(path.metadata()?.is_file(), "it is not a regular file");
     let (file, band) = (File::open(path)?, instrument.band);
     let image = Unit::first(&file)?;
@@ -48,7 +86,8 @@ fn read(path: &Path, instrument: &Instrument) -> Result<Vec<Complex32>> {
         "it has {channels} channels, and the band has {}",
         band.channels
     );
-    let numbers = image.next()?.column("ANTARR")?;
+    let rows = rows(&image.next()?, instrument, listed)?;
+    let latest = if image.number("CDELT3")? < 0.0 { 0 } else { times - 1 };
 
     for channel in [0, band.channels - 1] {
         let (stated, own) = (image.coordinate(4, channel as u64)?, band.channel_frequency(channel));
@@ -70,10 +109,9 @@ fn read(path: &Path, instrument: &Instrument) -> Result<Vec<Complex32>> {
         let column =
             (0..jones).find(|&place| image.coordinate(2, place).is_ok_and(|it| it == JONES[polarisation]));
         let column = column.with_context(|| format!("it has no gains of {}", ["X", "Y"][polarisation]))?;
-        let row = (0..antennas).zip(&numbers).find(|&(_, &it)| it == f64::from(number));
-        let row = row.map(|(row, _)| row);
+        let row = rows[antenna].filter(|&row| row < antennas);
         for channel in 0..band.channels {
-            let cell = row.map(|row| ((row * channels + channel as u64 + 1) * times - 1) * jones + column);
+            let cell = row.map(|row| ((row * channels + channel as u64) * times + latest) * jones + column);
             let values = cell.map(|cell| image.values(cell * parts, 3)).transpose()?;
             let Some(&[re, im, 0.0]) = values.as_deref() else {
                 gains.push(Complex32::ZERO);

@@ -51,9 +51,13 @@ impl Place {
 
     /// Where a point is from here, to a tenth of a millimetre, which keeps the network's file small.
     pub fn position_of(self, itrf: [f64; 3]) -> Position {
-        let (latitude, longitude) = (phasor(self.latitude / 360.0), phasor(self.longitude / 360.0));
         let here = self.itrf();
-        let [x, y, z] = [0, 1, 2].map(|axis| itrf[axis] - here[axis]);
+        self.turned([0, 1, 2].map(|axis| itrf[axis] - here[axis]))
+    }
+
+    /// The same for a point that is given from here, along the ITRF's axes.
+    pub fn turned(self, [x, y, z]: [f64; 3]) -> Position {
+        let (latitude, longitude) = (phasor(self.latitude / 360.0), phasor(self.longitude / 360.0));
         let outwards = x * longitude.re + y * longitude.im;
         let east = y * longitude.re - x * longitude.im;
         [east, z * latitude.re - outwards * latitude.im, z * latitude.im + outwards * latitude.re]
