@@ -147,7 +147,7 @@ def test_the_search_agrees_with_brute_force_in_any_band(kahn, tmp_path, channels
     run(kahn, tmp_path, f"observe {flags} --reference=out")
     manifest, product = saved.load(tmp_path / "out")
     band, (pulse,) = Band.of(manifest), product.candidates[product.candidates["confirmed"] == 1]
-    beam = search.deviations(product.beams[0], band)
+    beam = search.deviations(product.beams[0], band, product.beams[:: len(manifest["beams"])][1:])
     assert np.std(beam[1:, :64]) == pytest.approx(1, abs=0.05)
     assert pulse["snr"] == pytest.approx(search.snr(beam, search.Boxcar.of(pulse, band), band), rel=0.002)
     assert pulse["snr"] > 0.98 * search.strongest(beam, 235, 245, band)[0]

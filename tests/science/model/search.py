@@ -4,6 +4,7 @@ The product takes short cuts to the same boxcars, so this gives what any one box
 """
 
 import math
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -104,10 +105,16 @@ def parts(beam: NDArray[np.float32], band: Band = DEFAULT) -> list[int]:
     return found
 
 
-def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.float64]:
-    """`[channel][value]`, in standard deviations, of a beam's `[value][channel]`."""
+def deviations(
+    beam: NDArray[np.float32], band: Band = DEFAULT, stokes: Iterable[NDArray[np.float32]] = ()
+) -> NDArray[np.float64]:
+    """`[channel][value]`, in standard deviations, of a beam's `[value][channel]`.
+
+    `stokes` are its Q, U and V. Its steps are judged as if the polarisations were equal in most channels.
+    """
     power = beam.astype(np.float64).reshape(-1, BLOCK_VALUES, band.channels)
     means, result = np.ma.masked_equal(power.mean(axis=1), 0), np.zeros_like(power)
+    variances = 1 + sum(it.reshape(power.shape).mean(axis=1, dtype=float) ** 2 for it in stokes) / means**2
     same = 0.025 / np.sqrt(band.polarisations)
     step, steps = _same_band_level(band, BLOCK_VALUES), _steps(power, band)
     for block, (own, part) in enumerate(zip(means, parts(beam, band), strict=True)):
@@ -129,7 +136,7 @@ def deviations(beam: NDArray[np.float32], band: Band = DEFAULT) -> NDArray[np.fl
         if part:
             baseline = baseline * np.ma.median((own / baseline).reshape(-1, part), axis=1).repeat(part)
         scale = 4 * np.sqrt(band.polarisations * band.channels / max(baseline.count(), band.channels // 16))
-        result[block] = np.ma.filled(scale * (power[block] / baseline - 1), 0)
+        result[block] = np.ma.filled(scale * (power[block] / baseline - 1) / variances[block] ** 0.5, 0)
     return (np.rint(8 * result) / 8).reshape(-1, band.channels).T.copy()
 
 

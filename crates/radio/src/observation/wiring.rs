@@ -241,13 +241,14 @@ impl Wiring<'_> {
     fn beam(&mut self, number: usize, groups: usize) {
         let Instrument { band, search, ref field, .. } = self.plan.instrument;
         let assembler = self.assembler(format!("assembler_{number}"), format!("beam_{number}"), number);
-        for (index, parameter) in (1..band.polarisations.pow(2)).zip(["q", "u", "v"]) {
+        let parameters = (1..band.polarisations.pow(2)).zip(["q", "u", "v"]);
+        let stokes = Vec::from_iter(parameters.map(|(index, parameter)| {
             self.assembler(
                 format!("{parameter}_assembler_{number}"),
                 format!("stokes_{parameter}_{number}"),
                 index * field.beams() + number,
-            );
-        }
+            )
+        }));
         let baseline = self.network.add(format!("baseline_{number}"), Baseline { band, search, reach: 0 });
         let (powers, reader) = (assembler.output(beam::SERIES), baseline.input(baseline::POWERS_IN));
         if number == 0 {
@@ -256,6 +257,9 @@ impl Wiring<'_> {
             self.network.connect(powers(1), self.block_counter.input(block_counter::BLOCKS));
         } else {
             self.network.connect(powers, reader);
+        }
+        for (index, assembler) in stokes.into_iter().enumerate() {
+            self.network.connect(assembler.output(beam::SERIES), baseline.input(baseline::STOKES.nth(index)));
         }
         let deviations = self.fork(format!("beam_fork_{number}"), baseline.output(baseline::DEVIATIONS));
 

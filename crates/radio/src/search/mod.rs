@@ -8,7 +8,9 @@
 //!
 //! The figures are those of the default settings in the seeded band. Times are in values. With `N` channels
 //! and `P` polarisations, 256 below is `N` and 384 is `1.5 N`; `z` is multiplied by `sqrt(P)`; 1.5% is
-//! divided by `sqrt(N P / 256)`, and 2.5% and 5% by `sqrt(P)`.
+//! divided by `sqrt(N P / 256)`, and 2.5% and 5% by `sqrt(P)`. Two polarisations count as
+//! `P = 2 / (1 + (Q^2 + U^2 + V^2) / I^2)`, from a channel's means over the block: for `z` its own, and otherwise
+//! the median of the channels with weight.
 //!
 //! 1. **The baseline** of a block comes from the channels' means in 13 blocks: itself and six on each side,
 //!    or the first or last 13. Means of 0 are left out. Each block has a median ratio to this one. The usual
@@ -91,6 +93,7 @@ pub mod beam;
 mod boxcar;
 pub mod dedisperser;
 pub mod filter;
+mod noise;
 mod settings;
 pub mod sifter;
 pub mod subband;

@@ -9,6 +9,7 @@ use kahn_dsp::beamform::POWERS;
 use kahn_process::prelude::*;
 
 use super::baseline::{band_level, channel_means};
+use super::noise::Noise;
 use crate::band::Band;
 
 /// No change counts for more than this many standard deviations, so that a few bright events decide nothing.
@@ -29,10 +30,11 @@ pub struct Unrest {
 impl Unrest {
     /// Adds a block, and keeps the edges within the latest `length`. A step of the whole band that the baseline
     /// follows in any case does not count.
-    pub fn push(&mut self, band: Band, powers: &[f32], is_step: bool, length: usize) {
+    pub fn push(&mut self, band: Band, noise: &Noise, powers: &[f32], is_step: bool, length: usize) {
         let [first, second] = [0..POWERS / 2, POWERS / 2..POWERS].map(|times| channel_means(powers, times));
         if !self.last_half.is_empty() {
-            let (edge, middle) = (changes(band, &self.last_half, &first), changes(band, &first, &second));
+            let (edge, middle) =
+                (changes(band, noise, &self.last_half, &first), changes(band, noise, &first, &second));
             let mut excess: Vec<_> = edge.iter().zip(middle).map(|(edge, middle)| edge - middle).collect();
             if is_step {
                 excess.pop();
@@ -59,8 +61,8 @@ impl Unrest {
 
 /// The mean squares by which neighbouring parts of 1, 2, 4 and more channels change differently between two halves of
 /// blocks, and last the square of the whole band's change. Noise gives 1 for each.
-fn changes(band: Band, before: &[f32], after: &[f32]) -> Vec<f32> {
-    let change = |ratio: f32| ((SPECTRA * band.polarisations) as f32).sqrt() * (ratio - 1.0) / (ratio + 1.0);
+fn changes(band: Band, noise: &Noise, before: &[f32], after: &[f32]) -> Vec<f32> {
+    let change = |ratio: f32| (SPECTRA as f32 * noise.polarisations).sqrt() * (ratio - 1.0) / (ratio + 1.0);
     let square = |change: f32, scale: f32| (change * change * scale).min(MOST_CHANGE * MOST_CHANGE);
     let level = band_level(after, before).unwrap_or(1.0);
     let of_channel = |(&before, &after): (&f32, &f32)| {
