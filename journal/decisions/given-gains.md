@@ -6,7 +6,7 @@
 
 | option | outcome |
 | --- | --- |
-| As the solver's first estimates | Not built. An estimate also has the antenna's power, by which interference is told from a change of gain. A table has none, and a wrong guess would make the solver ignore its fits for 300 s. The first fit would also choose the phase between X and Y anew |
+| As the solver's first estimates | Not built at first; [later added](../bugs/products/given-gains-replaced-by-worse.md) beside the next option. An estimate also has the antenna's power, by which interference is told from a change of gain. A table has none, and a wrong guess would make the solver ignore its fits for 300 s. The first fit would also choose the phase between X and Y anew |
 | **The weigher divides by them, and the solver finds what is left** | The solver's rules for "nothing is known, so apply 1" become "apply the given gain" unchanged. Only the error of that 1 differs: 2%, and growing as any unmeasured gain's does. So the existing checks judge it from the first integration |
 
 The price is that the sink `gains` has only what was left. The manifest has the given ones, and the Python package multiplies. They are Base64, since the full array has 307,200, and each is in the network twice.

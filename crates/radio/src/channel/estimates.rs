@@ -2,7 +2,7 @@
 //!
 //! The solver keeps a gain and a variance for each antenna. A gain that was usable at its last fit is
 //! *known*, and one whose error was up to 10% is *good*. An antenna that has had no block for 60 s becomes
-//! unknown. For drift, a gain's relative variance grows by 1e-5 a second, and by `(0.001 t)^2` after `t`
+//! unknown. A given gain that is not held starts as a good one of 1, with an error of 2%. For drift, a gain's relative variance grows by 1e-5 a second, and by `(0.001 t)^2` after `t`
 //! seconds with no fit.
 //!
 //! 1. With under three usable fits, all are ignored.
@@ -82,7 +82,7 @@ pub struct Estimate {
     variance: f32,
     /// The latest fits' distances from it, in standard errors. They add up after a jump that none of them shows alone.
     trend: Complex32,
-    /// The antenna's power before calibration, when its gain was last fitted.
+    /// The antenna's power before calibration, when its gain was last fitted, or 0 if it has only been given.
     power: f32,
     /// Seconds since it last had a block, and a fit.
     absence: f32,
@@ -200,6 +200,13 @@ pub struct Estimates {
 }
 
 impl Estimates {
+    /// Starts from gains of 1 with this error, for the antennas that `have` one.
+    pub fn start_from_ones(&mut self, have: impl Iterator<Item = bool>, error: f32) {
+        let one = Estimate { gain: Complex32::ONE, variance: error * error, ..Estimate::UNKNOWN };
+        self.antennas =
+            Token::from_slice(&Vec::from_iter(have.map(|has| if has { one } else { Estimate::UNKNOWN })));
+    }
+
     /// Lets the seconds of an integration go by, in which these antennas had a block.
     pub fn pass(&mut self, present: impl ExactSizeIterator<Item = bool>, seconds: f32) {
         self.seconds = seconds;
@@ -319,7 +326,8 @@ impl Estimates {
     /// the sources, and then the antennas seem to have become both louder and more sensitive.
     fn is_disturbed(&self, fits: &[Option<Fit>], misfit: f32, seconds: f32) -> bool {
         let usual = |of: &dyn Fn(&Estimate, &Fit) -> f32| {
-            median(&mut self.pairs(fits).map(|(estimate, fit)| of(estimate, fit)).collect::<Vec<_>>())
+            let fitted = self.pairs(fits).filter(|(estimate, _)| estimate.power > 0.0);
+            median(&mut fitted.map(|(estimate, fit)| of(estimate, fit)).collect::<Vec<_>>())
         };
         let Some(loudness) = usual(&|estimate, fit| fit.power / estimate.power) else { return false };
         let amplitude = |estimate: &Estimate, fit: &Fit| {
@@ -351,7 +359,7 @@ impl Estimates {
     /// So does a gain that has only grown old, since it is still the best that there is, and its error tells.
     pub fn solutions(&self) -> Vec<Solution> {
         let is_calibrated = self.antennas.iter().any(Estimate::was_good);
-        let known = self.antennas.iter().filter(|estimate| estimate.is_known());
+        let known = self.antennas.iter().filter(|estimate| estimate.is_known() && estimate.power > 0.0);
         let excess = Excess::shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
         let solution = |estimate: &Estimate| {
@@ -371,7 +379,8 @@ impl Estimates {
                 let error = ((variance + distance) / estimate.gain.norm_sqr()).sqrt();
                 Solution { quality: Quality { error, ..Solution::NONE.quality }, ..Solution::NONE }
             } else {
-                let share = (ORDINARY_NOISE * usual_noise / estimate.noise()).min(1.0);
+                let most = ORDINARY_NOISE * usual_noise;
+                let share = if estimate.noise() > most { most / estimate.noise() } else { 1.0 };
                 let beam_weight = (share * f32::from(Quality::FULL_BEAM_WEIGHT) + 0.5) as u16;
                 let error = (variance / estimate.gain.norm_sqr()).sqrt();
                 Solution {

@@ -79,7 +79,7 @@ impl Solver {
     }
 
     /// What to apply to an input, so many seconds into the night, given what has been `solved`. A given gain stands
-    /// while the fits have nothing better than 1 to put in its place.
+    /// while nothing better than 1 is known.
     fn choose(&self, input: usize, solved: Solution, seconds: f32) -> Solution {
         let Some(given) = &self.given else { return solved.in_channel(self.channel) };
         let mut chosen = solved;
@@ -174,6 +174,13 @@ impl Kind for Solver {
         };
         let (count, seconds) =
             (self.band.polarisations, (self.integration as f64 * self.band.block_seconds()) as f32);
+        if let Some(given) = self.given.as_ref().filter(|given| state.count == 0 && !given.hold) {
+            for (polarisation, own) in state.calibrations[..count].iter_mut().enumerate() {
+                let inputs = (polarisation..applied.len()).step_by(count);
+                let have = inputs.map(|input| given.lacking.binary_search(&input).is_err());
+                own.estimates.start_from_ones(have, GIVEN_ERROR);
+            }
+        }
         let parts = Vec::from_iter((0..count).map(|polarisation| {
             let own: Vec<_> = (polarisation..applied.len()).step_by(count).collect();
             let (presence, applied): (Vec<_>, Vec<_>) =
