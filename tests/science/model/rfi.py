@@ -36,11 +36,13 @@ class Filter:
     def __init__(self, band: Band) -> None:
         self.band = band
         self.remembered: float | None = None
+        self.onsets = np.full(band.channels, np.nan)
 
     def flag(self, voltages: NDArray[np.complex128]) -> tuple[NDArray[np.bool_], NDArray[np.float64], Class]:
         """A block's flags, its channels' sums of power, and its class."""
         power = (voltages.real**2 + voltages.imag**2).astype(np.float32)
         first, second = _sum_in_order(power), _sum_in_order(power * power)
+        self.onsets -= BLOCK_VALUES
         if not first.any():
             return np.ones(len(first), bool), first, Class.GAP
         kurtosis = (SPECTRA + 1) / (SPECTRA - 1) * (SPECTRA * second / first**2 - 1)
@@ -50,21 +52,37 @@ class Filter:
         is_bright = (kurtosis > 1.35) | (first > 10 * min(now, self.remembered))
         flags = is_bright | (kurtosis < 0.75)
         suspects = np.flatnonzero(flags & (kurtosis >= 0.75))
-        for run in np.split(suspects, np.flatnonzero(np.diff(suspects) > 8) + 1):
+        for run in _neighbours(suspects):
             flags[run] = not _is_sweep(run, power[run])
+        self.onsets = np.where(np.isnan(self.onsets), (_excess(power) > 0).argmax(axis=1), self.onsets)
+        self.onsets[np.setdiff1d(np.arange(len(flags)), suspects[suspects > 0])] = np.nan
+        for run in _neighbours(np.flatnonzero(self.onsets * self.band.value_seconds >= -0.25)):
+            onsets = self.onsets[run]
+            if len(run) >= 5 and _falls(run, onsets) and np.corrcoef(run, onsets)[0, 1] ** 2 >= 0.9:
+                flags[run] = False
         return flags, first, Class.STORM if flags.mean() >= 1 / 4 else Class.QUIET
+
+
+def _neighbours(channels: NDArray[np.intp]) -> list[NDArray[np.intp]]:
+    return np.split(channels, np.flatnonzero(np.diff(channels) > 8) + 1)
+
+
+def _excess(power: NDArray[np.float32]) -> NDArray[np.float64]:
+    values = power.reshape(len(power), BLOCK_VALUES, -1).sum(axis=2, dtype=float)
+    return np.asarray((values - (values.min(axis=1) + values.max(axis=1))[:, None] / 2).clip(0))
+
+
+def _falls(channels: NDArray[np.intp], times: NDArray[np.float64]) -> bool:
+    (slope, _), covariance = np.polyfit(channels, times, 1, cov=True)
+    return bool(-slope * np.ptp(channels) >= 2 and slope**2 >= 25 * covariance[0, 0])
 
 
 def _is_sweep(channels: NDArray[np.intp], power: NDArray[np.float32]) -> bool:
     if len(channels) < 5:
         return False
-    values = power.reshape(len(channels), BLOCK_VALUES, -1).sum(axis=2, dtype=float)
-    excess = (values - (values.min(axis=1) + values.max(axis=1))[:, None] / 2).clip(0)
-    (slope, _), covariance = np.polyfit(
-        channels, excess @ np.arange(BLOCK_VALUES) / excess.sum(axis=1), 1, cov=True
-    )
-    is_line = -slope * np.ptp(channels) >= 2 and slope**2 >= 25 * covariance[0, 0]
-    return bool(is_line or _is_train(channels, excess))
+    excess = _excess(power)
+    times = excess @ np.arange(BLOCK_VALUES) / excess.sum(axis=1)
+    return _falls(channels, times) or _is_train(channels, excess)
 
 
 def _is_train(channels: NDArray[np.intp], excess: NDArray[np.float64]) -> bool:

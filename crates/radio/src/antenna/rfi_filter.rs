@@ -13,7 +13,7 @@ use bytemuck::cast_slice;
 use kahn_dsp::power_sums;
 use kahn_process::prelude::*;
 
-use super::sweeps;
+use super::sweeps::{self, Onsets};
 use crate::band::Band;
 use crate::elements::Voltage;
 use crate::units::ALIASED_CHANNEL;
@@ -80,6 +80,15 @@ pub const LEVELS: Out<f32> = Out::new(1, "levels");
 /// 1 for each flagged channel, or an empty token for a gap or a saturated block.
 pub const FLAGS: Out = Out::new(2, "flags");
 
+/// What a filter remembers: the band's level, and since when channels have been loud.
+#[derive(Default, Serialize, Deserialize)]
+pub enum Memory {
+    #[default]
+    Nothing,
+    Level(f32),
+    Loud(f32, Onsets),
+}
+
 impl RfiFilter {
     /// The lower of the band's median now and as remembered, so that interference across the band stands out too.
     fn quiet_level(&self, remembered: &mut Option<f32>, levels: &[f32]) -> f32 {
@@ -91,20 +100,29 @@ impl RfiFilter {
     }
 
     /// Each channel's flag.
-    fn judge(
-        &self,
-        remembered: &mut Option<f32>,
-        voltages: &[Voltage],
-        levels: &[f32],
-        kurtoses: &[f64],
-    ) -> Vec<u8> {
-        let limit = self.flagging.loudest * self.quiet_level(remembered, levels);
+    fn judge(&self, memory: &mut Memory, voltages: &[Voltage], levels: &[f32], kurtoses: &[f64]) -> Vec<u8> {
+        let (mut remembered, onsets) = match std::mem::take(memory) {
+            Memory::Nothing => (None, Onsets::default()),
+            Memory::Level(level) => (Some(level), Onsets::default()),
+            Memory::Loud(level, onsets) => (Some(level), onsets),
+        };
+        let limit = self.flagging.loudest * self.quiet_level(&mut remembered, levels);
         let is_bad = |(&level, kurtosis)| u8::from(!CLEAN_KURTOSIS.contains(kurtosis) || level > limit);
         let mut flags: Vec<_> = levels.iter().zip(kurtoses).map(is_bad).collect();
         let may_be_pulse =
             |&channel: &usize| flags[channel] == 1 && kurtoses[channel] >= *CLEAN_KURTOSIS.start();
         let suspects: Vec<_> = (0..flags.len()).filter(may_be_pulse).collect();
-        sweeps::swept(cast_slice(voltages), &suspects).for_each(|channel| flags[channel] = 0);
+        let onsets = onsets.next(cast_slice(voltages), &suspects);
+        for channel in
+            sweeps::swept(cast_slice(voltages), &suspects).chain(onsets.swept(self.band.block_seconds()))
+        {
+            flags[channel] = 0;
+        }
+        *memory = match remembered {
+            None => Memory::Nothing,
+            Some(level) if onsets.is_empty() => Memory::Level(level),
+            Some(level) => Memory::Loud(level, onsets),
+        };
         flags
     }
 }
@@ -112,8 +130,7 @@ impl RfiFilter {
 impl Kind for RfiFilter {
     const NAME: &str = "rfi_filter";
     const VERSION: u32 = 3;
-    /// The band's remembered level.
-    type State = Option<f32>;
+    type State = Memory;
     type Input = (Token<Voltage>, Option<Token>);
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
@@ -129,6 +146,7 @@ impl Kind for RfiFilter {
         declare
             .output(FLAGS, Size::Exactly(self.band.channels))
             .traffic(self.band.per_second(self.band.channels));
+        declare.state_bytes = self.band.channels * size_of::<(usize, i64)>();
         declare.cost = self.band.wide_cost(30.0);
         Ok(())
     }
@@ -137,13 +155,13 @@ impl Kind for RfiFilter {
         Some(self.band.block_seconds())
     }
 
-    fn read(&self, _: &Option<f32>, reads: &mut Reads) -> Read<Self::Input> {
+    fn read(&self, _: &Memory, reads: &mut Reads) -> Read<Self::Input> {
         Ok((reads.read(VOLTAGES)?, (reads.input_count() > 1).then(|| reads.read(GIVEN)).transpose()?))
     }
 
     fn fire(
         &mut self,
-        level: &mut Option<f32>,
+        memory: &mut Memory,
         (voltages, given): Self::Input,
         writes: &mut Writes,
     ) -> Result<()> {
@@ -157,6 +175,9 @@ impl Kind for RfiFilter {
         }
         if sums[ALIASED_CHANNEL].power == 0.0 {
             // A gap or a saturated block, whose statistics mean nothing.
+            if let Memory::Loud(_, onsets) = memory {
+                onsets.pass();
+            }
             levels.iter_mut().filter(|level| **level > 0.0).for_each(|level| *level = f32::INFINITY);
             writes.write(FLAGS, Token::from_slice(&[]));
             writes.write(PASSED, voltages);
@@ -167,7 +188,7 @@ impl Kind for RfiFilter {
             Some(given) => {
                 given.iter().zip(&levels).map(|(&flag, &level)| u8::from(flag != 0 && level > 0.0)).collect()
             }
-            None => self.judge(level, &voltages, &levels, &kurtoses),
+            None => self.judge(memory, &voltages, &levels, &kurtoses),
         };
         levels.iter_mut().zip(&flags).for_each(|(level, flag)| *level *= f32::from(1 - flag));
         writes.write(FLAGS, Token::from_slice(&flags));

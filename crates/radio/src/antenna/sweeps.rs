@@ -10,11 +10,19 @@
 //! 0.5 at a lag of 2 to 24 values, and that is 0.25 more than with no lag or the opposite one. A repeating
 //! chirp that rises would pass too, so the run stays flagged if, in the nearest channels that show a
 //! direction, the shortest lag has the lower one early.
+//!
+//! A pulse that is wider than a block shows no sweep within it. So each of those channels also has an *onset*: its
+//! first value above the middle of its range, in the first of the blocks in a row in which it has been looked at
+//! again. The channels but the aliased one whose onset was at most 0.25 s before the block form runs too. One of
+//! five or more is cleared if a line through its onsets is as much later, and explains nine tenths of their variance.
 
 use std::ops::RangeInclusive;
 
 use kahn_dsp::beamform::{POWERS, SPECTRA_PER_POWER};
 use kahn_dsp::{Ci16, SPECTRA};
+use kahn_process::prelude::*;
+
+use crate::units::ALIASED_CHANNEL;
 
 /// Flagged channels up to this far apart are judged together, as a pulse at the limit is flagged only in some.
 const LONGEST_STEP: usize = 8;
@@ -34,6 +42,12 @@ const LAGS: RangeInclusive<usize> = 2..=24;
 const LEAST_LIKENESS: f64 = 0.5;
 const LEAST_ADVANTAGE: f64 = 0.25;
 
+/// In seconds: the widest pulse that is searched for, and its sweep within a channel.
+const LONGEST_PULSE: f64 = 0.25;
+
+/// The share of the onsets' variance that a line must explain. Two bursts in neighbouring bands reach three quarters.
+const LEAST_STRAIGHTNESS: f64 = 0.9;
+
 /// The length to which a channel's profile is scaled.
 const UNIT: f64 = 1024.0;
 
@@ -48,20 +62,61 @@ pub fn swept<'a>(voltages: &'a [Ci16], flagged: &'a [usize]) -> impl Iterator<It
     runs.filter(|run| run.len() >= FEWEST_CHANNELS).filter(is_swept).flatten().copied()
 }
 
-/// Fits a straight line to the channels' times.
+/// The channels that have been flagged since some value, which counts from the start of the latest block.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Onsets(Vec<(usize, i64)>);
+
+impl Onsets {
+    /// Goes on to a block with these `flagged` channels, which ascend.
+    pub fn next(&self, voltages: &[Ci16], flagged: &[usize]) -> Self {
+        let onset = |channel: usize| match self.0.binary_search_by_key(&channel, |&(channel, _)| channel) {
+            Ok(at) => self.0[at].1 - POWERS as i64,
+            Err(_) => {
+                bursts(&voltages[channel * SPECTRA..][..SPECTRA]).iter().take_while(|&&it| it == 0).count()
+                    as i64
+            }
+        };
+        Self(flagged.iter().filter(|&&it| it != ALIASED_CHANNEL).map(|&it| (it, onset(it))).collect())
+    }
+
+    /// Goes on to a block that tells nothing.
+    pub fn pass(&mut self) {
+        self.0.iter_mut().for_each(|(_, onset)| *onset -= POWERS as i64);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// The channels that a sweep has reached, and may not yet have left.
+    pub fn swept(&self, block_seconds: f64) -> Vec<usize> {
+        let earliest = -LONGEST_PULSE / block_seconds * POWERS as f64;
+        let points = self.0.iter().map(|&(channel, onset)| [channel as f64, onset as f64]);
+        let points = Vec::from_iter(points.filter(|&[_, onset]| onset >= earliest));
+        let runs = points.chunk_by(|lower, higher| higher[0] - lower[0] <= LONGEST_STEP as f64);
+        let runs = runs.filter(|run| run.len() >= FEWEST_CHANNELS && falls(run, LEAST_STRAIGHTNESS));
+        runs.flatten().map(|&[channel, _]| channel as usize).collect()
+    }
+}
+
 fn is_sweep(channels: &[usize], bursts: &[Bursts]) -> bool {
     let point = |(&channel, bursts): (&usize, &Bursts)| {
         let weighted: i64 = (0..).zip(bursts).map(|(time, excess)| time * excess).sum();
         [channel as f64, weighted as f64 / bursts.iter().sum::<i64>().max(1) as f64]
     };
-    let (points, count): (Vec<_>, _) =
-        (channels.iter().zip(bursts).map(point).collect(), channels.len() as f64);
+    falls(&Vec::from_iter(channels.iter().zip(bursts).map(point)), 0.0)
+}
+
+/// Fits a straight line to channels and their times, which must explain that share of the times' variance.
+fn falls(points: &[[f64; 2]], share: f64) -> bool {
+    let count = points.len() as f64;
     let mean = [0, 1].map(|axis| points.iter().map(|point| point[axis]).sum::<f64>() / count);
     let moment = |a: usize, b: usize| points.iter().map(|p| (p[a] - mean[a]) * (p[b] - mean[b])).sum::<f64>();
     let slope = moment(0, 1) / moment(0, 0);
     let explained = slope * moment(0, 1);
     let scatter = (moment(1, 1) - explained) / (count - 2.0);
-    -slope * (channels[channels.len() - 1] - channels[0]) as f64 >= LEAST_DELAY
+    -slope * (points[points.len() - 1][0] - points[0][0]) >= LEAST_DELAY
+        && explained >= share * moment(1, 1)
         && explained >= LEAST_SIGNIFICANCE * LEAST_SIGNIFICANCE * scatter
 }
 
@@ -129,14 +184,45 @@ mod tests {
     use super::*;
 
     /// How many of 256 flagged channels are cleared, if `is_lit` tells where they have 30 times the noise's amplitude.
-    fn cleared(mut is_lit: impl FnMut(usize, usize) -> bool) -> usize {
+    fn cleared(is_lit: impl FnMut(usize, usize) -> bool) -> usize {
+        swept(&block(is_lit), &Vec::from_iter(0..256)).count()
+    }
+
+    fn block(mut is_lit: impl FnMut(usize, usize) -> bool) -> Vec<Ci16> {
         let (mut random, mut voltages) = (fastrand::Rng::with_seed(1), Vec::new());
         for (channel, time) in (0..256).flat_map(|channel| (0..POWERS).map(move |time| (channel, time))) {
             let size = if is_lit(channel, time) { 3000 } else { 100 };
             let voltage = |_| Ci16 { re: random.i16(-size..size), im: random.i16(-size..size) };
             voltages.extend((0..SPECTRA_PER_POWER).map(voltage));
         }
-        swept(&voltages, &Vec::from_iter(0..256)).count()
+        voltages
+    }
+
+    /// For each of twenty blocks of 26 ms, how many channels are flagged, and how many of them their onsets clear.
+    fn cleared_by_onsets(lit: impl Fn(usize) -> std::ops::Range<usize>) -> Vec<(usize, usize)> {
+        let mut onsets = Onsets::default();
+        let count = |first: usize| {
+            let is_lit = |channel, time| lit(channel).contains(&(first + time));
+            let flagged = Vec::from_iter((1..64).filter(|&it| (0..POWERS).any(|time| is_lit(it, time))));
+            onsets = onsets.next(&block(is_lit), &flagged);
+            (flagged.len(), onsets.swept(0.026).len())
+        };
+        (0..20 * POWERS).step_by(POWERS).map(count).collect()
+    }
+
+    #[test]
+    fn a_pulse_of_several_blocks_is_cleared_and_bursts_as_long_are_not() {
+        for slope in [2, 10, 60] {
+            let onset = |channel| 100 + slope * 63_usize.saturating_sub(channel);
+            for (flagged, cleared) in cleared_by_onsets(|channel| onset(channel)..onset(channel) + 480) {
+                assert_eq!(cleared, if flagged < FEWEST_CHANNELS { 0 } else { flagged }, "{slope}");
+            }
+        }
+        let none = |counts: &[(usize, usize)]| counts.iter().all(|&(_, cleared)| cleared == 0);
+        assert!(none(&cleared_by_onsets(|_| 100..580)));
+        assert!(none(&cleared_by_onsets(|channel| if channel < 32 { 300..580 } else { 100..580 })));
+        assert!(none(&cleared_by_onsets(|channel| 100 + 10 * channel..580 + 10 * channel)));
+        assert!(none(&cleared_by_onsets(|channel| 200_usize.saturating_sub(2 * channel)..9999)[13..]));
     }
 
     #[test]
