@@ -74,11 +74,12 @@ def phase_frame(manifest: Manifest, seconds: float) -> tuple[NDArray[np.float64]
     """
     site, centre = manifest.site, cast(NDArray[np.float64], manifest.phase_centre)
     w = direction_at(manifest, centre, seconds)
-    east, present_east = (
-        np.cross(axes[:, 2], w) for axes in (_celestial_axes(site, seconds), earth_axes(site))
-    )
-    u = east / np.linalg.norm(east)
-    v = np.cross(w, u)
+    # Near a pole, aberration moves the centre to quite another right ascension than the stated one.
+    stated = equatorial(site, centre)[0]
+    east = _celestial_axes(site, 0) @ erfa.s2c(math.radians(stated + 90), 0)
+    v = np.cross(w, direction_at(manifest, east, seconds))
+    v /= np.linalg.norm(v)
+    u, present_east = np.cross(v, w), np.cross(earth_axes(site)[:, 2], w)
     longitude, declination = erfa.c2s(w @ earth_axes(site))
     right_ascension = erfa.anp(sidereal_time(site, seconds) + longitude - np.radians(site.longitude))
     return np.array([u, v, w]), right_ascension, declination, np.arctan2(v @ present_east, u @ present_east)

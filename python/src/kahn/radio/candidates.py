@@ -70,6 +70,10 @@ def _describe(observation: Observation, pulse: np.void) -> dict[str, Any]:
     right_ascension, declination = astrometry.equatorial(manifest.site, direction)
     azimuth, elevation = astrometry.horizontal(manifest, direction, seconds)
     lowest, highest = manifest.frequencies[[manifest.first_searched, -1]].tolist()
+    width = int(pulse["width"]) * manifest.value_seconds
+    sweep = math.ceil(1e6 * DISPERSION * measure * (lowest**-2 - highest**-2)) / 1e6
+    begins, ends = pulse["time"] - width / 2, pulse["time"] + sweep + width / 2
+    moves = [first * manifest.value_seconds for first in observation.moves(beam) if first]
     return {
         "utc": f"{datetime.fromtimestamp(manifest.site.start + seconds, UTC):%Y-%m-%dT%H:%M:%S.%fZ}",
         "frequency": highest,
@@ -80,9 +84,9 @@ def _describe(observation: Observation, pulse: np.void) -> dict[str, Any]:
         "beam": beam,
         "measure": round(measure, 3),
         "snr": round(float(pulse["snr"]), 2),
-        "width": round(int(pulse["width"]) * manifest.value_seconds, 6),
-        "sweep": math.ceil(1e6 * DISPERSION * measure * (lowest**-2 - highest**-2)) / 1e6,
-        "doubtful": bool(pulse["confirmed"] == DOUBTFUL),
+        "width": round(width, 6),
+        "sweep": sweep,
+        "doubtful": bool(pulse["confirmed"] == DOUBTFUL) or any(begins < move < ends for move in moves),
         "calibrated": _had_solved_gains(observation, int(pulse["peak_block"]) // manifest.integration_blocks),
     }
 

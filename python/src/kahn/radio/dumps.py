@@ -1,5 +1,6 @@
 """The search's dumps as dated VDIF, a folder for each run of dumped blocks."""
 
+import filecmp
 import tempfile
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -19,10 +20,13 @@ def fits_vdif(manifest: Manifest) -> bool:
     return manifest.sample_rate % 1000 == 0
 
 
-def write_dumps(observation: Observation, folder: PathLike, start: int = 0) -> Iterator[tuple[range, Path]]:
+def write_dumps(
+    observation: Observation, folder: PathLike, start: int = 0, *, is_own: bool = False
+) -> Iterator[tuple[range, Path]]:
     """Gives the blocks and the folder of each dump from block `start` on that is wholly saved, and not freed.
 
-    A file that is there already is left as it is. One that cannot be made holds up no other: the error comes last.
+    A file that is there already is left as it is, and must have this job's samples. That needs no proof if the folder
+    `is_own`, by a label. One that cannot be made holds up no other: the error comes last.
     """
     manifest, folder = observation.manifest, Path(folder).expanduser()
     if not fits_vdif(manifest):
@@ -38,7 +42,8 @@ def write_dumps(observation: Observation, folder: PathLike, start: int = 0) -> I
         time = datetime.fromtimestamp(manifest.site.start + blocks.start * manifest.block_seconds, UTC)
         path = folder / f"{time:%Y%m%dT%H%M%S.%fZ}"
         try:
-            _write_missing(observation, path, blocks.start, rows.start * block_bytes, len(rows) * block_bytes)
+            offset, length = rows.start * block_bytes, len(rows) * block_bytes
+            _write_missing(observation, path, blocks.start, offset, length, is_own)
         except KahnError as error:
             failure = failure or error
         if not failure:
@@ -47,9 +52,11 @@ def write_dumps(observation: Observation, folder: PathLike, start: int = 0) -> I
         raise failure
 
 
-def _write_missing(observation: Observation, path: Path, block: int, offset: int, length: int) -> None:
+def _write_missing(
+    observation: Observation, path: Path, block: int, offset: int, length: int, is_own: bool
+) -> None:
     inputs = range(observation.manifest.inputs)
-    if not (sinks := [f"dump_{n}" for n in inputs if not (path / f"antenna_{n}.vdif").exists()]):
+    if not (sinks := [f"dump_{n}" for n in inputs if not (is_own and (path / f"antenna_{n}.vdif").exists())]):
         return
     path.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(PARTIAL, ".", path.parent) as scratch:
@@ -66,8 +73,13 @@ def _write_missing(observation: Observation, path: Path, block: int, offset: int
                 failure = failure or KahnError(f"`{file.stem}` has less than it had")
         Path(scratch, "manifest.bin").write_bytes(observation.manifest_text)
         observation.job.binary.call("frame-dump", scratch, block=block)
-        for file in Path(scratch).glob("*.vdif"):
-            file.replace(path / file.name)
+        made = {path / file.name: file for file in Path(scratch).glob("*.vdif")}
+        for kept, file in made.items():
+            if kept.exists() and not filecmp.cmp(kept, file, shallow=False):
+                raise BadInput(f"{kept} has other samples than this job's; give it a directory of its own")
+        for kept, file in made.items():
+            if not kept.exists():
+                file.replace(kept)
     for folder in path, path.parent, path.parent.parent:
         sync(folder)
     if failure:

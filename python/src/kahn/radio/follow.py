@@ -188,7 +188,7 @@ class _Follower:
         self._job.export_beside_products(self._folder / "raw", integrations, free=self._free)
         if fits_vdif(observation.manifest):
             archived = Observation(Archive(self._folder / "raw", binary=self._job.binary.path))
-            for blocks, _ in write_dumps(archived, self._folder / "dumps", self._undumped):
+            for blocks, _ in write_dumps(archived, self._folder / "dumps", self._undumped, is_own=True):
                 self._undumped = blocks.stop
 
 
