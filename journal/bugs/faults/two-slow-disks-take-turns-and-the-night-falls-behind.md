@@ -1,0 +1,18 @@
+# Two slow disks are never both replaced, and the night falls behind
+
+Found by a tester (a model). It is open.
+
+**How it showed.** The disks of two of an antenna's listeners take 1.2 s to sync. The third listener is sound, and so are two spares.
+The night runs at a third of real time for as long as that lasts. It is the sound listener that is replaced, again and again. One such disk costs 2 s in all.
+
+**Promise.** "A holder dies, is silent for 1 to 2 s, or stays slow: another worker of the map takes its place" (`docs/live.md`).
+
+**Cause.** The epochs are in the workers' logs. The rest was read.
+
+- `Owner::judge_speeds` blames a holder only if it is three times as slow as *both* others.
+- The followers' trial in `Holder::watch` then blames the owner, whichever disk is slow.
+- `Holder::choose` knows one suspect, and otherwise takes listeners first. `Hello` does not say that a disk is slow. So a change that leaves one slow disk out brings the other back.
+
+**Suggested fix.** Let `Hello` say that a disk is slow, by `write_time`, and have `choose` put such workers last, as it does starved ones. Replace a slow holder if *any* other is much quicker.
+
+**Test.** `faults/two_slow_disks_take_turns_and_the_night_falls_behind`.
