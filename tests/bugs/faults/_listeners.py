@@ -29,9 +29,9 @@ def longest_standstill(cluster, job, seconds, enough):
     return longest
 
 
-def stall_causes(cluster, job):
+def stall_causes(cluster, job, count=3):
     """The last few."""
-    return list(dict.fromkeys(event["cause"] for event in cluster.events(job, "stall")))[-3:]
+    return list(dict.fromkeys(event["cause"] for event in cluster.events(job, "stall")))[-count:]
 
 
 class Volume:

@@ -1,0 +1,19 @@
+# A lone spare fills first, and the wait for a paused rack costs every antenna samples
+
+Found by a tester (a model). It is open.
+
+**How it showed.** Three racks of three workers listen to nine antennas, and the only spare is in a fourth. All disks are alike. One rack is paused, and the others miss one packet, so the night waits.
+The spare stands in for all nine antennas, and its disk is full after 15 s, when the listeners' are half full. The wait then goes on until theirs are full too.
+From 16 s on, seconds of every antenna become zeros, though two listeners have them on disk. The night keeps losing samples while the rack is away. With the spare inside a rack, only that packet is lost.
+
+**Promise.** "The wait ends by itself, with a `gap` event, just before it would cost newer samples" (`docs/live.md`). Antennas "lose no frame that a listener heard, when [...] a listener is paused or cut off" (`docs/promises.md`).
+
+**Cause.** The stalls name the spare's disk. The rest was read.
+
+- `Holder::choose` sorts stand-ins by failure domain alone, so [all antennas pick the same one](one-spare-stands-in-for-a-whole-rack-and-passes-its-memory.md).
+- `blocks_to_spare` looks only at listeners' disks, so the deadline comes after the stand-in is full. The awaited block can then not be sealed, and the job frees nothing.
+- A full holder is not replaced, as `a_spare_replaces_a_holder_whose_disk_is_too_small` shows. Once no listener keeps new samples, `Owner::round` seals gaps over what that holder has no room for.
+
+**Suggested fix.** Share stand-ins out by their room. Count every holder's disk in the deadline, and replace a stand-in that is short of room.
+
+**Test.** `faults/lone_spare_fills_first_and_the_wait_for_a_rack_costs_samples`.
