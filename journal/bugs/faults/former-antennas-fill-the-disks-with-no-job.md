@@ -11,7 +11,7 @@ A night that begins then is all zeros. `status` shows `kept_bytes` 0, and nearly
 That lasts until the epoch is fenced on this machine, and `resign` fences only an epoch that it *owns*. So a follower keeps one or two segments for each moment at which an antenna left the map, until it restarts.
 A disk has 32 segments, or more from 8 GiB on. `stations_held` counts those antennas too, which shortens `seconds_left` and the wait for a listener.
 
-By reading, a stand-in that is relieved keeps a segment too, since `Tail::ask` stops fencing at the first witness. Each such antenna also keeps its 12 cached blocks in memory.
+By reading, each such antenna also keeps its 12 cached blocks in memory. A stand-in that was relieved freed its segments, in the one run that looked.
 
 **Suggested fix.** Have a holder fence the epoch that it was named in, and drop its cache, once the log has a later one without it or the map drops the station.
 

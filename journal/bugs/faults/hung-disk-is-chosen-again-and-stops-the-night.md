@@ -3,7 +3,7 @@
 Found by a tester (a model). It is open.
 
 **How it showed.** One listener's file system is frozen, and its worker stays up. The other two listeners hear every frame, and there are two spares.
-The worker is replaced, comes back after 2, 4 and 8 s, and stalls its antennas for 3 s each time. At one of these changes some antennas stop, and stay so until the disk answers.
+The worker is replaced, comes back after 2, 4 and 8 s, and stalls its antennas for 3 s each time. At one of these changes some antennas stop, and stay so until the disk answers: 60 s, in the longest look.
 The job stays `running`, and its first stalls say that the source "has sent no whole token". With quick disks, 4 of 12 antennas had stopped after 25 s. A job that stands still frees no samples, so the other disks fill.
 
 **Promise.** "A holder dies, is silent for 1 to 2 s, or stays slow: another worker of the map takes its place" (`docs/live.md`). "A slow one comes back once its disk is quick again" (`crates/journal/src/holder/mod.rs`).

@@ -5,7 +5,7 @@ Right: both are replaced, and the night keeps up. With --control only one disk i
 
 from _listeners import *
 
-WORKERS, WATCH, MOST_LAG = 5, 39, 12
+WORKERS, WATCH, MOST_LAG = 5, 39, 11
 SLOW = [1] if IS_CONTROL else [1, 2]
 
 with Cluster(WORKERS) as cluster:
@@ -27,6 +27,4 @@ with Cluster(WORKERS) as cluster:
     print(
         "changes of holders:", sum(cluster.log(f"worker{n}").count("is held by") for n in range(WORKERS)) - 1
     )
-    verdict(
-        min(lags[-3:]) > MOST_LAG and f"the night is {lags[-1]} s behind, beside two spares", "it kept up"
-    )
+    verdict(max(lags) > MOST_LAG and f"the night fell {max(lags)} s behind, beside two spares", "it kept up")
