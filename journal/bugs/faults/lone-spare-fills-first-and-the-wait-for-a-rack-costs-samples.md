@@ -5,6 +5,7 @@ Found by a tester (a model). It is open.
 **How it showed.** Three racks of three workers listen to nine antennas, and the only spare is in a fourth. All disks are alike. One rack is paused, and the others miss one packet, so the night waits.
 The spare stands in for all nine antennas, and its disk is full after 15 s, when the listeners' are half full. The wait then goes on until theirs are full too.
 From 16 s on, seconds of every antenna become zeros, though two listeners have them on disk. The night keeps losing samples while the rack is away. With the spare inside a rack, only that packet is lost.
+A night of 30 s often stayed `paused` on that disk instead, for as long as was watched. It keeps no later samples, so its listeners never fill.
 
 **Promise.** "The wait ends by itself, with a `gap` event, just before it would cost newer samples" (`docs/live.md`). Antennas "lose no frame that a listener heard, when [...] a listener is paused or cut off" (`docs/promises.md`).
 

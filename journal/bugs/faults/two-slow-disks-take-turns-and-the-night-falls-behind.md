@@ -4,7 +4,7 @@ Found by a tester (a model). It is open.
 
 **How it showed.** The disks of two of an antenna's listeners take 1.2 s to sync. The third listener is sound, and so are two spares.
 The night runs at a third of real time for as long as that lasts. In the longest run it was 122 s behind after 170 s. First the sound listener is replaced, again and again, and later the two slow ones take turns.
-In 2 of 76 runs it caught up after about 20 s, which was not traced. One such disk costs 2 s in all.
+One such disk costs 2 s in all.
 
 **Promise.** "A holder dies, is silent for 1 to 2 s, or stays slow: another worker of the map takes its place" (`docs/live.md`).
 

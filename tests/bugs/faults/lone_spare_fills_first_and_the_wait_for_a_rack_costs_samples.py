@@ -17,19 +17,20 @@ with Cluster(SPARE + 1, ["--disk-size", "14MiB"], start=False) as cluster:
     cluster.await_workers(SPARE + 1)
     antennas = cluster.antennas(cluster.map(LISTENERS, "--lateness", 1))
     start = int(time.time()) + 2
-    cluster.submit("night", STATIONS, start, SECONDS)
+    cluster.submit("night", STATIONS, start)
     require(comes_true(lambda: cluster.saved_seconds("night") > 1, 30), "the night did not begin")
 
     cluster.signal(signal.SIGSTOP, *range(RACK))
-    missed, paused = int(time.time() + 1) * FPS, cluster.ports[0]
+    missed, paused = int(time.time() + 2) * FPS, cluster.ports[0]
     antennas.loses = lambda station, frame, port: (station, frame) == (0, missed) and port != paused
 
     def is_decided():
         status = cluster.status("night")
         gaps = sum(source["gap_bytes"] for source in status["live_sources"].values())
-        return gaps > 3 * SECOND or status["state"] == "finished"
+        saved = min(sink["saved_bytes"] for sink in status["sinks"].values())
+        return gaps > 3 * SECOND or saved > SECONDS * SECOND
 
-    require(comes_true(is_decided, 70, 1), "the night neither ended nor lost a frame")
+    require(comes_true(is_decided, 70, 1), "the night neither went on nor lost a frame")
     require(antennas.worst_delay < 0.8, "the sender was late")
     time.sleep(1)
     lost = {station: cluster.judge("night", station, start)[1] for station in STATIONS[1:]}
