@@ -31,6 +31,11 @@ pub struct JobRun {
 }
 
 impl JobRun {
+    /// Whether the original of a copy may still own all that the job has outside the store.
+    pub fn is_in_copy(&self) -> bool {
+        self.is_inherited && !self.is_restored
+    }
+
     /// Whether its store is that of an earlier run, and no copy of it. It blocks.
     pub fn is_in_store_of(&self, earlier: &Self) -> bool {
         // A file system's snapshot has the inodes of the original, which may be in sight.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kahn_process::engine::heap::Heap;
-use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
-use kahn_process::{Registry, Start, is_defined};
+use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, Scope, guarded};
+use kahn_process::{Registry, Start, Temporary, is_defined};
 use kahn_protocol::budget::{Budget, Excess};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::plan::ProcessPlan;
@@ -91,6 +91,11 @@ impl Processes {
             registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
         let process = &mut self.all[index];
         process.is_own_sink = process.is_sink && registry.is_own(&plan.kind);
+        if process.is_own_sink && Scope::current().run().is_in_copy() {
+            let cause = "this job came with a copy of a store, and the original may yet write what this sink writes; if this \
+                         is to take its place, run `kahn init --restored --take-over`";
+            return Err(anyhow::anyhow!(cause).context(Temporary));
+        }
         process.instance = Some(guarded(|| {
             let (params, heap) =
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
