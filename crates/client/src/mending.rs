@@ -125,6 +125,8 @@ impl Client {
                 return Err(refuse(anyhow::anyhow!("it has ended, or has just been given another network")));
             }
             let mut difference = Difference::new(&job, versions, afresh, registry).map_err(refuse)?;
+            difference.is_in_copy =
+                self.store.has_inherited(&job.submission.folder) && !self.store.is_restored();
             difference.keep_states(still_right).map_err(refuse)?;
             for object in std::mem::take(&mut objects) {
                 self.put(object).await?;

@@ -172,7 +172,7 @@ impl WriteFile {
             );
             // `init --take-over` may yet come. It gives a file that was begun only to a store at the original's location.
             let may_get_it = progress.written == 0 || self.run.store.first() == Some(other);
-            let waits = self.run.is_inherited && !self.run.is_restored && may_get_it;
+            let waits = self.run.is_in_copy() && may_get_it;
             return Err(if waits { error.context(Temporary) } else { error });
         }
         if let Some(later) = earlier.as_ref().filter(|label| label.run.number > self.run.number) {
@@ -184,10 +184,7 @@ impl WriteFile {
         // The first format had no labels, so nothing would show that the original writes it.
         let may_have_no_label = matches!(progress.tail, Tail::Unknown | Tail::UnknownOfFirstFormat);
         let is_unclaimed = earlier.is_none() && may_have_no_label && !(is_new && self.replace);
-        if self.run.is_inherited
-            && !self.run.is_restored
-            && (is_unclaimed || is_new && !self.path.try_exists()?)
-        {
+        if self.run.is_in_copy() && (is_unclaimed || is_new && !self.path.try_exists()?) {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored --take-over`";
             return Err(anyhow::anyhow!(cause).context(Temporary));
@@ -453,7 +450,7 @@ impl Kind for WriteFile {
 
     fn has_gone_beyond(&self, progress: &Progress, job: &str) -> Option<bool> {
         let last = Scope::current().run();
-        if last.job == job && !self.is_beyond(progress, job)? {
+        if last.job == job && !last.is_in_copy() && !self.is_beyond(progress, job)? {
             fence::put(&kahn_network::real_path(&self.path), &last).ok()?;
         }
         self.is_beyond(progress, job)
@@ -499,6 +496,17 @@ mod tests {
             assert_eq!(fs::read(&sink.path)?, b"last");
         }
         Ok(())
+    }
+
+    #[test]
+    fn a_mend_in_a_copy_of_the_store_does_not_keep_the_original_out() -> Result<()> {
+        let (directory, progress) = (tempfile::tempdir()?, Progress::default());
+        let mut sink = WriteFile::new(directory.path().join("file"));
+        sink.open()?;
+        let mut original = sink.open_output(&progress)?;
+        let copy = ScopeOwner::new(JobRun { is_inherited: true, number: u64::MAX, ..sink.run.clone() });
+        assert_eq!(copy.scope().enter(|| sink.has_gone_beyond(&progress, &sink.run.job)), Some(false));
+        original.write(&sink.run, 0, b"more")
     }
 
     #[test]

@@ -38,6 +38,8 @@ pub struct Difference<'a> {
     pub(super) changed: BTreeSet<ProcessId>,
     /// Those that may write other tokens than they would have, for any reason.
     pub(super) affected: BTreeSet<ProcessId>,
+    /// The job came with a copy of a store that has not taken over, so nothing outside the store may be changed.
+    pub is_in_copy: bool,
 }
 
 impl<'a> Difference<'a> {
@@ -69,8 +71,19 @@ impl<'a> Difference<'a> {
         let (before, after) = (namesakes(new.graph, old.graph), namesakes(old.graph, new.graph));
         let (afresh_ids, kept, changed, affected) = Default::default();
         let origins = origins(old.graph, new.graph, &before);
-        let mut this =
-            Self { old, new, registry, before, after, origins, afresh: afresh_ids, kept, changed, affected };
+        let mut this = Self {
+            old,
+            new,
+            registry,
+            before,
+            after,
+            origins,
+            afresh: afresh_ids,
+            kept,
+            changed,
+            affected,
+            is_in_copy: false,
+        };
         for name in afresh {
             let is_meant = |process: &GraphProcess| Self::is_named(std::slice::from_ref(name), &process.name);
             let meant =

@@ -71,7 +71,12 @@ impl Difference<'_> {
         state: Option<&[u8]>,
     ) -> Option<bool> {
         let folder = &job.submission.folder;
-        let last = JobRun { job: folder.clone(), number: job.last_run(), ..JobRun::default() };
+        let last = JobRun {
+            job: folder.clone(),
+            number: job.last_run(),
+            is_inherited: self.is_in_copy,
+            ..JobRun::default()
+        };
         let ask = || self.ask(sink, state, |it| it.has_gone_beyond(folder));
         ScopeOwner::new(last).scope().enter(ask).unwrap_or(Some(false))
     }
