@@ -62,9 +62,8 @@ impl Client {
         let mut chapter: Cow<Chapter> = Cow::Borrowed(&job.recent);
         loop {
             for saved in &chapter.outputs {
-                let kept =
-                    saved.ranges().filter(|(segment, _)| segment.to.bytes > job.first_kept(segment.sink));
-                kept.last().map_or(Ok(()), |(_, range)| holdings.need(&saved.object, range.end))?;
+                let needed = saved.needed(|sink| job.first_kept(sink)).last();
+                needed.map_or(Ok(()), |range| holdings.need(&saved.object, range.end))?;
             }
             let Some(previous) = &chapter.previous else { break };
             chapter = Cow::Owned(ledger::decode(&read(previous).await?)?);

@@ -10,7 +10,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use futures_util::TryStreamExt;
 use kahn_network::ProcessId;
-use kahn_protocol::ledger::{Change, Chapter, Job, JobChange};
+use kahn_protocol::ledger::{Census, Change, Chapter, Job, JobChange};
 
 use crate::archive::Archive;
 use crate::client::unix_time;
@@ -27,16 +27,6 @@ pub struct Freed {
     pub exported: u64,
     /// Freed bytes that are still in the store, in objects that others need.
     pub lingering: u64,
-}
-
-/// What the log says of an object's bytes.
-#[derive(Default)]
-struct Contents {
-    freed: u64,
-    /// Those that are kept, but are read from their copies in the log.
-    in_log: u64,
-    /// Whether it has any others.
-    is_needed: bool,
 }
 
 /// What a directory is known to hold of a job's output.
@@ -164,40 +154,20 @@ impl Client {
             Picked { needs_earlier: numbers.start > 0, numbers, items: outputs.to_vec(), bytes }
         };
         let mut chapters = std::pin::pin!(self.replay(job, pick).await?);
-        let now = unix_time();
-        let deletable =
-            |sink| job.sinks[&sink].deletable(now).max(job.freed.get(&sink).copied().unwrap_or(0));
-        let deletable = BTreeMap::from_iter(job.sinks.keys().map(|&sink| (sink, deletable(sink))));
         // The chapters name every object of the night, and most are long gone.
         let folder = format!("{}/output", job.submission.folder);
         let sizes = self.patience.retry(|| self.store.sizes(&folder)).await?;
-        let (mut objects, mut has_lost_chapter) = (BTreeMap::<String, Contents>::new(), false);
+        let mut census = Census::new(job, &sizes, unix_time());
         while let Some(chapter) = chapters.try_next().await? {
-            has_lost_chapter |= chapter.is_err();
-            let saves = chapter.into_iter().flat_map(|chapter| chapter.items);
-            for saved in saves.filter(|saved| sizes.contains_key(&saved.object)) {
-                let contents = objects.entry(saved.object.clone()).or_default();
-                for (place, segment) in saved.segments.iter().enumerate() {
-                    let bytes = segment.to.bytes - segment.from.bytes;
-                    if segment.to.bytes <= deletable[&segment.sink] {
-                        contents.freed += bytes;
-                    } else if saved.copies.get(place, segment).is_some() {
-                        contents.in_log += bytes;
-                    } else {
-                        contents.is_needed = true;
-                    }
-                }
+            match chapter {
+                Ok(chapter) => chapter.items.iter().for_each(|saved| census.count(saved)),
+                Err(_) => census.note_lost_chapter(),
             }
         }
-        let is_spent = |name: &String, it: &mut Contents| {
-            // A lost chapter may name more of an object that workers share, so all of its bytes must be accounted for.
-            let is_known = !has_lost_chapter || it.freed + it.in_log == sizes[name];
-            it.freed > 0 && !it.is_needed && is_known && job.is_settled(name)
-        };
-        let spent = Vec::from_iter(objects.extract_if(.., is_spent).map(|(name, _)| name));
+        let (spent, lingering) = census.finish();
         for names in spent.chunks(DELETES_AT_ONCE) {
             self.patience.retry(|| self.store.give_up(names)).await?;
         }
-        Ok(objects.into_values().map(|contents| contents.freed).sum())
+        Ok(lingering)
     }
 }

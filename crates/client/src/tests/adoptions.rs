@@ -26,6 +26,17 @@ async fn a_copy_that_lacks_any_needed_object_is_not_whole() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_copy_needs_no_object_that_freeing_has_deleted() -> Result<()> {
+    let ((store, mut client), long) = (with_job(2).await?, "x".repeat(100));
+    let parts = [&long, "short"];
+    let object = save_with(&mut client, &parts, |all| Copies::of(all, |place| parts[place].into())).await?;
+    let large = *client.job(JOB)?.sinks.keys().next().unwrap();
+    client.free_below(JOB, [(large, 100)].into()).await?;
+    assert!(!client.store().list("jobs").await?.contains(&object));
+    Client::check_copy(store.path().to_str().unwrap(), &Default::default()).await
+}
+
+#[tokio::test]
 async fn a_job_that_a_restore_has_forgotten_is_removed_only_by_name() -> Result<()> {
     let (_store, mut client) = with_job(1).await?;
     let lost = "jobs/last-night-0123456789abcdef/output/1";

@@ -126,6 +126,31 @@ async fn an_earlier_runs_checkpoint_settles_no_output_of_the_next() -> Result<()
 }
 
 #[tokio::test]
+async fn a_shared_object_stays_while_a_part_of_it_may_yet_be_committed() -> Result<()> {
+    let (_store, mut client) = with_job(2).await?;
+    commit(&mut client, JobChange::Begin(1)).await?;
+    for number in 1..4 {
+        let checkpoint = Checkpoint { run: 1, number, manifests: vec![], fed: vec![] };
+        commit(&mut client, JobChange::InRun(1, RunChange::Checkpoint(checkpoint))).await?;
+    }
+    let job = client.job(JOB)?.clone();
+    // A spare begins in the run's first folder, however many checkpoints there have been.
+    let object = output_object(&output_folder(&job.submission.folder, 1, 0), 2, 0);
+    client.store().put(&object, vec!["leftright".into()]).await?;
+    for (&sink, (start, part)) in job.sinks.keys().zip([(0, "left"), (4, "right")]) {
+        assert!(client.store().list("jobs").await?.contains(&object), "`{part}` is gone");
+        let (from, mut to) = <(SinkPosition, SinkPosition)>::default();
+        to.advance(part.as_bytes());
+        let segments = vec![Segment { sink, from, to }];
+        let saved = SavedObject { object: object.clone(), start, segments, copies: Copies::default() };
+        commit(&mut client, JobChange::InRun(1, RunChange::Save(saved))).await?;
+        client.free_below(JOB, [(sink, to.bytes)].into()).await?;
+    }
+    assert!(!client.store().list("jobs").await?.contains(&object));
+    Ok(())
+}
+
+#[tokio::test]
 async fn freeing_stops_at_damage_and_skips_nothing_else() -> Result<()> {
     let ((store, mut client), archive, fresh) = (with_job(1).await?, TempDir::new()?, TempDir::new()?);
     for text in ["one ", "lost", "gone", "four"] {

@@ -10,6 +10,7 @@ mod job;
 mod mend;
 mod record;
 mod requests;
+mod spent;
 mod strays;
 mod tails;
 
@@ -29,6 +30,7 @@ pub use self::job::{Chapter, Job, Sink};
 pub use self::mend::{Mend, Pause, Seam};
 pub use self::record::*;
 pub use self::requests::Requests;
+pub use self::spent::Census;
 pub use self::strays::{Strays, output_folder, output_object};
 pub use self::tails::{FOLLOWING_SECONDS, Keep, Tail};
 use crate::plan::Contact;

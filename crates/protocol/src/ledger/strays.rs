@@ -54,7 +54,8 @@ impl Strays {
     }
 
     pub(super) fn note_life(&mut self) {
-        self.of_lives.extend(&self.checkpoints);
+        // A life begins in the run's first folder.
+        self.of_lives.extend(self.checkpoints.iter().chain(&[0]));
     }
 
     /// The checkpoints whose folders may hold some.
@@ -87,11 +88,10 @@ impl super::Job {
         self.strays.values_mut().for_each(|strays| strays.is_spared = true);
     }
 
-    /// Whether no more of an object of output will be saved. Workers that share one commit their parts apart.
+    /// Whether the run that put an object of output is over, so that the log will take no more of it.
     pub fn is_settled(&self, object: &str) -> bool {
-        let open = self.strays.get(&self.run).into_iter().flat_map(|strays| &strays.checkpoints);
-        let mut folders = open.map(|&number| output_folder(&self.submission.folder, self.run, number) + "/");
-        self.state.has_stopped() || !folders.any(|folder| object.starts_with(&folder))
+        let present = format!("{}/output/{}-", self.submission.folder, self.run);
+        self.state.has_stopped() || !object.starts_with(&present)
     }
 }
 
