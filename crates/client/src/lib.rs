@@ -44,6 +44,7 @@ pub use freeing::{Archived, Freed};
 pub use history::Cursor;
 pub use kahn_protocol::ledger;
 pub use output::Selection;
+pub use removal::name_of_remains;
 pub use status::{NO_WORKER, SinkStatus, StallStatus, Status, StopStatus};
 pub use stopping::{Shortfall, Shortfalls};
 

@@ -17,9 +17,14 @@ const LATE_PUT_SECONDS: f64 = 2.0;
 
 impl Client {
     /// Forgets a job that has stopped, and deletes all of its objects. The log keeps the job's folder until
-    /// that is empty, so any later call finishes what an interrupted one has left.
+    /// that is empty, so any later call finishes what an interrupted one has left. One with the [name of those
+    /// remains](name_of_remains) does only that.
     pub async fn remove(&mut self, name: &str) -> Result<()> {
-        let is_half_removed = self.ledger().removed.values().any(|removed| removed == name);
+        let is_half_removed = self
+            .ledger()
+            .removed
+            .iter()
+            .any(|(folder, removed)| removed == name || name_of_remains(folder) == name);
         let is_forgotten = |client: &Self| {
             client.record(name).is_err()
                 && client.ledger().forgotten.values().any(|forgotten| forgotten == name)
@@ -35,7 +40,7 @@ impl Client {
         for (folder, name) in self.ledger().removed.clone() {
             let emptied = self.empty(&folder).await;
             emptied.with_context(|| {
-                format!("some objects of job `{name}` are left; run `kahn rm {name}` again")
+                format!("some objects of job `{name}` are left; run `kahn rm {}`", name_of_remains(&folder))
             })?;
         }
         self.store.log().refill_reserve().await;
@@ -56,7 +61,9 @@ impl Client {
                     && is_full(self.store.to_string().as_ref()) =>
             {
                 self.delete_folder(&job.submission.folder).await?;
-                self.change_job(name, removal).await?
+                let remains =
+                    "the disk was full, so the job's objects were deleted first, and it is still listed";
+                self.change_job(name, removal).await.context(remains)?
             }
             outcome => outcome?,
         }
@@ -76,6 +83,11 @@ impl Client {
         let emptied = || Change::Emptied(folder.into());
         self.commit(|client| Ok(client.ledger().removed.contains_key(folder).then(emptied))).await
     }
+}
+
+/// What to call a removed job's folder in advice. The job's own name may be another's by the time that is followed.
+pub fn name_of_remains(folder: &str) -> &str {
+    folder.rsplit_once('/').map_or(folder, |(_, name)| name)
 }
 
 /// Whether this is a directory whose disk or quota may have no room for a record of the log.

@@ -337,3 +337,19 @@ async fn a_removal_that_was_interrupted_is_finished_by_the_next() -> Result<()> 
     assert!(client.remove(JOB).await.unwrap_err().is::<BadInput>());
     Ok(())
 }
+
+#[tokio::test]
+async fn the_remains_of_a_job_are_removed_without_the_next_of_its_name() -> Result<()> {
+    let (_directory, mut client) = with_job(1).await?;
+    let (folder, saved) = (client.job(JOB)?.submission.folder.clone(), save(&mut client, &["first"]).await?);
+    client.cancel(JOB).await?;
+    client.commit(|_| Ok(Some(Change::Remove(JOB.into())))).await?;
+    submit(&mut client, 1, 7).await?;
+    let next = save(&mut client, &["next"]).await?;
+    client.cancel(JOB).await?;
+
+    client.remove(crate::name_of_remains(&folder)).await?;
+    let objects = client.store().list("jobs").await?;
+    assert!(client.job(JOB).is_ok() && objects.contains(&next) && !objects.contains(&saved));
+    Ok(())
+}

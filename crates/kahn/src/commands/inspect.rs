@@ -304,8 +304,11 @@ impl Jobs {
                 "a restore has lost a job `{name}`, whose objects stay; `kahn rm {name}` deletes them once no job has that name"
             ));
         }
-        for name in client.ledger().removed.values() {
-            note(format!("the removed job `{name}` may still have objects; `kahn rm {name}` deletes them"));
+        for (folder, name) in &client.ledger().removed {
+            let remains = kahn_client::name_of_remains(folder);
+            note(format!(
+                "the removed job `{name}` may still have objects; `kahn rm {remains}` deletes them"
+            ));
         }
         if self.json {
             return jobs.iter().try_for_each(print_json).and(outcome);

@@ -42,7 +42,8 @@ impl<'a> Census<'a> {
     /// `sizes` are those of the objects that the store still has, and `now` is in Unix seconds.
     pub fn new(job: &'a Job, sizes: &'a BTreeMap<String, u64>, now: f64) -> Self {
         let freed = |sink| job.freed.get(sink).copied().unwrap_or(0);
-        let first_kept = job.sinks.iter().map(|(id, sink)| (*id, sink.deletable(now).max(freed(id)))).collect();
+        let first_kept =
+            job.sinks.iter().map(|(id, sink)| (*id, sink.deletable(now).max(freed(id)))).collect();
         Self { job, sizes, first_kept, objects: BTreeMap::new(), has_lost_chapter: false }
     }
 
