@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, BufRead, BufReader, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use kahn_network::{NamedFiles, ProcessId, check_name};
 use kahn_protocol::ledger::Job;
 
-use crate::destination::refuse_archive;
+use crate::destination::{refusal, refuse_archive};
 use crate::{Client, Cursor, Damage, Durability, PartialFolder, Selection, bad_input};
 
 /// Small appends are gathered, since a file is open only while it is written.
@@ -84,6 +84,18 @@ impl SinkFiles {
         self.folder.finish(&partials, durability)
     }
 
+    /// Refuses to have a sink's file take the place of one whose bytes it doesn't begin with.
+    fn spare_freed(&mut self, sink: ProcessId, earlier: &Path) -> Result<()> {
+        let Some(file) = self.files.get_mut(&sink) else { return Ok(()) };
+        file.write_after_buffer(&[])?;
+        let why =
+            "it may have the only copy of output that was freed; move it away, or use another directory";
+        match begins_with(&file.partial, earlier).with_context(|| earlier.display().to_string())? {
+            true => Ok(()),
+            false => Err(refusal(earlier, why)),
+        }
+    }
+
     fn begin_again(&mut self, sink: ProcessId) -> Result<()> {
         let file = self.files.get_mut(&sink).context("no file was made for the sink")?;
         file.buffer.clear();
@@ -93,6 +105,24 @@ impl SinkFiles {
 
 fn file_of(directory: &Path, sink: &str) -> PathBuf {
     directory.join(format!("{sink}.bin"))
+}
+
+/// Whether a file has all of another at its start. One that doesn't exist counts as empty.
+fn begins_with(file: &Path, start: &Path) -> io::Result<bool> {
+    let mut start = match File::open(start) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+        opened => BufReader::with_capacity(BUFFER_BYTES, opened?),
+    };
+    let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(file)?);
+    loop {
+        let (wanted, found) = (start.fill_buf()?, file.fill_buf()?);
+        let length = wanted.len().min(found.len());
+        if length == 0 || wanted[..length] != found[..length] {
+            return Ok(wanted.is_empty());
+        }
+        start.consume(length);
+        file.consume(length);
+    }
 }
 
 impl Client {
@@ -118,6 +148,9 @@ impl Client {
         let mut damage = self.copy_tails(job, tails, &mut files).await?;
         damage.sinks.extend(self.copy(job, &others, &mut files).await?.sinks);
         files.files.retain(|sink, _| !damage.sinks.contains_key(sink));
+        for &sink in others.sinks.iter().filter(|&&sink| job.first_kept(sink) > 0) {
+            files.spare_freed(sink, &file_of(directory, &job.sinks[&sink].name))?;
+        }
         files.finish(durability)?;
         match damage.sinks.is_empty() {
             true => Ok(()),

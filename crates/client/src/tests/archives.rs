@@ -201,3 +201,23 @@ async fn a_later_export_frees_up_to_a_lost_chapter_so_that_it_can_be_skipped() -
     assert_eq!(fs::read_to_string(fresh.path().join("out_0.bin"))?, "d");
     Ok(())
 }
+
+#[tokio::test]
+async fn an_export_replaces_no_file_that_may_have_freed_bytes() -> Result<()> {
+    let ((_store, mut client), first, second) = (with_job(1).await?, TempDir::new()?, TempDir::new()?);
+    let export = async |client: &Client, directory: &TempDir| {
+        let job = client.job(JOB)?;
+        client.export(job, &Selection::all(job).kept(job), directory.path()).await
+    };
+    save(&mut client, &["one "]).await?;
+    export(&client, &first).await?;
+    let sink = *client.job(JOB)?.sinks.keys().next().unwrap();
+    client.free_below(JOB, [(sink, 4)].into()).await?;
+    for part in ["two", " three"] {
+        save(&mut client, &[part]).await?;
+        assert!(export(&client, &first).await.unwrap_err().is::<BadInput>());
+        export(&client, &second).await?;
+    }
+    assert_eq!([held(&first), held(&second)], ["one ", "two three"]);
+    Ok(())
+}
