@@ -21,7 +21,8 @@ pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
     directory.try_lock().context("another worker is using it")?;
     let (label, prefix) = (path.join(LABEL), label_start(cluster));
     if !label.try_exists()? {
-        ensure!(is_unused(path)?, "it is neither empty nor a worker's disk");
+        let is_left_over = [STAGED_LABEL, STORE].iter().all(|name| is_note_or_absent(&path.join(name)));
+        ensure!(is_unused(path)? && is_left_over, "it is neither empty nor a worker's disk");
         let id = getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?;
         write(path, LABEL, &format!("{prefix}{id}\n"))?;
     }
@@ -95,4 +96,19 @@ fn is_unused(path: &Path) -> Result<bool> {
     Ok(entries.iter().all(|entry| {
         ["lost+found", STAGED_LABEL, LABEL, STORE].iter().any(|name| entry.file_name() == *name)
     }))
+}
+
+/// Whether a file is gone, empty or has what a worker writes. With no label beside it, its name proves nothing.
+fn is_note_or_absent(file: &Path) -> bool {
+    const LONGEST: u64 = 64 << 10;
+    let Ok(found) = file.symlink_metadata() else { return true };
+    let is_note = |text: String| {
+        let names = Vec::from_iter(text.split('\n'));
+        let [location, .., last] = names[..] else { return text.is_empty() };
+        let is_location = location.starts_with('/') || location.starts_with("s3://");
+        let is_name =
+            last == location || ["inode ", "http", "copy at "].iter().any(|it| last.starts_with(it));
+        text.starts_with(FORMAT) || is_location && is_name
+    };
+    found.is_file() && found.len() <= LONGEST && fs::read_to_string(file).is_ok_and(is_note)
 }

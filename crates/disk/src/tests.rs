@@ -69,6 +69,21 @@ fn a_directory_that_is_in_use_or_somebody_elses_is_refused() {
 }
 
 #[test]
+fn a_file_is_not_a_workers_for_its_name_alone() {
+    for name in ["store", "disk.new"] {
+        let directory = tempfile::tempdir().unwrap();
+        let (open, file) =
+            (|| Disk::open(directory.path(), "ours", None, |_, _| {}), directory.path().join(name));
+        std::fs::write(&file, "the only copy\n").unwrap();
+        assert!(open().is_err());
+        assert_eq!(std::fs::read_to_string(&file).unwrap(), "the only copy\n");
+        // A disk that was released still has this.
+        std::fs::write(&file, "/data/store\ninode 12").unwrap();
+        open().unwrap();
+    }
+}
+
+#[test]
 fn a_disk_is_released_only_if_it_is_empty_and_removed_only_by_its_cluster() {
     let directory = tempfile::tempdir().unwrap();
     let path = &directory.path().join("disk");

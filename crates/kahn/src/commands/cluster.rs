@@ -7,7 +7,7 @@ use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
@@ -28,6 +28,9 @@ use crate::terminal::{counted, note, print};
 const START_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
 const LAST_PORT: &str = "port";
+/// The clients' settings. It is written first, so it is also the label by which the directory is known.
+const SETTINGS: &str = "environment";
+const STAGED_SETTINGS: &str = "environment.new";
 const HAS_PASSWORD: &str = "etcd/has-password";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
 /// Settings for another cluster, which would be in this one's way.
@@ -41,7 +44,7 @@ const FIRST_WORKER: u16 = 4;
 
 #[derive(Args)]
 pub struct Cluster {
-    /// Where it keeps its data, its logs and its clients' settings. A cluster that is there goes on
+    /// Where it keeps its data, its logs and its clients' settings. It must be new or empty, or have a cluster, which goes on
     #[arg(value_name = "DIR", default_value = "kahn-cluster")]
     directory: PathBuf,
     /// How many workers to start, each with a disk
@@ -118,7 +121,7 @@ impl Cluster {
             ensure!(!site.workers.is_empty(), "no worker could start");
         }
         let (workers, settings) =
-            (counted(site.workers.len() as u64, "worker"), site.directory.join("environment"));
+            (counted(site.workers.len() as u64, "worker"), site.directory.join(SETTINGS));
         print(format!(
             "etcd, MinIO and {workers} are up, until Ctrl-C\nwatch at http://{}/\nin another terminal: . {}",
             address(0),
@@ -128,6 +131,24 @@ impl Cluster {
             site.tend().await?;
         }
     }
+}
+
+/// How [`SETTINGS`] begins, in every release.
+fn label() -> String {
+    format!("unset {}\n", FOREIGN.join(" "))
+}
+
+/// Whether all that a directory has is this command's to write over. Another etcd's data looks just like its own.
+fn is_own(directory: &Path) -> Result<bool> {
+    let is_labelled =
+        |name| fs::read(directory.join(name)).is_ok_and(|text| text.starts_with(label().as_bytes()));
+    let is_spare = |entry: &fs::DirEntry| match entry.file_name().to_str() {
+        Some(STAGED_SETTINGS) => {
+            is_labelled(STAGED_SETTINGS) || entry.metadata().is_ok_and(|it| it.len() == 0)
+        }
+        name => name == Some("lost+found"),
+    };
+    Ok(is_labelled(SETTINGS) || directory.read_dir()?.all(|entry| entry.as_ref().is_ok_and(is_spare)))
 }
 
 /// The cluster's directory and its processes, each with its name.
@@ -149,18 +170,25 @@ impl Site {
                 .map_err(|_| bad_input(format!("`{program}` is not on the PATH; {advice}")))?;
         }
         let (directory, shown) = (std::path::absolute(&cluster.directory)?, cluster.directory.display());
-        // On a single drive, a directory is a bucket.
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(directory.join("minio/kahn"));
-        made.map_err(|error| bad_input(format!("cannot make a cluster in {shown}: {error}")))?;
+        let make = |path: &Path| {
+            let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+            made.map_err(|error| bad_input(format!("cannot make a cluster in {shown}: {error}")))
+        };
+        make(&directory)?;
         let lock = File::open(&directory)?;
         lock.try_lock().map_err(|_| bad_input(format!("the cluster in {shown} is already running")))?;
+        if !is_own(&directory)? {
+            return Err(bad_input(format!(
+                "{shown} is neither empty nor a directory that `kahn cluster` has made"
+            )));
+        }
         for port in cluster.port..cluster.port + FIRST_WORKER + cluster.workers {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port)).map_err(|error| {
                 bad_input(format!("cannot use port {port}: {error}; choose another --port"))
             })?;
         }
 
-        let file = directory.join("environment");
+        let file = directory.join(SETTINGS);
         let earlier = fs::read_to_string(&file).unwrap_or_default();
         let secret = match earlier.lines().find_map(|line| line.strip_prefix(&format!("export {SECRET}="))) {
             Some(secret) => secret.to_owned(),
@@ -176,15 +204,18 @@ impl Site {
         ]);
         let lines =
             String::from_iter(settings.iter().map(|(name, value)| format!("export {name}={value}\n")));
-        let text = format!("unset {}\n{lines}", FOREIGN.join(" "));
+        let text = label() + &lines;
         if text != earlier {
-            let draft = file.with_extension("new");
+            let draft = directory.join(STAGED_SETTINGS);
             let mut output =
                 File::options().create(true).write(true).truncate(true).mode(0o600).open(&draft)?;
             output.write_all(text.as_bytes())?;
             output.sync_all()?;
             fs::rename(draft, file)?;
+            lock.sync_all()?;
         }
+        // On a single drive, a directory is a bucket.
+        make(&directory.join("minio/kahn"))?;
         let kahn = std::env::current_exe()?.to_str().context("this program's path is not UTF-8")?.into();
         Ok(Self { directory, kahn, settings, servers: vec![], workers: vec![], _lock: lock })
     }
@@ -263,5 +294,23 @@ impl Site {
         };
         self.workers.retain_mut(|worker| fate(worker).inspect(|fate| note(fate)).is_none());
         self.servers.iter_mut().find_map(fate).map_or(Ok(()), |fate| bail!(fate))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_directory_is_taken_only_if_it_is_empty_or_labelled() -> Result<()> {
+        for name in ["etcd", SETTINGS, STAGED_SETTINGS] {
+            let directory = tempfile::tempdir()?;
+            assert!(is_own(directory.path())?);
+            fs::write(directory.path().join(name), "export KAHN_STORE=s3://kahn/cluster\n")?;
+            assert!(!is_own(directory.path())?, "{name}");
+            fs::write(directory.path().join(SETTINGS), label())?;
+            assert!(is_own(directory.path())?, "{name}");
+        }
+        Ok(())
     }
 }
