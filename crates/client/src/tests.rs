@@ -52,7 +52,7 @@ async fn save_with(
     copy: impl Fn(&[Segment]) -> Copies,
 ) -> Result<String> {
     let job = leader.job(JOB)?;
-    let object = format!("{}/out/{}", job.submission.folder, leader.ledger().index);
+    let object = format!("{}/output/{}", job.submission.folder, leader.ledger().index);
     let segments = job.sinks.iter().zip(parts).map(|((&sink, saved), part)| {
         let mut to = saved.position;
         to.advance(part.as_bytes());
@@ -335,5 +335,21 @@ async fn a_removal_that_was_interrupted_is_finished_by_the_next() -> Result<()> 
     client.remove(JOB).await?;
     assert!(client.store().list("jobs").await?.is_empty() && client.ledger().removed.is_empty());
     assert!(client.remove(JOB).await.unwrap_err().is::<BadInput>());
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_remains_of_a_job_are_removed_without_the_next_of_its_name() -> Result<()> {
+    let (_directory, mut client) = with_job(1).await?;
+    let (folder, saved) = (client.job(JOB)?.submission.folder.clone(), save(&mut client, &["first"]).await?);
+    client.cancel(JOB).await?;
+    client.commit(|_| Ok(Some(Change::Remove(JOB.into())))).await?;
+    submit(&mut client, 1, 7).await?;
+    let next = save(&mut client, &["next"]).await?;
+    client.cancel(JOB).await?;
+
+    client.remove(crate::name_of_remains(&folder)).await?;
+    let objects = client.store().list("jobs").await?;
+    assert!(client.job(JOB).is_ok() && objects.contains(&next) && !objects.contains(&saved));
     Ok(())
 }
