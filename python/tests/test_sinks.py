@@ -106,3 +106,35 @@ def test_a_sink_of_another_form_is_refused(tmp_path):
     for sink, said in [(Careless(), "def connect"), (Wide(tmp_path), "one input, and no output")]:
         with pytest.raises(kahn.StageError, match=said):
             kahn.process_of(sink)
+
+
+def test_a_mend_clears_a_destination_only_on_the_users_word(empty, start_worker, tmp_path):
+    def network(**sinks):
+        made = kahn.Network("rows")
+        made.chain(made.add("numbers", "live", size=8), made.add("both", "fork"))
+        for port, (name, sink) in enumerate(sinks.items()):
+            made.connect(f"both.{port}", made.add(name, sink))
+        return made
+
+    def feed(numbers, rows):
+        with job.feed("numbers", offset=job.fed_bytes("numbers"), keep_open=True) as feeder:
+            feeder.write(np.array(numbers, np.uint64))
+        wait_until(lambda: job.status().json["live_sources"]["numbers"]["trimmed"] == job.fed_bytes("numbers"))
+        assert table(tmp_path, "rows") == list(enumerate(rows))
+
+    start_worker("--allow-programs")
+    job = empty.submit(network(out="sink"))
+    empty.mend(network(out="sink", rows=Rows(tmp_path)))
+    feed([1, 2, 3], [1, 2, 3])
+    for name, flags in [("rows", {"afresh": "rows"}), ("table", {}), ("table", {"afresh": "table"})]:
+        with pytest.raises(kahn.BadInput, match=f"--clear '{name}'"):
+            empty.mend(network(out="sink", **{name: Rows(tmp_path)}), **flags)
+    feed([4], [1, 2, 3, 4])
+    empty.mend(network(out="sink", rows=Rows(tmp_path)), clear="rows")
+    feed([5], [5])
+    empty.mend(network(out="sink"))
+    for flags, said in [({}, "--clear 'table'"), ({"clear": ["table", "out"]}, "no sink of your own")]:
+        with pytest.raises(kahn.BadInput, match=said):
+            empty.mend(network(out="sink", table=Rows(tmp_path)), **flags)
+    empty.mend(network(out="sink", table=Rows(tmp_path)), clear="table")
+    feed([6], [6])

@@ -43,6 +43,7 @@ pub use export::SinkFiles;
 pub use freeing::{Archived, Freed};
 pub use history::Cursor;
 pub use kahn_protocol::ledger;
+pub use mending::Consent;
 pub use output::Selection;
 pub use status::{NO_WORKER, SinkStatus, StallStatus, Status, StopStatus};
 pub use stopping::{Shortfall, Shortfalls};

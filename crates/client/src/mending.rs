@@ -24,6 +24,17 @@ const COPIES_AT_ONCE: usize = 16;
 /// The job may be standing still meanwhile.
 const COPYING_TIME: Duration = Duration::from_secs(10);
 
+/// The user's word on what a mend cannot decide. Each names processes or stages.
+#[derive(Clone, Debug, Default)]
+pub struct Consent {
+    /// These start from their first state.
+    pub afresh: Vec<String>,
+    /// These keep their states, even if a stream is dealt to other parts than before.
+    pub keep_state: Vec<String>,
+    /// These sinks of a user's own start from their first state, and clear their destinations.
+    pub clear: Vec<String>,
+}
+
 /// Where the new network goes on.
 #[derive(Default)]
 struct Outset {
@@ -46,7 +57,19 @@ impl Client {
         still_right: &[String],
         registry: &Registry,
     ) -> Result<()> {
-        let name = &network.name;
+        let consent = Consent { afresh: afresh.into(), keep_state: still_right.into(), clear: vec![] };
+        self.mend_with(network, &consent, registry).await
+    }
+
+    /// The same, with all that a user may consent to.
+    pub async fn mend_with(
+        &mut self,
+        network: &Network,
+        consent: &Consent,
+        registry: &Registry,
+    ) -> Result<()> {
+        let consent = &Consent { afresh: [&consent.afresh[..], &consent.clear].concat(), ..consent.clone() };
+        let (name, afresh) = (&network.name, &consent.afresh);
         self.refresh().await?;
         let job = self.job(name)?.clone();
         let is_afresh = |process: &str| Difference::is_named(afresh, process);
@@ -80,7 +103,7 @@ impl Client {
         let versions =
             [Version { graph: &old_graph, submission: old }, Version { graph: &graph, submission: &new }];
         let mut has_asked = false;
-        let mended = self.hand_over(versions, (afresh, still_right, registry), objects, &mut has_asked).await;
+        let mended = self.hand_over(versions, (consent, registry), objects, &mut has_asked).await;
         if mended.is_err() && has_asked {
             let resume = Change::Job(name.clone(), JobChange::EndPause);
             self.change_job(name, |job| Ok(job.pause.as_ref().map(|_| resume.clone()))).await?;
@@ -112,7 +135,7 @@ impl Client {
     async fn hand_over(
         &mut self,
         versions: [Version<'_>; 2],
-        (afresh, still_right, registry): (&[String], &[String], &Registry),
+        (consent, registry): (&Consent, &Registry),
         objects: [(String, Bytes); 2],
         has_asked: &mut bool,
     ) -> Result<()> {
@@ -124,10 +147,12 @@ impl Client {
             if job.state.is_final() || job.submission.network != versions[0].submission.network {
                 return Err(refuse(anyhow::anyhow!("it has ended, or has just been given another network")));
             }
-            let mut difference = Difference::new(&job, versions, afresh, registry).map_err(refuse)?;
+            let mut difference =
+                Difference::new(&job, versions, &consent.afresh, registry).map_err(refuse)?;
             difference.is_in_copy =
                 self.store.has_inherited(&job.submission.folder) && !self.store.is_restored();
-            difference.keep_states(still_right).map_err(refuse)?;
+            difference.keep_states(&consent.keep_state).map_err(refuse)?;
+            difference.clear_outputs(&consent.clear).map_err(refuse)?;
             for object in std::mem::take(&mut objects) {
                 self.put(object).await?;
             }

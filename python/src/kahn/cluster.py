@@ -57,10 +57,15 @@ class Cluster:
         return self.job(network.name)
 
     def mend(
-        self, network: Network, *, afresh: Iterable[str] | str = (), keep_state: Iterable[str] | str = ()
+        self,
+        network: Network,
+        *,
+        afresh: Iterable[str] | str = (),
+        keep_state: Iterable[str] | str = (),
+        clear: Iterable[str] | str = (),
     ) -> Job:
         """Has the job of the network's name go on with that network, as `kahn submit --mend` does with these flags."""
-        flags = {"afresh": afresh, "keep_state": keep_state}
+        flags = {"afresh": afresh, "keep_state": keep_state, "clear": clear}
         names = {flag: [it] if isinstance(it, str) else list(it) for flag, it in flags.items()}
         with _file_of(network) as path:
             self.binary.call("submit", path, store=self.store, mend=True, **names)

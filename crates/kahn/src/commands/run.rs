@@ -5,7 +5,7 @@
 use anyhow::{Result, ensure};
 use clap::{Args, value_parser};
 use kahn_client::ledger::{Job, JobOptions};
-use kahn_client::{Client, bad_input};
+use kahn_client::{Client, Consent, bad_input};
 use kahn_ingest::Journal;
 use kahn_network::{Graph, Network};
 use kahn_process::Registry;
@@ -46,6 +46,9 @@ pub struct Switches {
     /// With --mend: these keep their states, although a stream is dealt to other parts than before
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "mend")]
     keep_state: Vec<String>,
+    /// With --mend: these sinks of your own start from their first state, and clear their destinations
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "mend")]
+    clear: Vec<String>,
 }
 
 impl Switches {
@@ -98,7 +101,8 @@ impl Switches {
             JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing, starts_at };
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
-            client.mend_keeping(network, &self.afresh, &self.keep_state, registry).await?;
+            let [afresh, keep_state, clear] = [&self.afresh, &self.keep_state, &self.clear].map(Vec::clone);
+            client.mend_with(network, &Consent { afresh, keep_state, clear }, registry).await?;
         }
         match self.accept_new_build {
             true => client.submit_with_new_build(network, graph, registry, options).await,

@@ -34,6 +34,8 @@ pub struct Difference<'a> {
     pub(super) afresh: BTreeSet<ProcessId>,
     /// Those that keep theirs, though they may get another share of a stream.
     pub(super) kept: BTreeSet<ProcessId>,
+    /// The sinks that may clear their destinations.
+    pub(super) cleared: BTreeSet<ProcessId>,
     /// The new processes that differ in themselves.
     pub(super) changed: BTreeSet<ProcessId>,
     /// Those that may write other tokens than they would have, for any reason.
@@ -69,7 +71,7 @@ impl<'a> Difference<'a> {
             Vec::from_iter(from.processes.iter().map(|process| to.find(&process.name)))
         };
         let (before, after) = (namesakes(new.graph, old.graph), namesakes(old.graph, new.graph));
-        let (afresh_ids, kept, changed, affected) = Default::default();
+        let (afresh_ids, kept, cleared, changed, affected) = Default::default();
         let origins = origins(old.graph, new.graph, &before);
         let mut this = Self {
             old,
@@ -80,17 +82,12 @@ impl<'a> Difference<'a> {
             origins,
             afresh: afresh_ids,
             kept,
+            cleared,
             changed,
             affected,
             is_in_copy: false,
         };
-        for name in afresh {
-            let is_meant = |process: &GraphProcess| Self::is_named(std::slice::from_ref(name), &process.name);
-            let meant =
-                Vec::from_iter((0..).zip(&new.graph.processes).filter(|(_, process)| is_meant(process)));
-            ensure!(!meant.is_empty(), "there is no process `{name}` to start afresh");
-            this.afresh.extend(meant.into_iter().map(|(id, _)| id));
-        }
+        this.afresh = this.named(afresh, "start afresh")?;
         let live = |graph: &'a Graph| {
             graph.processes.iter().filter(|process| matches!(process.role, Role::Live { .. }))
         };
@@ -124,6 +121,19 @@ impl<'a> Difference<'a> {
         Ok(this)
     }
 
+    /// The new processes with these names or stages, each of which must have some.
+    pub(super) fn named(&self, names: &[String], purpose: &str) -> Result<BTreeSet<ProcessId>> {
+        let mut named = BTreeSet::new();
+        for name in names.chunks(1) {
+            let all = (0..).zip(&self.new.graph.processes);
+            let meant =
+                Vec::from_iter(all.filter(|(_, it)| Self::is_named(name, &it.name)).map(|(id, _)| id));
+            ensure!(!meant.is_empty(), "there is no process `{}` to {purpose}", name[0]);
+            named.extend::<Vec<ProcessId>>(meant);
+        }
+        Ok(named)
+    }
+
     fn check(&self, job: &Job, id: ProcessId) -> Result<()> {
         let new = self.new.graph.process(id);
         if self.old_process(id).is_none() || self.afresh.contains(&id) {
@@ -155,8 +165,8 @@ impl<'a> Difference<'a> {
         ensure!(
             self.afresh.contains(&id)
                 || old.kind == new.kind && version(self.old, &old.kind) == version(self.new, &new.kind),
-            "its state is that of another kind or version; add `--afresh {}` to do without it",
-            new.name
+            "its state is that of another kind or version; {}",
+            self.advice_to_do_without(new)
         );
         if old.kind == new.kind {
             self.check_port_names(id)?;
@@ -174,6 +184,16 @@ impl<'a> Difference<'a> {
             ensure!(old == new, "`kahn set` has changed its `{key}`, and overrides the file; use that again");
         }
         Ok(())
+    }
+
+    /// For a process whose state cannot be kept.
+    pub(super) fn advice_to_do_without(&self, process: &GraphProcess) -> String {
+        match self.is_own_sink(process) {
+            true => {
+                format!("add `--clear {}` to have it clear its destination and begin again", process.name)
+            }
+            false => format!("add `--afresh {}` to do without that", process.name),
+        }
     }
 
     /// Whether a process counts the time by its tokens, or is a source of one that does.

@@ -1,9 +1,11 @@
 //! What a mend means for sinks that write outside the store.
+//!
+//! The design is explained in `journal/decisions/sinks-need-the-users-word.md`.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use kahn_network::{GraphProcess, ProcessId, real_path};
 use kahn_process::engine::{JobRun, Process, ScopeOwner, guarded};
 use kahn_process::{Declaration, Role};
@@ -39,6 +41,47 @@ impl Difference<'_> {
         rest(old).is_some_and(|old| Some(old) == rest(new))
             && self.before[id as usize].is_some_and(|old| job.sink(old).ending.is_none())
             && self.ask(new, None, |it| it.offset_in_file()).flatten().is_some()
+    }
+
+    /// Lets these sinks, by name or stage, clear their destinations. They must be among those that start afresh.
+    pub fn clear_outputs(&mut self, names: &[String]) -> Result<()> {
+        self.cleared = self.named(names, "clear")?;
+        for process in self.cleared.iter().map(|&id| self.new.graph.process(id)) {
+            ensure!(
+                self.is_own_sink(process),
+                "`{}` is no sink of your own, so it has nothing to clear",
+                process.name
+            );
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_own_sink(&self, process: &GraphProcess) -> bool {
+        process.role == Role::Sink && self.registry.is_own(&process.kind)
+    }
+
+    /// A user's sink that starts from nothing clears its destination, or writes over it. Only the user knows where that is.
+    pub(super) fn check_destinations(&self, job: &Job) -> Result<()> {
+        let old_sinks = Vec::from_iter(self.old.graph.sinks().map(|id| self.old.graph.process(id)));
+        // The kind of a sink that has been removed is not on record.
+        let may_have_written = job.sinks.len() > old_sinks.len()
+            || old_sinks.iter().any(|sink| {
+                self.registry.get(&sink.kind).is_none() || self.registry.may_write_outside(&sink.kind)
+            });
+        let is_doubted = |id: &ProcessId| {
+            (self.old_process(*id).is_none() || self.afresh.contains(id))
+                && self.is_own_sink(self.new.graph.process(*id))
+                && !self.cleared.contains(id)
+        };
+        // Not by stage, whose name would also clear those of its sinks that stay.
+        let doubted = self.new.graph.sinks().filter(is_doubted).map(|id| &*self.new.graph.process(id).name);
+        let names = Vec::from_iter(doubted).join(",");
+        ensure!(
+            names.is_empty() || !may_have_written,
+            "`{names}` would start from nothing and clear its destination, which may hold output of this job that cannot be \
+             written again; keep a sink's name and its state, or add `--clear '{names}'` if nothing there is to stay"
+        );
+        Ok(())
     }
 
     /// A sink that starts from nothing would write from the start of its file.

@@ -41,20 +41,14 @@ fn reached(graph: &Graph, from: ChannelId) -> BTreeSet<ProcessId> {
 impl Difference<'_> {
     /// Lets these processes, by name or stage, keep their states whatever share of a stream they now get.
     pub fn keep_states(&mut self, names: &[String]) -> Result<()> {
-        for name in names.chunks(1) {
-            let all = (0..).zip(&self.new.graph.processes);
-            let meant =
-                Vec::from_iter(all.filter(|(_, it)| Self::is_named(name, &it.name)).map(|(id, _)| id));
-            ensure!(!meant.is_empty(), "there is no process `{}` to keep its state", name[0]);
-            self.kept.extend::<Vec<ProcessId>>(meant);
-        }
+        self.kept = self.named(names, "keep its state")?;
         Ok(())
     }
 
     pub(super) fn check_parts(&self, snapshots: &Snapshots) -> Result<()> {
         let old_shares = self.shares(self.old, |_| false);
         let new_shares = self.shares(self.new, |router| self.chooses_anew(router));
-        let mut doubted = BTreeSet::new();
+        let (mut stages, mut sinks) = (BTreeSet::new(), BTreeSet::new());
         for &id in self.affected.difference(&self.afresh).filter(|id| !self.kept.contains(id)) {
             if let Some(old) = self.before[id as usize]
                 && old_shares.get(&old) != new_shares.get(&id)
@@ -62,14 +56,25 @@ impl Difference<'_> {
                 && let Some(snapshot) = snapshots.get(&old).filter(|snapshot| snapshot.ending.is_none())
                 && !self.is_blank(id, &snapshot.state)
             {
-                doubted.insert(stage_of(&self.new.graph.process(id).name));
+                let process = self.new.graph.process(id);
+                if self.is_own_sink(process) { &mut sinks } else { &mut stages }
+                    .insert(stage_of(&process.name));
             }
         }
-        let names = Vec::from_iter(doubted).join(",");
+        let [stages, sinks] = [stages, sinks].map(|names| Vec::from_iter(names).join(","));
+        let advice = [
+            (!stages.is_empty()).then(|| {
+                format!(
+                    "add `--afresh '{stages}'` to do without those states, or `--keep-state '{stages}'` if they are still right"
+                )
+            }),
+            (!sinks.is_empty())
+                .then(|| format!("add `--keep-state '{sinks}'` if those sinks may go on from their positions")),
+        ];
+        let advice = Vec::from_iter(advice.into_iter().flatten()).join("; and ");
         ensure!(
-            names.is_empty(),
-            "a stream may be dealt to its parts otherwise than before, and no state moves with its keys; add `--afresh '{names}'` \
-             to do without those states, or `--keep-state '{names}'` if they are still right"
+            advice.is_empty(),
+            "a stream may be dealt to its parts otherwise than before, and no state moves with its keys; {advice}"
         );
         Ok(())
     }

@@ -56,6 +56,7 @@ impl Difference<'_> {
     /// Turns the pieces of a job's checkpoint, and its snapshots, into those of the new network. Both are empty if it
     /// has none.
     pub fn carry(&self, job: &Job, entries: &[PieceEntry], snapshots: &Snapshots) -> Result<Vec<Carried>> {
+        self.check_destinations(job)?;
         self.check_sinks(job, snapshots)?;
         if snapshots.is_empty() {
             return Ok(vec![]);
@@ -267,8 +268,8 @@ impl Difference<'_> {
             ensure!(
                 !(self.loses_ports(id) || new.inputs.iter().any(follows_an_end))
                     || state == self.state(new, None)?,
-                "its state may refer to a port that is gone, has another number, or had ended; add `--afresh {}` to do without it",
-                new.name
+                "its state may refer to a port that is gone, has another number, or had ended; {}",
+                self.advice_to_do_without(new)
             );
             state
         } else {
@@ -276,12 +277,12 @@ impl Difference<'_> {
         };
         ensure!(
             old.ending.is_some() || !self.may_hold_unfit_tokens(id) || state == self.state(new, None)?,
-            "it may hold a token of the old size or type; add `--afresh {}` to do without that",
-            new.name
+            "it may hold a token of the old size or type; {}",
+            self.advice_to_do_without(new)
         );
         Ok(Some(Snapshot {
             ending: old.ending,
-            is_first: old.is_first,
+            is_first: old.is_first || self.cleared.contains(&id),
             inputs,
             outputs,
             written: old.written,
@@ -311,8 +312,7 @@ impl Difference<'_> {
         let kind = self.registry.get(&process.kind).context("this build lacks its kind")?;
         let mut instance = guarded(|| (kind.instantiate)(&process.params))?;
         let Some(old) = old else { return guarded(|| Ok(instance.save()?.into())) };
-        let advice =
-            || format!("it cannot read its old state; add `--afresh {}` to do without that", process.name);
+        let advice = || format!("it cannot read its old state; {}", self.advice_to_do_without(process));
         guarded(|| instance.can_restore(old)).with_context(advice).map(|()| old.clone())
     }
 }

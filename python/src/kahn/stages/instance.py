@@ -321,7 +321,7 @@ class Instance:
         try:
             attributes, *rest = saving.loads(saved, self.code, self._constants)
         except saving.Gone as gone:
-            fix = "mend it again, with that back or with `--afresh`"
+            fix = f"mend it again, with that back or with `--{'clear' if self.is_sink else 'afresh'}`"
             raise self.mistake(
                 f"its state holds {gone}, which its code no longer has as it was; {fix}"
             ) from None
