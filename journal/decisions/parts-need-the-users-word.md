@@ -15,10 +15,10 @@ Any user's stage with several outputs may be a router. An output straight into a
 
 | also ask if | result |
 | --- | --- |
-| anything before a router has changed | Misses nothing, but refuses the commonest mend, a fix to a parser |
+| anything before a router has changed | **Chosen in the end.** It asks at the commonest mend, a fix to a parser, but a parser may compute the hash |
 | a router with a row of ports has changed | A Python list's ports each have a name of their own, so the graph shows no row |
-| a user's stage with several outputs of one type has changed, or a `switch`'s control stream has | **Chosen.** All three are refused, and mends of the counters or of an earlier stage are not. The others were rejected on paper |
+| a user's stage with several outputs of one type has changed, or a `switch`'s control stream has | Chosen at first. It [missed a hash in an earlier stage](../bugs/known/mend-of-an-earlier-hash.md) |
 
-**Cost.** Any rebuild changes every Rust kind, so such a job then needs `--keep-state`. A hash that an earlier stage computes for a user's router is still not seen; the manual says to compute it in the router.
+**Cost.** Any rebuild changes every Rust kind, so such a job then needs `--keep-state`. Users' stages that each pick their own keys from a `fork` cannot be told from stages that read everything.
 
 A Python stage's saved state never equals its first one, even if it has no attributes. So its kind says when it is blank; otherwise every plain Python worker would need the word.

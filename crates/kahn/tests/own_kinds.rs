@@ -409,6 +409,7 @@ fn main() -> ExitCode {
         test("a_sink_that_fails_is_mended", fencing::a_sink_that_fails_is_mended),
         test("a_failed_job_is_mended", mending::a_failed_job_goes_on_from_the_failing_firing),
         test("failed_copies_are_mended", mending::copies_that_fail_at_different_tokens_are_mended_together),
+        test("other_keys_need_a_word", mending::whatever_picks_a_part_needs_a_word_on_their_states),
         test("other_parts_need_a_word", mending::another_number_of_parts_needs_a_word_on_their_states),
         test("a_hung_stage_is_mended", mending::a_quick_stage_that_hangs_is_mended),
         test("a_stage_that_is_mended_in_starts_fresh", mending::a_stage_that_a_mend_adds_starts_fresh),

@@ -195,3 +195,36 @@ pub fn another_number_of_parts_needs_a_word_on_their_states() {
     scene.expect(2, "submit network.toml --mend --keep-state sum_0");
     scene.expect(0, "submit network.toml --mend --keep-state sum_0 --afresh sum_1");
 }
+
+pub fn whatever_picks_a_part_needs_a_word_on_their_states() {
+    let hashed = |split: &str, amount: u64| {
+        let network = copies(&vec![String::new(); 2]).replace("'fork'", split);
+        let network = network.replace("to = 'split' }", "to = 'hash' }, { from = 'hash', to = 'split' }");
+        format!("{network}hash = {{ kind = 'add', amount = {amount} }}\n")
+    };
+    let filtered = |amount, low: u64| {
+        (0..2).fold(hashed("'fork'", amount), |network, n| {
+            let through = format!("to = 'pick_{n}' }}, {{ from = 'pick_{n}', to = 'sum_{n}' }}");
+            let (network, low) = (network.replace(&format!("to = 'sum_{n}' }}"), &through), (low + n) % 2);
+            format!(
+                "{network}pick_{n} = {{ kind = 'filter', modulus = 2, low = {low}, high = {} }}\n",
+                low + 1
+            )
+        })
+    };
+    for (old, new) in [
+        (hashed("'by_value', parts = 2", 0), hashed("'by_value', parts = 2", 1)),
+        (hashed("'deal', counts = [1, 1]", 0), hashed("'deal', counts = [2, 1]", 0)),
+        (filtered(0, 0), filtered(1, 0)),
+        (filtered(0, 0), filtered(0, 1)),
+    ] {
+        let scene = Scene::new(std::env::current_exe().unwrap(), &old);
+        scene.expect(0, "submit network.toml");
+        let _worker = scene.start("worker --threads 1 --memory 128MiB");
+        feed_up_to(&scene, 100, "--keep-open");
+        (0..2).for_each(|part| _ = scene.await_saved("job", &format!("out_{part}"), 8 * 49));
+        scene.write_network(&new);
+        scene.expect(2, "submit network.toml --mend").complains_of(&["--keep-state 'sum_*'"]);
+        scene.expect(0, "submit network.toml --mend --keep-state sum_*");
+    }
+}

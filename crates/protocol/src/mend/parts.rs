@@ -79,14 +79,16 @@ impl Difference<'_> {
         Ok(())
     }
 
-    /// Whether the mend changes what picks a router's output: its own code, or a switch's control stream.
+    /// Whether the mend may change anything that picks a router's output.
     fn chooses_anew(&self, router: ProcessId) -> bool {
         let (graph, process) = (self.new.graph, self.new.graph.process(router));
-        match self.is_users_code(self.new, router) {
-            true => self.changed.contains(&router),
-            false => {
-                process.kind == "switch" && self.affected.contains(&graph.channel(process.inputs[0]).writer)
-            }
+        let is_affected = |id| self.affected.contains(&id);
+        match &*process.kind {
+            // Any earlier stage may have computed the hash.
+            _ if self.is_users_code(self.new, router) => is_affected(router),
+            "switch" => is_affected(graph.channel(process.inputs[0]).writer),
+            "deal" => self.old_process(router).is_some_and(|old| old.params != process.params),
+            _ => self.dealt_outputs(self.new, router).iter().any(|&id| is_affected(graph.channel(id).reader)),
         }
     }
 
@@ -118,12 +120,17 @@ impl Difference<'_> {
         shares
     }
 
-    /// The outputs among which a process may deal its tokens. A user's code may do so with any that it does not just save.
+    /// The outputs among which a process may deal its tokens. A user's code may do so with any that it does not just save, and
+    /// filters do so with a fork's.
     fn dealt_outputs(&self, version: Version, id: ProcessId) -> Vec<ChannelId> {
         let (process, is_users) = (version.graph.process(id), self.is_users_code(version, id));
-        let is_dealt = |&output: &ChannelId| match is_users {
-            true => !self.is_plain_sink(version, version.graph.channel(output).reader),
-            false => ["deal", "switch"].contains(&&*process.kind),
+        let is_dealt = |&output: &ChannelId| {
+            let reader = version.graph.channel(output).reader;
+            match &*process.kind {
+                _ if is_users => !self.is_plain_sink(version, reader),
+                "fork" => version.graph.process(reader).kind == "filter",
+                kind => ["deal", "switch"].contains(&kind),
+            }
         };
         process.outputs.iter().copied().filter(is_dealt).collect()
     }
