@@ -1,6 +1,7 @@
 """Fed keys are dealt to two Python stages that count them. A mend keeps those parts, and sends keys elsewhere: by another hash in the
 router or before a `switch`, or to a new output with only a sink. Right: each is refused until the user says what becomes of the
-states. A mend of a stage before the router, or of the counters, needs no word, and the totals stay right."""
+states. So is a mend of a stage before the router, which might compute the hash; with --keep-state it goes on. One of the counters needs
+no word. The totals stay right."""
 
 import numpy as np
 from _clients import Site, conclude, until
@@ -59,7 +60,10 @@ with Site() as site:
         mend = submit(name, "--mend", **{name: value})
         if mend.returncode:
             assert mend.returncode == 2 and "--keep-state 'count_*'" in mend.said, mend.said
-            wrong += [f"other {name} is refused"] * (name in ("before", "counters"))
+            wrong += [f"other {name} is refused"] * (name == "counters")
+        if name == "before":
+            wrong += ["an earlier stage is mended unasked"] * (mend.returncode == 0)
+            assert (mend := submit(name, "--mend", "--keep-state", "count_*", before=value)).returncode == 0, mend.said
         site.must("feed", name, "in", input=KEYS * 2)
         site.must("wait", name)
         counts = np.frombuffer(b"".join(site.must("cat", name, f"out_{n}") for n in range(2)), "<u8").tolist()
