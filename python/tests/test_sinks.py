@@ -4,6 +4,8 @@ import contextlib
 import os
 import signal
 import sqlite3
+import subprocess
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -138,3 +140,27 @@ def test_a_mend_clears_a_destination_only_on_the_users_word(empty, start_worker,
             empty.mend(network(out="sink", table=Rows(tmp_path)), **flags)
     empty.mend(network(out="sink", table=Rows(tmp_path)), clear="table")
     feed([6], [6])
+
+
+def test_a_frozen_python_dies_with_its_worker_before_it_can_wake(empty, start_worker, tmp_path):
+    class Telling(Rows):
+        def connect(self, state, fresh):
+            (tmp_path / "id").write_text(f"{os.getpid()}\n")
+
+    def is_dead():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return Path(f"/proc/{python}/stat").read_text().rpartition(")")[2].split()[0] in "ZX"
+        return True
+
+    worker = start_worker("--allow-programs")
+    empty.submit(into(Telling(tmp_path), "live"))
+    wait_until(lambda: (tmp_path / "id").exists() and (tmp_path / "id").read_text().endswith("\n"))
+    python = int((tmp_path / "id").read_text())
+    # One of ours in their group keeps it from becoming an orphan, which the kernel would wake.
+    with subprocess.Popen(["sleep", "100"], process_group=os.getpgid(python)) as anchor:
+        os.killpg(os.getpgid(python), signal.SIGSTOP)
+        worker.kill()
+        try:
+            wait_until(is_dead)
+        finally:
+            anchor.kill()

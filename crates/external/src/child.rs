@@ -3,7 +3,8 @@
 //! One thread watches them all, so a stage can simply block on its program's output.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{self, PipeWriter, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{self, Command, ExitStatus, Stdio};
 use std::sync::atomic::AtomicU64;
@@ -73,6 +74,7 @@ struct Family {
     /// It leads their process group, and kills that and any of the program's own when its input closes, which also
     /// happens if the worker is killed. The kernel's own signal for a parent's death would come when the starting *thread* ends.
     guard: process::Child,
+    _lifeline: PipeWriter,
     descendants: Descendants,
     /// A command's standard error. A command is done only once its output has ended, as in a shell's pipe.
     messages: Option<File>,
@@ -88,27 +90,61 @@ pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// Has the kernel kill a leader's group once a pipe has no writer. A guard that is paused with its program could do that only
+/// after both had woken, when the program may have cleared a later run's output. Nothing more may be written to the pipe.
+fn kill_at_close(pipe: &impl AsRawFd, leader: &process::Child) -> io::Result<()> {
+    const F_SETSIG: i32 = 10;
+    let owner = -(leader.id() as i32);
+    for (command, value) in
+        [(libc::F_SETOWN, owner), (F_SETSIG, libc::SIGKILL), (libc::F_SETFL, libc::O_ASYNC)]
+    {
+        #[allow(unsafe_code)]
+        // SAFETY: the file is open, and each of these commands takes a plain number.
+        if unsafe { libc::fcntl(pipe.as_raw_fd(), command, value) } < 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    Ok(())
+}
+
 impl Child {
     /// Starts a program that may have `limit` bytes resident. `command` is dropped, with its ends of any pipes.
     pub fn start(mut command: Command, messages: Option<File>, limit: u64, scope: Scope) -> Result<Self> {
+        let (guards_input, mut lifeline) = io::pipe()?;
+        // A file has one owner to signal, so each group needs its own.
+        let second_input = File::open(format!("/proc/self/fd/{}", guards_input.as_raw_fd()))?;
         let mut guard = Command::new("/bin/sh");
         guard
             .args([
                 "-c",
                 "trap '' HUP INT TERM; read program; read line; kill -s KILL -- ${program:+-$program} 0",
             ])
-            .stdin(Stdio::piped())
+            .stdin(guards_input.try_clone()?)
+            .stdout(second_input.try_clone()?)
             .process_group(0);
-        let mut guard =
-            guard.stdout(Stdio::null()).stderr(Stdio::null()).spawn().context("/bin/sh cannot be started")?;
-        let program = command.process_group(guard.id() as i32).spawn().inspect_err(|_| _ = guard.wait());
-        let program =
-            program.with_context(|| format!("{} cannot be started", command.get_program().display()))?;
-        _ = guard.stdin.as_ref().map(|mut input| input.write_all(format!("{}\n", program.id()).as_bytes()));
+        let mut guard = guard.stderr(Stdio::null()).spawn().context("/bin/sh cannot be started")?;
+        let program = command.process_group(guard.id() as i32).spawn();
+        let program = program
+            .inspect_err(|_| _ = (guard.kill(), guard.wait()))
+            .with_context(|| format!("{} cannot be started", command.get_program().display()))?;
+        _ = lifeline.write_all(format!("{}\n", program.id()).as_bytes());
+        if let Err(error) = kill_at_close(&guards_input, &guard).and(kill_at_close(&second_input, &program)) {
+            tracing::warn!("a paused program might outlive this worker: {error}");
+        }
         let (mut descendants, started) = (Descendants::default(), Instant::now());
         descendants.add(Pid::from_child(&program));
-        let family =
-            Family { program, guard, descendants, messages, started, scope, limit, beyond: None, fate: None };
+        let family = Family {
+            program,
+            guard,
+            _lifeline: lifeline,
+            descendants,
+            messages,
+            started,
+            scope,
+            limit,
+            beyond: None,
+            fate: None,
+        };
         let family = Arc::new(Mutex::new(family));
         static WATCHER: Once = Once::new();
         WATCHER.call_once(|| {
