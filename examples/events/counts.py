@@ -58,8 +58,10 @@ class Count(kahn.Stage):
 
     def take(self, state: SimpleNamespace, line: bytes) -> None:
         if re.fullmatch(rb"@\d{10}", line):
-            self.close_second(state)
-            state.second = int(line[1:])
+            # A listener that has restarted may mark a second again.
+            if int(line[1:]) > state.second:
+                self.close_second(state)
+                state.second = int(line[1:])
             return
         with contextlib.suppress(ValueError, RecursionError):
             match json.loads(line):
@@ -105,7 +107,7 @@ class Database(kahn.Sink):
             )
 
     def fire(self, state: SimpleNamespace, rows: NDArray[Any]) -> None:
-        """SQLite's commits are durable, which leaves nothing for `sync` to do."""
+        """Its commits are durable, which leaves nothing for `sync` to do."""
         numbered = (
             (position, *row)
             for position, row in enumerate(rows.tolist(), state.position)
@@ -119,6 +121,8 @@ class Database(kahn.Sink):
     @contextlib.contextmanager
     def transaction(self) -> Iterator[sqlite3.Connection]:
         try:
+            # By default a commit does not sync its folder, and a power cut can undo it.
+            self.connection.execute("pragma synchronous = extra")
             with self.connection:
                 self.connection.execute("begin immediate")
                 yield self.connection

@@ -18,6 +18,22 @@ TOKEN_BYTES = 4096
 MOST_WAITING_LINES = 100_000
 
 
+async def next_line(reader: asyncio.StreamReader) -> bytes:
+    """Skips those that are longer than the reader's limit of 64 KiB."""
+    is_too_long = False
+    while True:
+        try:
+            line = await reader.readuntil()
+        except asyncio.LimitOverrunError as error:
+            await reader.readexactly(error.consumed)
+            is_too_long = True
+            continue
+        if not is_too_long:
+            return line
+        print("a line of over 64 KiB is left out", file=sys.stderr)
+        is_too_long = False
+
+
 async def listen(port: int, feeder: kahn.Feeder) -> None:
     waiting = asyncio.Queue[bytes](MOST_WAITING_LINES)
 
@@ -30,7 +46,7 @@ async def listen(port: int, feeder: kahn.Feeder) -> None:
         ):
             while True:
                 # The space keeps a sender's line from being taken for a mark.
-                await waiting.put(b" " + await reader.readuntil())
+                await waiting.put(b" " + await next_line(reader))
 
     server = await asyncio.start_server(receive, "127.0.0.1", port)
     print("listening on port", server.sockets[0].getsockname()[1], flush=True)
