@@ -121,7 +121,9 @@ def test_a_mend_clears_a_destination_only_on_the_users_word(empty, start_worker,
     def feed(numbers, rows):
         with job.feed("numbers", offset=job.fed_bytes("numbers"), keep_open=True) as feeder:
             feeder.write(np.array(numbers, np.uint64))
-        wait_until(lambda: job.status().json["live_sources"]["numbers"]["trimmed"] == job.fed_bytes("numbers"))
+        wait_until(
+            lambda: job.status().json["live_sources"]["numbers"]["trimmed"] == job.fed_bytes("numbers")
+        )
         assert table(tmp_path, "rows") == list(enumerate(rows))
 
     start_worker("--allow-programs")

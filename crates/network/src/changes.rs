@@ -29,7 +29,7 @@ pub struct SettingChange {
 pub enum Positions {
     /// The same for all.
     All(u64),
-    /// By name. A process that had ended has none.
+    /// By name. A process has none if it had ended, or that input had.
     Each(BTreeMap<String, u64>),
 }
 
@@ -109,6 +109,39 @@ impl SettingChange {
             "that would take more memory"
         );
         Ok(())
+    }
+}
+
+/// The changes that have their positions, by the name or stage that each is for.
+pub struct Placed<'a>(BTreeMap<&'a str, Vec<(u32, &'a SettingChange)>>);
+
+impl<'a> Placed<'a> {
+    /// From all of a job's changes.
+    pub fn new(changes: &'a [SettingChange]) -> Self {
+        let mut placed = BTreeMap::<_, Vec<_>>::new();
+        for (number, change) in (0..).zip(changes).take_while(|(_, change)| change.at.is_some()) {
+            placed.entry(&*change.processes).or_default().push((number, change));
+        }
+        Self(placed)
+    }
+
+    /// Those that take effect in a process, in order: each one's number, its position, and its values as JSON.
+    pub fn of(&self, name: &str) -> Vec<(u32, u64, String)> {
+        if self.0.is_empty() {
+            return vec![];
+        }
+        let named = [name, &stage_of(name)].map(|key| self.0.get(key));
+        let own = |(number, change): (u32, &SettingChange)| {
+            Some((
+                number,
+                change.position(name)?,
+                serde_json::to_string(&change.values).expect("values are JSON"),
+            ))
+        };
+        BTreeMap::from_iter(named.into_iter().flatten().flatten().copied())
+            .into_iter()
+            .filter_map(own)
+            .collect()
     }
 }
 

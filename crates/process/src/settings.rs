@@ -2,6 +2,7 @@
 //!
 //! A change takes effect at a position of the process, which is the same in every run. The process is then made afresh
 //! from its new parameters, and given its state. So its parameters follow from its position, and no checkpoint holds them.
+//! A restored process is opened only with those of its snapshot's position.
 //!
 //! The design is explained in `journal/decisions/settings.md`.
 
@@ -91,6 +92,27 @@ impl Schedule {
         position.saturating_sub(present).div_ceil(step.max(1))
     }
 
+    /// The position of a process whose ports were saved at these positions.
+    pub fn position_among(&self, mut inputs: impl Iterator<Item = u64>, first_output: Option<u64>) -> u64 {
+        inputs.nth(self.input).or(first_output).unwrap_or(0)
+    }
+
+    /// Whether the input that counts has ended before this position, which the process then never reaches.
+    pub fn ends_before(&self, position: u64, ports: &Ports, queues: &[Queue]) -> bool {
+        let input = ports.inputs.get(self.input).map(|port| &queues[port.queue]);
+        input.is_some_and(|queue| queue.ending().is_some() && queue.pushed() < position)
+    }
+
+    /// Passes all the changes up to a position, and returns the parameters there.
+    pub fn params_at(&mut self, position: u64) -> Result<Params> {
+        let mut params: Params = serde_json::from_str(&self.params)?;
+        while let Some((_, values)) = self.changes.pop_front_if(|(at, _)| *at <= position) {
+            Settings::apply(&mut params, &values)?;
+        }
+        self.params = serde_json::to_string(&params)?;
+        Ok(params)
+    }
+
     /// Makes all the changes up to the process's position, with an instance from `make` in the place of the present one.
     pub fn catch_up(
         &mut self,
@@ -98,11 +120,7 @@ impl Schedule {
         (position, start): (u64, Start),
         make: impl FnOnce(Params) -> Result<Box<dyn Process>>,
     ) -> Result<()> {
-        let mut params: Params = serde_json::from_str(&self.params)?;
-        while let Some((_, values)) = self.changes.pop_front_if(|(at, _)| *at <= position) {
-            Settings::apply(&mut params, &values)?;
-        }
-        self.params = serde_json::to_string(&params)?;
+        let params = self.params_at(position)?;
         let change = || {
             process.sync()?;
             let state = process.save()?;

@@ -129,9 +129,14 @@ impl Shard {
         while let Some((process, snapshot, _staged)) = restore.pop_snapshot() {
             restore.place_ports(process, &self.processes[process], &snapshot, &mut self.channels);
             entering(self.processes[process].id);
-            if snapshot.ending.is_none()
-                && let Err(error) = (self.processes.restore(process, &snapshot.state))
-                    .and_then(|()| self.processes.note_ended_inputs(process, self.channels.queues_mut()))
+            if snapshot.ending.is_some() {
+                continue;
+            } else if let Err(error) =
+                self.processes.open_in_place(process, Some(&snapshot), self.channels.queues())
+            {
+                return self.fail(process, &error);
+            } else if let Err(error) = (self.processes.restore(process, &snapshot.state))
+                .and_then(|()| self.processes.note_ended_inputs(process, self.channels.queues_mut()))
             {
                 return self.fail(process, &error.context("its saved state cannot be restored"));
             }
@@ -154,6 +159,9 @@ impl Shard {
         let mut is_paced = false;
         for process in self.processes.indexes() {
             entering(self.processes[process].id);
+            if let Err(error) = self.processes.open_in_place(process, None, self.channels.queues()) {
+                return self.fail(process, &error);
+            }
             let start = if resumed.contains(&process) { Start::Restored } else { Start::Fresh };
             if start == Start::Fresh && self.processes[process].left_outside > 0 {
                 self.fresh_sinks.push(process);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytesize::ByteSize;
+use kahn_network::changes::Placed;
 use kahn_network::placement::{self, DoesNotFit, Host, Slot};
 use kahn_network::{ChannelId, Graph, GraphChannel, GraphProcess, ProcessId};
 use kahn_process::Role;
@@ -316,7 +317,7 @@ impl Planner<'_> {
         let meant = BTreeSet::from_iter(slots.iter().filter(is_meant));
         let mut shards = BTreeMap::from_iter(meant.into_iter().map(|&slot| (slot, empty(slot))));
         let channel_ends = self.add_channels(&mut shards, slots, restored);
-        let mut passing = BTreeMap::<Slot, u64>::new();
+        let (mut passing, changes) = (BTreeMap::<Slot, u64>::new(), Placed::new(&self.job.settings));
         let mut indexes = Indexes::new(self.workers.len());
         let places = Vec::from_iter(slots.iter().map(|&slot| indexes.take(slot)));
         for ((id, process), &slot) in (0..).zip(&self.graph.processes).zip(slots) {
@@ -339,6 +340,7 @@ impl Planner<'_> {
                 kind: process.kind.clone(),
                 stage: self.stages[id as usize],
                 params: serde_json::to_string(&process.params).expect("parameters are JSON"),
+                changes: changes.of(&process.name),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 heap_bytes: process.state_bytes + process.table_bytes + process.scratch_bytes,
                 inputs,

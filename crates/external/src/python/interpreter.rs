@@ -88,6 +88,9 @@ enum Call<'a> {
         log_levels: &'a BTreeMap<String, i32>,
         values: &'a Params,
     },
+    Reads {
+        process: u64,
+    },
     Connect {
         process: u64,
         is_fresh: bool,
@@ -281,6 +284,11 @@ impl Interpreter {
             writes.write(Out::new(port, ""), Token::<u8>::from_slice(&self.memory[start..][..length]));
         }
         Ok(reads)
+    }
+
+    /// What a process's next firing reads.
+    pub fn reads(&mut self, process: u64) -> Result<NextReads> {
+        Ok(self.call(Call::Reads { process }, &[])?.0)
     }
 
     /// Has a sink open its output.

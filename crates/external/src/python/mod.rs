@@ -168,6 +168,13 @@ impl Kind for Python {
         let program = self.program.insert(program);
         let interpreter = Interpreter::of_this_scope(&program.settings)?;
         let process = lock(&interpreter).open(program, &self.settings)?;
+        if self
+            .settings
+            .iter()
+            .any(|(name, value)| program.settable.get(name).is_some_and(|it| it.first != *value))
+        {
+            program.first_reads = lock(&interpreter).reads(process.number)?;
+        }
         self.inherited.clear();
         self.run = Scope::current().run().number;
         self.undeclared.0 = lock(&interpreter).share_of(&process);

@@ -8,7 +8,7 @@ use clap::Args;
 use kahn_client::{NO_WORKER, bad_input};
 use kahn_external::Python;
 use kahn_network::Network;
-use kahn_network::changes::SettingChange;
+use kahn_network::changes::{Positions, SettingChange};
 use kahn_process::{Kind, Params, Registry};
 use serde::Deserialize;
 
@@ -55,7 +55,16 @@ impl Set {
                 }
                 client.poll(name).await?;
             }
-            print(client.job(name)?.settings.get(number).context("the job has been replaced")?.to_string())?;
+            let change = client.job(name)?.settings.get(number).context("the job has been replaced")?;
+            ensure!(
+                change.at != Some(Positions::Each(BTreeMap::new())),
+                bad_input(format!(
+                    "nothing is changed: `{}` has ended, or so has the input whose tokens give a change its position; \
+                     if it still runs, use `--mend`",
+                    change.processes
+                ))
+            );
+            print(change.to_string())?;
         }
         Ok(())
     }

@@ -122,6 +122,8 @@ pub struct ProcessPlan {
     pub stage: StageId,
     /// Its parameters, as JSON.
     pub params: String,
+    /// The changes to them that are in the log: each one's number, its position, and its values as JSON.
+    pub changes: Vec<(u32, u64, String)>,
     /// The most that its serialized state may take.
     pub state_bytes: u64,
     /// All the memory that it declared.

@@ -2,32 +2,51 @@
 
 use anyhow::Result;
 use kahn_process::engine::heap::Heap;
-use kahn_process::engine::{Queue, Scope, guarded};
+use kahn_process::engine::{self, Queue, Scope, guarded};
 use kahn_process::{KindEntry, Params, Schedule, Start};
 use kahn_protocol::budget::Excess;
+use kahn_protocol::checkpoint::Snapshot;
 use kahn_protocol::plan::ProcessPlan;
 
 use super::{Process, Processes, Wait};
 use crate::index::ProcessIndex;
 
 pub(super) struct Settable {
-    kind: KindEntry,
-    heap_bytes: u64,
+    maker: Maker,
     schedule: Schedule,
+    /// The changes before the one with this number came with its plan.
+    planned: u32,
+    /// Its instance waits to be replaced by one with the settings of the position that it is restored to.
+    pub is_unopened: bool,
     /// Its later instances are opened in that of its first.
     scope: Scope,
     /// It waits here while the leader chooses where changes take effect, up to the one with this number.
     hold: Option<(u64, u32)>,
 }
 
+struct Maker {
+    kind: KindEntry,
+    heap_bytes: u64,
+}
+
+impl Maker {
+    fn make(&self, params: Params) -> Result<Box<dyn engine::Process>> {
+        kahn_network::instantiate_checked(&self.kind, params, Heap::new(Excess::limit(self.heap_bytes)))
+    }
+}
+
 impl Settable {
     pub fn new(kind: &KindEntry, plan: &ProcessPlan) -> Option<Box<Self>> {
-        let schedule =
+        let mut schedule =
             (!kind.settings.names.is_empty()).then(|| Schedule::new(kind.settings, plan.params.clone()))?;
+        for (_, position, values) in &plan.changes {
+            schedule.push(*position, serde_json::from_str(values).expect("the leader sends a JSON object"));
+        }
         Some(Box::new(Self {
-            kind: *kind,
-            heap_bytes: plan.heap_bytes,
+            maker: Maker { kind: *kind, heap_bytes: plan.heap_bytes },
             schedule,
+            planned: plan.changes.last().map_or(0, |(number, ..)| number + 1),
+            is_unopened: !plan.changes.is_empty(),
             scope: Scope::current(),
             hold: None,
         }))
@@ -68,7 +87,35 @@ impl Process {
 }
 
 impl Processes {
-    /// Holds it until the change with this number is made, and returns where. A hold that it has is moved `further` on.
+    /// Opens a process that has waited for its position: that of its snapshot, or else that of its queues.
+    pub fn open_in_place(
+        &mut self,
+        index: ProcessIndex,
+        snapshot: Option<&Snapshot>,
+        queues: &[Queue],
+    ) -> Result<()> {
+        let process = &mut self.all[index];
+        let (Some(settable), Some(instance)) = (&mut process.settable, &mut process.instance) else {
+            return Ok(());
+        };
+        if !std::mem::take(&mut settable.is_unopened) {
+            return Ok(());
+        }
+        let Settable { maker, schedule, scope, .. } = &mut **settable;
+        let position = match snapshot {
+            Some(Snapshot { inputs, outputs, .. }) => schedule.position_among(
+                inputs.iter().map(|port| port.position),
+                outputs.first().map(|port| port.position),
+            ),
+            None => schedule.position(&process.ports, queues).0,
+        };
+        let scope = scope.clone();
+        scope.enter(|| guarded(|| maker.make(schedule.params_at(position)?).map(|made| *instance = made)))?;
+        process.note_next_setting();
+        scope.enter(|| self.open_instance(index))
+    }
+
+    /// Holds it until the change with this number is made, and returns where, or `u64::MAX` if it never gets there. A hold that it has is moved `further` on.
     pub fn hold_for_setting(
         &mut self,
         index: ProcessIndex,
@@ -86,8 +133,9 @@ impl Processes {
             Some((hold, _)) => hold.max(bound.saturating_add(further - 1)),
         };
         settable.hold = Some((hold, number));
+        let never_comes = settable.schedule.ends_before(hold, &process.ports, queues);
         process.note_next_setting();
-        hold
+        if never_comes { u64::MAX } else { hold }
     }
 
     /// Ends its hold, unless that is for a later change too. With no position, the change is not for it after all.
@@ -101,7 +149,9 @@ impl Processes {
         let process = &mut self.all[index];
         if let Some(settable) = &mut process.settable {
             settable.hold.take_if(|(_, last)| *last <= number);
-            position.into_iter().for_each(|position| settable.schedule.push(position, values.clone()));
+            if let Some(position) = position.filter(|_| number >= settable.planned) {
+                settable.schedule.push(position, values.clone());
+            }
         }
         process.note_next_setting();
     }
@@ -113,14 +163,12 @@ impl Processes {
             // It is being saved, which holds it anyway.
             return Ok(true);
         }
-        let Settable { kind, heap_bytes, schedule, scope, .. } =
+        let Settable { maker, schedule, scope, .. } =
             &mut **process.settable.as_mut().expect("it has settings");
         let (position, _) = schedule.position(&process.ports, queues);
         if schedule.next().is_some_and(|next| next <= position) {
             let instance = process.instance.as_mut().expect("the process is open, and in the shard");
-            let make = |params| {
-                kahn_network::instantiate_checked(kind, params, Heap::new(Excess::limit(*heap_bytes)))
-            };
+            let make = |params| maker.make(params);
             scope.enter(|| guarded(|| schedule.catch_up(instance, (position, Start::Restored), make)))?;
         }
         process.note_next_setting();

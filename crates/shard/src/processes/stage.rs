@@ -80,6 +80,7 @@ impl Firing {
 }
 
 impl Processes {
+    /// One whose settings have been changed [waits for its position](Self::open_in_place).
     pub fn open(
         &mut self,
         index: ProcessIndex,
@@ -99,10 +100,7 @@ impl Processes {
         process.instance = Some(guarded(|| {
             let (params, heap) =
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
-            let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
-            process.has_own_open = is_defined(|| instance.open())?;
-            process.step = instance.step();
-            Ok(instance)
+            kahn_network::instantiate_checked(kind, params, heap)
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);
         self.all[index].runs_users_code = !kind.is_trusted || kind.runs_other_code;
@@ -112,7 +110,16 @@ impl Processes {
             true => kind.runs_other_code.then(|| Box::new(Excess::of_program(budget))),
             false => Some(Box::new(Excess::new(budget, plan.heap_bytes))),
         };
-        self.review_heap(index, true)
+        match self.all[index].settable.as_ref().is_some_and(|settable| settable.is_unopened) {
+            true => Ok(()),
+            false => self.open_instance(index),
+        }
+    }
+
+    pub(super) fn open_instance(&mut self, index: ProcessIndex) -> Result<()> {
+        let opened = self.call(index, |instance, _| Ok((is_defined(|| instance.open())?, instance.step())));
+        let process = &mut self.all[index];
+        opened.map(|it| (process.has_own_open, process.step) = it).inspect_err(|_| self.discard(index))
     }
 
     /// Charges a process for what it holds beyond its declaration. Memory can be touched long after it is allocated,

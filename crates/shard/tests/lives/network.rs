@@ -238,6 +238,7 @@ impl Network {
                 kind,
                 stage: 0,
                 params,
+                changes: vec![],
                 state_bytes: 1024,
                 heap_bytes: 1 << 20,
                 inputs,

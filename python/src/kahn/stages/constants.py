@@ -60,6 +60,9 @@ class Constants:
         # By a constant's `id`: the arrays and containers that it holds, by theirs.
         self._parts: dict[int, dict[int, object]] = {}
         self._first = {id(it): self._contents(it) for it in self._objects.values()}
+        self._references = {key: (place, self._first[key][0]) for key, place in self._places.items()}
+        self.may_have_changed = True
+        """Whether an object may be known by its name alone."""
         self._by_sum: dict[tuple[object, int | None], list[object]] = collections.defaultdict(list)
         for it in self._objects.values():
             self._by_sum[kind_of(it), self._first[id(it)][0]].append(it)
@@ -153,16 +156,50 @@ class Constants:
                 changed.append(id(value))
             for other in held:
                 holders[other].append(id(value))
-        left = {key: (place, self._first[key][0]) for key, place in self._places.items()}
+        left = set(self._places)
         while changed:
-            if left.pop(key := changed.pop(), None):
+            if (key := changed.pop()) in left:
+                left.remove(key)
                 changed += holders[key]
-        return left
+        return {key: reference for key, reference in self._references.items() if key in left}
+
+    def refer_to(self, other: "Constants", unopened: tuple["Constants", "Constants"]) -> None:
+        """Has states name the constants of an instance of the same code with other settings, and copy those that it lacks.
+        `unopened` are both instances' from before `open`, which are the same objects in each whatever that did to them."""
+        own_unopened, others_unopened = unopened
+
+        def twin_of(key: int) -> int | None:
+            if key in own_unopened._places:
+                twin = others_unopened._objects.get(own_unopened._places[key])
+                return id(twin) if other.has(twin) else None
+            twin = other._objects.get(self._places[key])
+            is_alike = (
+                other.has(twin)
+                and not others_unopened.has(twin)
+                and self._name_of_kind(self._objects[self._places[key]]) == other._name_of_kind(twin)
+                and self._first[key][0] == other._first[id(twin)][0]
+            )
+            return id(twin) if is_alike else None
+
+        twins = {key: twin for key in self._places if (twin := twin_of(key)) is not None}
+        # What `open` has made is the same only if all that it holds is.
+        while parted := [
+            key
+            for key, twin in twins.items()
+            if key not in own_unopened._places
+            and list(map(twins.get, self._first[key][1])) != other._first[twin][1]
+        ]:
+            twins = {key: twin for key, twin in twins.items() if key not in parted}
+        self._references = {key: other._references[twin] for key, twin in twins.items()}
+
+    def _name_of_kind(self, value: object) -> object:
+        return self._names.get(id(kind_of(value)))
 
     def find(self, kind: object, place: Place, checksum: int) -> object:
         """After a mend it is the one of that name, or else the only one that is as it was. A number is no name."""
         found, alike = self._objects.get(place), self._by_sum.get((kind, checksum), [])
-        if kind_of(found) is kind and (self._first[id(found)][0] == checksum or all(map(_is_name, place))):
+        is_named = self.may_have_changed and all(map(_is_name, place))
+        if kind_of(found) is kind and (self._first[id(found)][0] == checksum or is_named):
             return found
         return alike[0] if len(alike) == 1 else None
 

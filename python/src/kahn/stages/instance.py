@@ -17,7 +17,7 @@ from . import saving, script_sets, settings
 from .code import Code
 from .constants import Constants
 from .ports import Bytes, In, Out, Port
-from .setting import declared_by
+from .setting import InForce, declared_by
 from .stage import End, Sink, Stage, State
 
 Array = NDArray[Any]
@@ -38,7 +38,7 @@ class Instance:
     """Unpacks a stage, which gets ports of its own, and gives it its first state."""
 
     def __init__(self, code: str, values: dict[str, Any] | None = None) -> None:
-        """Its settings get these values when it is opened."""
+        """Its settings get these values in place of their first."""
         self._text, self._values = code, values or {}
         self._unpack({})
 
@@ -60,7 +60,9 @@ class Instance:
         self._is_plain = self._arguments == self._every_input and not self._chooses
         self._written: list[int] = []
         self._allocate: Allocate | None = None
-        self._constants = Constants()
+        self._constants = self._unopened = Constants()
+        self._in_force = InForce({}, self.code.identity.hex())
+        self._assign({name: it for name, it in self._values.items() if it != getattr(stage, name)})
         self.state, self._longest_read = State(), 0
         if self._call(stage.start, self.state) is not None:
             raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
@@ -133,11 +135,16 @@ class Instance:
             )
             raise self.mistake(fix, "fire")
 
-    def open(self) -> None:
+    def _assign(self, values: dict[str, Any]) -> None:
         for name, setting in declared_by(self.stage).items():
-            setattr(
-                self.stage, name, type(setting.default)(self._values.get(name, getattr(self.stage, name)))
-            )
+            if name in values:
+                object.__setattr__(self.stage, name, type(setting.default)(values[name]))
+
+    def open(self) -> None:
+        if names := declared_by(self.stage):
+            self._assign({name: self._values.get(name, getattr(self.stage, name)) for name in names})
+            self._in_force.values.update({name: getattr(self.stage, name) for name in names})
+            self._unopened = Constants(self.code)
         self._call(self.stage.open)
         # A sink keeps its connection, and what it has yet to send, on `self`.
         self.stage._is_running = not self.is_sink
@@ -250,6 +257,9 @@ class Instance:
         return [(number, token.reshape(-1).view(np.uint8).tobytes()) for number, token in written]
 
     def save(self) -> bytes:
+        return self._save(self._in_force)
+
+    def _save(self, in_force: InForce) -> bytes:
         try:
             whole = (
                 vars(self.state),
@@ -258,7 +268,7 @@ class Instance:
                 self.code.identity,
                 self.code.sets.notes(),
             )
-            return saving.dumps(whole, self.code, self._constants)
+            return saving.dumps(whole, self.code, self._constants, in_force.trailer())
         except Exception as error:  # noqa: BLE001
             fix = "keep only data in it, and make files and the like in `open`"
             name = next((name for name, it in vars(self.state).items() if not self._can_save(it)), None)
@@ -287,7 +297,11 @@ class Instance:
 
     def restore(self, saved: bytes) -> None:
         # The old state goes first, so that there are never two.
-        self.state = State()
+        self.state, before = State(), InForce.after(saved) or self._in_force
+        # After a mend, a constant is the one of its name.
+        is_set = before.values != self._in_force.values
+        if is_set and before.identity == self._in_force.identity and saving.may_name_a_constant(saved):
+            saved = self._with_own_constants(saved, before.values)
         self.state, longest_read, reads, *later = self._load(saved)
         identity, notes = later[:1], later[1] if later[1:] else None
         if self.code.sets.follow(notes):
@@ -303,19 +317,62 @@ class Instance:
         elif identity != [self.code.identity]:
             # The first format does not say what code saved it.
             self._read_as_mended(saved)
+        elif is_set:
+            self._read_as_set(saved, before.values)
 
-    def _read_as_mended(self, saved: bytes) -> None:
+    def _with_own_constants(self, saved: bytes, values: dict[str, Any]) -> bytes:
+        """A state that was saved under these settings, with copies of the objects that `open` now makes otherwise."""
+        earlier = Instance(self._text, values)
+        try:
+            earlier.open()
+        except Exception:  # noqa: BLE001
+            # What they named may be gone. Objects that are as they were will still do.
+            self._constants.may_have_changed = False
+            return saved
+        earlier.restore(saved)
+        earlier._constants.refer_to(self._constants, (earlier._unopened, self._unopened))
+        return earlier._save(self._in_force)
+
+    def _ask_again(self, saved: bytes) -> tuple[list[int] | None, bool]:
+        """What `reads` says now, and whether it would change the state, which this leaves as it was saved."""
         before = hashlib.sha256(self.save()).digest()
         try:
             reads = self._next_reads()
         except End:
             reads = None
-        # A `reads` that changes the state has had its say for this firing.
-        if hashlib.sha256(self.save()).digest() != before:
+        if has_changed := hashlib.sha256(self.save()).digest() != before:
             self.state = State()
             self.state, *_ = self._load(saved)
-        else:
+        return reads, has_changed
+
+    def _read_as_mended(self, saved: bytes) -> None:
+        reads, changes_state = self._ask_again(saved)
+        # A `reads` that changes the state has had its say for this firing.
+        if not changes_state:
             self.reads = reads
+
+    def _read_as_set(self, saved: bytes, earlier: dict[str, Any]) -> None:
+        """`reads` has been asked for this firing with the earlier values. If it changed the state then, asking again may
+        give the answer for a later firing."""
+        now, changes_state = self._ask_again(saved)
+        self._assign(earlier)
+        try:
+            before, changed_state = self._ask_again(saved)
+        except Exception:  # noqa: BLE001
+            # They don't suit the new tables.
+            before, changed_state = self.reads, changes_state
+        finally:
+            self._assign(self._in_force.values)
+        if changes_state and not changed_state:
+            # It only notes something that follows from them.
+            self.reads = self._next_reads()
+        elif before == self.reads or not changed_state:
+            self.reads = now
+        elif before != now:
+            fix = "mend it so that only `fire` changes the state"
+            raise self.mistake(
+                f"`reads` changes the state and follows a setting, which has changed; {fix}", "reads"
+            )
 
     def _load(self, saved: bytes) -> tuple[Any, ...]:
         try:

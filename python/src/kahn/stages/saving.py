@@ -32,7 +32,8 @@ class Gone(Exception):
     """The state refers to something that the code no longer has."""
 
 
-def dumps(value: object, code: Code, constants: Constants) -> bytes:
+def dumps(value: object, code: Code, constants: Constants, trailer: bytes = b"") -> bytes:
+    """`loads` ignores the trailer."""
     copied: set[int] = set()
     while True:
         (saver := _Saver(file := io.BytesIO(), code, constants, arrays := Arrays(), copied)).dump(value)
@@ -45,12 +46,15 @@ def dumps(value: object, code: Code, constants: Constants) -> bytes:
     if found := saver.copying_tables:
         _check_copying_tables(value, found, _Saver(io.BytesIO(), code, constants, Arrays(), copied))
     if not (attributes := saver.shared_attributes()):
+        file.write(trailer)
         return file.getvalue()
     objects = saver.objects()
     del saver, file
     new_saver = functools.partial(_Saver, code=code, constants=constants, copied=copied)
     try:
-        return _dumps_sharing(value, code, Shared(constants, attributes), objects, arrays, new_saver)
+        return (
+            _dumps_sharing(value, code, Shared(constants, attributes), objects, arrays, new_saver) + trailer
+        )
     except Exception as error:
         raise pickle.PicklingError(
             f"a recovery would part it from {_named(attributes)}, since {error}; make that object in `start`"
@@ -100,6 +104,10 @@ def _dumps_sharing(
     saver.stand_ins |= {id(it): _Numbered(_shared_part, number) for number, it in copies.items()}
     saver.dump(value)
     return file.getvalue()
+
+
+def may_name_a_constant(saved: bytes) -> bool:
+    return _constant.__name__.encode() in saved
 
 
 def _is_earlier_codes(state: Any, code: Code) -> bool:

@@ -1,7 +1,8 @@
 """An attribute of a stage that `kahn set` may change while the job runs."""
 
+import json
 import math
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from ..errors import StageError
 
@@ -22,6 +23,21 @@ class Setting(Generic[Value]):
         return self.default
 
 
+class InForce(NamedTuple):
+    """The settings under which a state was saved, and the identity of its code. They follow its pickle, as a line of JSON."""
+
+    values: dict[str, Any]
+    identity: str
+
+    def trailer(self) -> bytes:
+        return b"\n" + json.dumps(self).encode() if self.values else b""
+
+    @classmethod
+    def after(cls, saved: bytes) -> "InForce | None":
+        """A pickle ends with a full stop."""
+        return cls(*json.loads(saved[saved.rindex(b"\n") :])) if saved.endswith(b"]") else None
+
+
 def declared_by(stage: object) -> dict[str, Setting[Any]]:
     owners = reversed(type(stage).__mro__)
     return {name: it for owner in owners for name, it in vars(owner).items() if isinstance(it, Setting)}
@@ -37,5 +53,7 @@ def described(stage: object) -> dict[str, dict[str, Any]]:
             raise StageError(
                 f"the setting `{name}` is {value!r}, but must be like its default, {setting.default!r}"
             )
+        if kind is int and not -(1 << 63) <= value < 1 << 64:
+            raise StageError(f"the setting `{name}` is {value}, which takes over 64 bits; make it a text")
         found[name] = {"first": kind(value), "low": setting.low, "high": setting.high}
     return found
