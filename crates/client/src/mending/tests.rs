@@ -31,8 +31,13 @@ fn network(channels: &str) -> Network {
         .unwrap()
 }
 
+/// As the binary has them: no sink is a user's own.
+fn built_in() -> Registry {
+    kahn_kinds::registry().trust_all().clone()
+}
+
 async fn submitted(network: &Network) -> Result<(TempDir, Client, Graph)> {
-    let (directory, registry) = (tempfile::tempdir()?, kahn_kinds::registry());
+    let (directory, registry) = (tempfile::tempdir()?, built_in());
     let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await?;
     let graph = network.resolve(&registry)?;
     client.submit(network, &graph, &registry, JobOptions::default()).await?;
@@ -42,8 +47,7 @@ async fn submitted(network: &Network) -> Result<(TempDir, Client, Graph)> {
 /// Mends a job whose writers all stand at 100, as do its readers but for those of the channels in `read`. Returns the
 /// indexes of the tokens that then wait in each channel.
 async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
-    let ((_directory, mut client, graph), registry) =
-        (submitted(&network(old)).await?, kahn_kinds::registry());
+    let ((_directory, mut client, graph), registry) = (submitted(&network(old)).await?, built_in());
     let read =
         |channel| read.iter().find(|(name, _)| *name == graph.channel_name(channel)).map_or(100, |it| it.1);
     let port = |position| PortSnapshot { position, ..PortSnapshot::default() };
@@ -171,7 +175,7 @@ async fn a_stop_keeps_the_acknowledged_input_whichever_side_of_a_mend_it_is_on()
         if is_first {
             stopper.ask_to_stop("job").await?;
         }
-        client.mend(&network("l>a a>s"), &[], &kahn_kinds::registry()).await?;
+        client.mend(&network("l>a a>s"), &[], &built_in()).await?;
         stopper.ask_to_stop("job").await?;
         let job = stopper.job("job")?;
         assert_eq!(job.stopping.as_ref().unwrap().fed, [(job.submission.live_sources[0].0, 800)].into());
@@ -305,7 +309,7 @@ async fn a_mend_asks_about_a_run_whose_start_never_reached_the_log() -> Result<(
 async fn a_sink_that_an_earlier_release_removed_is_told_from_an_empty_one() -> Result<()> {
     let (_directory, mut client, graph) = submitted(&network("c1>s1 c2>s2")).await?;
     assert!(client.job("job")?.sinks_removed_unrecorded().is_empty());
-    client.mend(&network("c1>s1"), &[], &kahn_kinds::registry()).await?;
+    client.mend(&network("c1>s1"), &[], &built_in()).await?;
     let mut job = client.job("job")?.clone();
     assert!(job.sinks_removed_unrecorded().is_empty());
     job.sinks.values_mut().for_each(|sink| sink.is_removed = false);
