@@ -147,6 +147,7 @@ def test_a_mend_clears_a_destination_only_on_the_users_word(empty, start_worker,
 def test_a_frozen_python_dies_with_its_worker_before_it_can_wake(empty, start_worker, tmp_path):
     class Telling(Rows):
         def connect(self, state, fresh):
+            super().connect(state, fresh)
             (tmp_path / "id").write_text(f"{os.getpid()}\n")
 
     def is_dead():
