@@ -24,7 +24,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::pace::Pace;
-use super::route::{Delay, Judged, Route, Terms};
+use super::route::{Delay, Judged, Route, Terms, align};
+use super::strays::Limits;
 use super::{Arrival, JITTER, Moment, Rate};
 use crate::Station;
 
@@ -52,6 +53,11 @@ const PROOF_IF_ALONE: Duration = Duration::from_millis(700);
 const PROOF_BY_MAJORITY: Duration = Duration::from_secs(2);
 /// The same if nothing else speaks for it.
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
+
+/// How long a frame waits to be judged.
+pub fn patience(lateness: Duration) -> Duration {
+    lateness + RECENT
+}
 
 /// Frames whose times agree with each other and with the time that passed between them.
 struct Timeline {
@@ -162,7 +168,7 @@ impl Clock {
             overtaking: Duration::MAX,
             routes: BTreeMap::new(),
             terms: None,
-            judged: Judged::default(),
+            judged: Judged::new(rate),
             overdue: None,
             is_one_of_many: false,
             believed: None,
@@ -208,6 +214,23 @@ impl Clock {
         offset
     }
 
+    /// Whether another frame of its station has come for its time.
+    pub fn has_other(&self, arrival @ Arrival { frame, .. }: &Arrival) -> bool {
+        let is_other = |Arrival { frame: it, .. }: &Arrival| {
+            (it.station, it.position) == (frame.station, frame.position) && it.samples != frame.samples
+        };
+        match self.terms {
+            Some(_) => self.routes.get(&frame.station).is_some_and(|it| it.has_other(arrival)),
+            None => self.rivals.iter().flat_map(|it| &it.waiting).any(is_other),
+        }
+    }
+
+    pub fn limits(&self) -> Limits {
+        let [jitter, lateness, reach] =
+            [JITTER, self.lateness, self.lateness.max(FAR_BACK)].map(|it| self.rate.bytes(it));
+        Limits { jitter, lateness, reach }
+    }
+
     /// Tells the time by the frames that were kept, from this one on.
     fn advance(&mut self, from: usize) {
         let Some(believed) = &mut self.believed else { return };
@@ -224,6 +247,7 @@ impl Clock {
         while let Some((terms, time)) = self.terms.as_ref().zip(self.time(now)) {
             let (before, overdue) = (self.judged.kept.len(), time.saturating_sub(terms.lateness));
             self.overdue = Some(overdue);
+            align(&mut self.routes, terms);
             self.routes.values_mut().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
             if self.judged.kept.len() == before {
                 self.routes.values_mut().for_each(|it| it.await_backlog(now, was_overdue, terms));
@@ -341,6 +365,7 @@ impl Clock {
         leads.sort_unstable();
         Terms {
             time,
+            date: self.date(),
             peers: [leads[leads.len() / 2], leads[leads.len() - 1]],
             lag: (time - self.median(timeline, |_, pace| pace.latest)).max(0),
             heard_at: timeline.heard_at,
@@ -348,8 +373,8 @@ impl Clock {
             measured_over: rate.bytes(RECENT),
             jitter: rate.signed(JITTER),
             lateness: rate.bytes(self.lateness),
-            reach: rate.bytes(self.lateness.max(FAR_BACK)),
-            patience: self.lateness + RECENT,
+            reach: self.limits().reach,
+            patience: patience(self.lateness),
             memory: self.memory / self.routes.len().max(1) as u64,
         }
     }
@@ -358,6 +383,8 @@ impl Clock {
     /// ends, if that is known.
     pub fn review(&mut self, moment: Moment, reached: Option<u64>) -> bool {
         let since = std::mem::replace(&mut self.reviewed, moment).now;
+        let stations = self.routes.iter().map(|(&station, route)| (station, route.is_broken_off()));
+        self.judged.sky.review(moment.now, patience(self.lateness), stations);
         let proved = (0..self.rivals.len()).filter(|&index| self.is_proved(index, moment, reached));
         let best = proved.max_by_key(|&index| self.rivals[index].heard_bytes);
         best.into_iter().for_each(|index| self.believe(index));
@@ -400,9 +427,7 @@ impl Clock {
             believed.stations.iter().filter(|(_, pace)| pace.last.1 + RECENT >= rival.heard_at)
         {
             let route = self.routes.get_mut(station).filter(|it| !it.is_broken_off());
-            if let Some(delay) = route.and_then(|it| it.delay.as_mut()) {
-                *delay = Delay { least: delay.least + shift, latest: delay.latest + shift };
-            }
+            route.into_iter().for_each(|it| it.shift(shift));
         }
     }
 
@@ -431,6 +456,7 @@ impl Clock {
         if let Some(believed) = &self.believed {
             // A station stays with the believed time until its frames have shown another.
             let is_open = |station| self.routes.get(station).is_some_and(Route::is_open);
+            let is_refuted = |station| self.routes.get(station).is_some_and(Route::is_refuted);
             let is_heard = |pace: &Pace| pace.last.1 + RECENT >= now;
             let voices =
                 rival.stations.iter().filter(|(station, pace)| is_heard(pace) && !is_open(*station)).count();
@@ -465,6 +491,7 @@ impl Clock {
                     && !self.stands(now)
             };
             return time.abs_diff(other) > rate.bytes(JITTER)
+                && !rival.stations.keys().any(is_refuted)
                 && voices > loyal.max(of_date)
                 && voices >= believed.stations.iter().filter(is_against).count() + of_date
                 && (rival.proof() >= jump || outlasts);

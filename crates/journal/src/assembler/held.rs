@@ -10,6 +10,7 @@ use bytes::Bytes;
 use super::late::Late;
 use super::senders::Senders;
 use super::sheets::Sheets;
+use super::strays::Strays;
 use super::{Arrival, Dropped, FRAME_OVERHEAD, Rate};
 
 /// Consecutive positions: frames' samples, or a gap if there are none.
@@ -46,6 +47,7 @@ pub struct Held {
     /// Where their samples go, if they are wanted as whole blocks and not as frames.
     pub(crate) sheets: Option<Sheets>,
     pub(crate) senders: Senders,
+    pub(super) strays: Strays,
     pub(super) late: Late,
     /// The first [late](Late) frame that must not fall due yet, as of the last review.
     pub(super) awaited: Option<u64>,
@@ -61,11 +63,12 @@ pub struct Held {
 
 impl Held {
     pub(super) fn new(capacity: u64, jitter: u64, sheets: Option<Sheets>) -> Self {
-        let (frames, senders, late) = Default::default();
+        let (frames, senders, strays, late) = Default::default();
         Self {
             frames,
             sheets,
             senders,
+            strays,
             late,
             awaited: None,
             bytes: 0,

@@ -2,6 +2,7 @@
 
 mod clock;
 mod floor;
+mod fringe;
 mod gain;
 mod held;
 mod late;
@@ -10,6 +11,8 @@ mod route;
 mod run;
 mod senders;
 mod sheets;
+mod sky;
+mod strays;
 #[cfg(test)]
 mod tests;
 
@@ -25,6 +28,7 @@ pub use self::held::{Held, Run};
 use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
+use self::strays::Sifted;
 use crate::Station;
 
 /// What holding a frame costs beyond its samples.
@@ -114,6 +118,8 @@ pub enum Dropped {
     Late(Station),
     #[error("the clock of station {0} has jumped, or is ahead of the others")]
     Mistimed(Station),
+    #[error("one frame of station {0} has a time that does not fit its neighbours'")]
+    Stray(Station),
     #[error(
         "station {station} comes {} ms {} than it is due, so its clock has stepped or its route has changed",
         late_ms.abs(),
@@ -139,6 +145,8 @@ pub struct Assembler {
     /// Frames before this position are of no interest.
     start: Option<u64>,
     makes_blocks: bool,
+    /// It is empty between calls.
+    sifted: Sifted,
 }
 
 impl Assembler {
@@ -150,9 +158,9 @@ impl Assembler {
         lateness: Duration,
         memory: u64,
     ) -> Self {
-        let (clock, (streams, statements)) = (Clock::new(rate, lateness), Default::default());
+        let (clock, (streams, statements, sifted)) = (Clock::new(rate, lateness), Default::default());
         let mut assembler =
-            Self { rate, memory, clock, statements, streams, start: None, makes_blocks: false };
+            Self { rate, memory, clock, statements, streams, start: None, makes_blocks: false, sifted };
         assembler.listen_to(stations);
         assembler
     }
@@ -162,6 +170,11 @@ impl Assembler {
         let mut assembler = Self { makes_blocks: true, ..Self::new(rate, [], lateness, memory) };
         assembler.clock.is_one_of_many = true;
         assembler
+    }
+
+    /// What it takes for each station besides, to compare its samples with the others'.
+    pub fn memory_for_fringes(rate: Rate, lateness: Duration) -> u64 {
+        sky::Sky::memory(rate, clock::patience(lateness))
     }
 
     /// Changes what [`Assembler::new`] was given, and keeps every frame.
@@ -213,7 +226,7 @@ impl Assembler {
     /// Takes a frame that reached this machine at `now`. The error may be about another frame, which this one has displaced.
     pub fn hear(&mut self, frame: Frame, sender: SocketAddr, now: Duration) -> Result<(), Dropped> {
         let (station, end) = (frame.station, frame.end());
-        let closed = self.streams.get(&station).ok_or(Dropped::Unknown(station))?.closed();
+        self.streams.get(&station).ok_or(Dropped::Unknown(station))?;
         if self.first().is_none() && self.start >= Some(end) {
             return Ok(());
         }
@@ -224,6 +237,24 @@ impl Assembler {
             self.clock.disown(station, sender);
             return Err(Dropped::SecondSender { station, kept, dropped: sender });
         }
+        let (clock, held) = (&self.clock, self.streams.get_mut(&station).expect("it was found"));
+        held.strays.hear(arrival, |it| clock.has_other(it), clock.limits(), &mut self.sifted);
+        self.judge_sifted().pop().map_or(Ok(()), Err)
+    }
+
+    fn judge_sifted(&mut self) -> Vec<Dropped> {
+        let mut sifted = std::mem::take(&mut self.sifted);
+        let mut dropped = Vec::from_iter(sifted.strays.iter().map(|it| Dropped::Stray(it.frame.station)));
+        self.clock.judged.doubted.append(&mut sifted.strays);
+        dropped.extend(sifted.passed.drain(..).filter_map(|it| self.judge(it).err()));
+        self.sifted = sifted;
+        dropped
+    }
+
+    fn judge(&mut self, arrival: Arrival) -> Result<(), Dropped> {
+        let (station, end, sender, now) =
+            (arrival.frame.station, arrival.frame.end(), arrival.sender, arrival.at);
+        let closed = self.streams[&station].closed();
         // Another listener may have journalled a frame that is in good time here.
         let is_late = end <= closed
             && closed < u64::MAX
@@ -265,6 +296,15 @@ impl Assembler {
     /// Lets the clock weigh what it has heard. Call it every few hundredths of a second, with a moment before which it
     /// has been given every frame that came.
     pub fn tick(&mut self, moment: Moment) -> Vec<Dropped> {
+        let (since, limits) = (moment.now.saturating_sub(self.clock.wait_for_holes()), self.clock.limits());
+        let ahead = self
+            .clock
+            .time(moment.now)
+            .map(|it| it.saturating_sub(self.rate.bytes(self.clock.wait_for_holes())));
+        for held in self.streams.values_mut() {
+            held.strays.settle(since, ahead.map_or(0, |it| it + limits.jitter), limits, &mut self.sifted);
+        }
+        let mut dropped = self.judge_sifted();
         let reached = self.streams.values().filter_map(Held::journalled).min().or(self.start);
         let is_new = self.clock.review(moment, reached);
         let time = self.clock.time(moment.now).filter(|_| self.makes_blocks && is_new);
@@ -275,7 +315,8 @@ impl Assembler {
             self.listen_to(stations);
         }
         self.clock.judged.doubted.retain(|_| self.makes_blocks);
-        let (dropped, lateness) = (self.keep(0), self.clock.wait_for_holes());
+        dropped.extend(self.keep(0));
+        let lateness = self.clock.wait_for_holes();
         for (&station, held) in &mut self.streams {
             held.late.excuse(self.clock.routes.get(&station).and_then(|it| it.floor.record));
             held.review(moment.now, lateness, self.rate);

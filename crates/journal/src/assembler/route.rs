@@ -22,6 +22,7 @@
 //! gives the very same packets.
 
 mod delays;
+mod zero;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -30,11 +31,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::zero::align;
 use super::floor::Floor;
 use super::pace::Pace;
 use super::run::{Run, SPREADS, Stretch};
 use super::senders::MOST_SENDERS;
-use super::{Arrival, JITTER};
+use super::sky::{Sky, Verdict};
+use super::{Arrival, JITTER, Rate};
 
 /// Samples are noise, so this many bytes tell a repeat from another frame for the same time.
 const TELLING_BYTES: usize = 64;
@@ -57,6 +60,8 @@ impl Delay {
 pub struct Terms {
     /// The lead of a frame with no delay.
     pub time: i64,
+    /// That of one which comes just as the machine's date reaches its end.
+    pub date: i64,
     /// The quickest leads of the middle station and of the quickest, whatever their delays.
     pub peers: [i64; 2],
     /// How much later than that the stations' last frames came.
@@ -102,12 +107,18 @@ impl Terms {
 }
 
 /// The frames that have been judged.
-#[derive(Default)]
 pub struct Judged {
     pub kept: Vec<Arrival>,
     pub doubted: Vec<Arrival>,
     /// Whether one had other samples than an earlier frame for its time.
     pub shows_step: bool,
+    pub sky: Sky,
+}
+
+impl Judged {
+    pub fn new(rate: Rate) -> Self {
+        Self { kept: Vec::new(), doubted: Vec::new(), shows_step: false, sky: Sky::new(rate) }
+    }
 }
 
 fn checksum(Arrival { frame, .. }: &Arrival) -> u32 {
@@ -119,6 +130,10 @@ pub struct Route {
     /// Unknown until it is stated, recalled or measured.
     pub delay: Option<Delay>,
     is_stated: bool,
+    /// Whether its delay is of the listener's last life, and no such delay has been [found to fit](zero) in this one.
+    is_recalled: bool,
+    /// Its quickest lead, if it has since broken off and has yet to settle there again. A step may hide in its lag.
+    unproved: Option<i64>,
     pub floor: Floor,
     /// The lead of a frame that is not [late](super::late). It follows a slower route within the lateness.
     pub timely_lead: Option<i64>,
@@ -144,7 +159,7 @@ impl Route {
     pub fn new(recalled: Option<Delay>, stated: Option<i64>) -> Self {
         let delay = recalled.or(stated.map(Delay::steady));
         let floor = Floor::new(delay.is_some().into());
-        Self { delay, is_stated: stated.is_some(), floor, ..Self::default() }
+        Self { delay, is_stated: stated.is_some(), is_recalled: recalled.is_some(), floor, ..Self::default() }
     }
 
     pub fn sender(&self) -> Option<SocketAddr> {
@@ -160,6 +175,11 @@ impl Route {
         self.notes.back().filter(|last| frame.position <= last.0)?;
         let at = self.notes.binary_search_by_key(&frame.position, |it| it.0).ok()?;
         Some(self.notes[at].1 == Some(checksum(arrival)))
+    }
+
+    /// Whether another frame has been kept for its time, or waits.
+    pub fn has_other(&self, arrival: &Arrival) -> bool {
+        self.agrees_with(arrival) == Some(false) || self.runs.values().any(|it| it.contradicts(arrival))
     }
 
     /// Keeps no frame for this position from now on, not even a repeat of the one that it kept.
@@ -180,6 +200,7 @@ impl Route {
                 && pace.last.0 <= frame.position + terms.reach
                 && (frame.position <= pace.last.0 || !self.contested.contains(&frame.position))
         }) && self.agrees_with(arrival) != Some(false)
+            && self.limit(terms).is_none_or(|it| arrival.lead <= it + terms.jitter)
     }
 
     /// Gives the frame back too, if it has to wait.
@@ -276,6 +297,18 @@ impl Route {
                 let is_too_late = |it: &Arrival| self.offset(it.lead, 0, terms) > terms.lateness as i64;
                 run.make_room(room, is_too_late, &mut judged.doubted);
             }
+            let all = if self.is_measured() { run.stretches(u64::MAX, terms) } else { Vec::new() };
+            let verdicts = run.try_by(&mut judged.sky, &all);
+            let proved = verdicts.iter().position(|it| matches!(it, Verdict::Right(_)));
+            run.is_refuted |= verdicts[..proved.unwrap_or(all.len())].contains(&Verdict::Wrong);
+            if let Some(at) = proved {
+                self.accept_proved(&mut run, &all[..=at], verdicts[at], terms, judged);
+                runs.extend(run.rest(terms).map(|it| (sender, it)));
+                continue;
+            }
+            run.is_on_trial =
+                verdicts.first() == Some(&Verdict::Open) && now <= all[0].first.1 + terms.patience;
+            let may_wait = may_wait || run.is_on_trial;
             let must_go = |run: &Run, first: &Arrival| !may_wait && is_overdue(first) || run.cost() > room;
             let is_due = run.first().is_some_and(|it| must_go(&run, it));
             // A frame waits for its turn, since a clock that was set right may yet go over it.
@@ -283,9 +316,24 @@ impl Route {
                 if is_due && run.is_sound() || !self.is_measured() { u64::MAX } else { run.last },
                 terms,
             );
-            run.ceiling = self.ceiling(&run, &stretches, terms).or(run.ceiling);
+            let ceiling = self.ceiling(&run, &stretches, terms).or(run.ceiling);
+            run.ceiling = ceiling.map(|it| it.min(self.limit(terms).unwrap_or(it)));
             let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
-            if let Some(right) = joined.or_else(|| self.timely(&run, &stretches, is_due, terms)) {
+            // Arrivals decide only what the sky cannot.
+            let may_guess = |stretch: &&Stretch| match all
+                .iter()
+                .position(|it| it.first.0 == stretch.first.0)
+                .map(|at| verdicts[at])
+            {
+                None | Some(Verdict::Unknown) => is_due || !verdicts.contains(&Verdict::Open),
+                Some(verdict) => verdict == Verdict::Open && is_due && !run.is_refuted,
+            };
+            let guess = || self.timely(&run, &stretches, is_due, terms).filter(may_guess);
+            if let Some(right) = joined.or_else(guess) {
+                if let Some(first) = run.first().filter(|_| joined.is_none()) {
+                    judged.sky.guess(first.frame.station, right.first.0);
+                    self.await_proof(terms);
+                }
                 self.accept(&mut run, right, &stretches, terms, judged);
                 runs.extend(run.rest(terms).map(|it| (sender, it)));
             } else {
@@ -307,11 +355,11 @@ impl Route {
     /// Finds what is [awaited](Route::awaited). Frames below `was_overdue` were overdue at the last call.
     pub fn await_backlog(&mut self, now: Duration, was_overdue: u64, terms: &Terms) {
         let from = self.awaited.map_or(was_overdue, |it| it.min(was_overdue));
-        let backlogs = self.runs.values().filter(|it| self.is_catching_up(it, now, terms));
+        let backlogs = self.runs.values().filter(|it| it.is_on_trial || self.is_catching_up(it, now, terms));
         self.awaited = backlogs.filter_map(|it| it.first_from(from)).min();
     }
 
-    /// The position of the first frame that came in time, and waits for its sender to catch up.
+    /// The position of the first frame that came in time, and waits for its sender to catch up or for the sky.
     pub fn awaited(&self) -> Option<u64> {
         self.awaited
     }
@@ -355,6 +403,22 @@ impl Route {
             .for_each(|it| self.keep(it, terms, judged));
     }
 
+    /// Keeps the last of these stretches, which has a fringe, and those before it that nothing speaks against.
+    fn accept_proved(
+        &mut self,
+        run: &mut Run,
+        all: &[Stretch],
+        by: Verdict,
+        terms: &Terms,
+        judged: &mut Judged,
+    ) {
+        let (Some(&(mut right)), Verdict::Right(from)) = (all.last(), by) else { return };
+        (right.first.0, run.is_refuted) = (right.first.0.max(from), run.is_refuted || from > 0);
+        run.ceiling = self.ceiling(run, all, terms).max(Some(right.pace.quickest));
+        self.unproved = None;
+        self.accept(run, &right, all, terms, judged);
+    }
+
     fn is_measured(&self) -> bool {
         self.delay.is_some() && self.measuring.is_none()
     }
@@ -362,18 +426,23 @@ impl Route {
     /// The first of a run's stretches that is known to come when it is due, or seems to and can wait no longer.
     fn timely<'a>(&self, run: &Run, all: &'a [Stretch], is_due: bool, terms: &Terms) -> Option<&'a Stretch> {
         let rise = all.iter().map(|it| it.rise).max()?;
-        let is_timely = |&Stretch { pace, .. }: &Stretch, is_sound: bool| {
+        let is_timely = |stretch @ &Stretch { pace, .. }: &Stretch, is_sound: bool| {
             // It may be held up as the others are, or as it was before the break, but that ends no doubt.
             // The break may have cut a burst short, which would have risen as these do.
             let keeps_up = pace.last.1.abs_diff(terms.heard_at) <= JITTER
                 && self.offset(pace.latest, terms.lag, terms) == 0;
             let lag = run.lag.filter(|_| is_sound && keeps_up).unwrap_or(0);
             let before = self.pace().filter(|_| is_sound).map(|it| it.latest.max(it.slowest + rise));
+            // A part of a burst is as late as that part always is.
+            let in_burst =
+                self.pace().filter(|_| is_sound && !stretch.has_shown_its_delay(self.pace(), terms));
+            let in_burst = in_burst.map(|it| it.slowest.max(2 * it.typical - it.quickest) + rise);
             self.offset(pace.quickest, lag, terms) <= 0
                 && (!run.has_stepped || self.is_set_right(pace.quickest, terms))
                 || self.was_steady_at(pace.quickest, run, terms)
                 || before
                     .into_iter()
+                    .chain(in_burst)
                     .chain(self.timely_lead.filter(|_| is_sound))
                     .any(|it| pace.quickest + terms.jitter >= it)
         };
@@ -423,11 +492,14 @@ impl Route {
         } else if let Err(at) = self.notes.binary_search_by_key(&position, |it| it.0) {
             self.notes.insert(at, note);
         }
+        judged.sky.keep(&arrival);
         judged.kept.push(arrival);
     }
 
     /// Follows a change of route, if it has been heard `since` then.
     pub fn review(&mut self, since: Duration, terms: &Terms) {
+        let settled = self.floor.settled(terms);
+        self.unproved.take_if(|top| settled.is_some_and(|it| it.abs_diff(*top) <= terms.jitter as u64));
         if let (Some(delay), Some((pace, _))) = (&mut self.delay, &self.kept) {
             let latest = terms.time - pace.quickest;
             // The time is made of the delays, and would wander if they followed every tremor.
@@ -447,7 +519,8 @@ impl Route {
     pub fn restart(&mut self) -> impl Iterator<Item = Arrival> + use<> {
         let delay = self.delay.filter(|_| self.is_measured());
         let floor = Floor::new(self.floor.steadiness);
-        let new = Self { delay, is_stated: self.is_stated, floor, ..Self::default() };
+        let Self { is_stated, is_recalled, .. } = *self;
+        let new = Self { delay, is_stated, is_recalled, floor, ..Self::default() };
         let Self { runs, .. } = std::mem::replace(self, new);
         runs.into_values().flat_map(Run::into_frames)
     }
@@ -462,6 +535,11 @@ impl Route {
     /// Whether frames wait that have yet to show their delay.
     pub fn is_open(&self) -> bool {
         self.runs.values().any(|it| it.is_open)
+    }
+
+    /// Whether the sky has shown that the clock of frames which still come is wrong.
+    pub fn is_refuted(&self) -> bool {
+        self.runs.values().any(|it| it.is_refuted && it.is_latest)
     }
 
     /// Whether its own sender's last frame came after a break, and has not been kept.

@@ -11,6 +11,7 @@ use super::floor::Floor;
 use super::gain::Gain;
 use super::pace::Pace;
 use super::route::Terms;
+use super::sky::{Sky, Trial, Verdict};
 
 /// Frames have shown their delay once they last this many times as long as their leads differ.
 pub const SPREADS: u64 = 4;
@@ -71,6 +72,10 @@ pub struct Run {
     pub is_latest: bool,
     /// Whether it has gone back over earlier frames.
     pub has_stepped: bool,
+    /// Whether some of its frames have lacked the fringe that its station had.
+    pub is_refuted: bool,
+    /// Whether its first frames waited for the sky's verdict when it was last looked at.
+    pub is_on_trial: bool,
     /// Whether it had yet to show any delay when it was last looked at.
     pub is_open: bool,
     pub began: Duration,
@@ -87,6 +92,7 @@ pub struct Run {
     cost: u64,
     /// The last frames that have waited in vain.
     doubted: Option<Stretch>,
+    trials: Vec<Trial>,
 }
 
 impl Run {
@@ -96,6 +102,8 @@ impl Run {
             last: arrival.frame.position,
             is_latest: true,
             has_stepped: false,
+            is_refuted: false,
+            is_on_trial: false,
             is_open: true,
             began: arrival.at,
             gain: Gain::new(arrival),
@@ -106,6 +114,7 @@ impl Run {
             waiting: BTreeMap::new(),
             cost: 0,
             doubted: None,
+            trials: Vec::new(),
         }
     }
 
@@ -118,6 +127,7 @@ impl Run {
             is_latest: self.is_latest,
             waiting: self.waiting,
             cost: self.cost,
+            trials: self.trials,
             ..new
         })
     }
@@ -137,7 +147,21 @@ impl Run {
 
     /// Whether delays and losses on the way explain it.
     pub fn is_sound(&self) -> bool {
-        !self.has_stepped && self.doubted.is_none()
+        !self.has_stepped && !self.is_refuted && self.doubted.is_none()
+    }
+
+    /// The sky's verdict on each of its stretches.
+    pub fn try_by(&mut self, sky: &mut Sky, stretches: &[Stretch]) -> Vec<Verdict> {
+        let Some(station) = self.first().map(|it| it.frame.station) else { return Vec::new() };
+        let mut old = std::mem::take(&mut self.trials);
+        let judge = |&Stretch { first: (start, _), pace: Pace { last: (end, _), .. }, .. }: &Stretch| {
+            let known = old.iter().position(|it| (start..=end).contains(&it.reached));
+            let mut trial = known.map_or_else(|| Trial::new(start), |at| old.swap_remove(at));
+            let verdict = sky.judge(station, &mut trial, &self.waiting, end);
+            self.trials.push(trial);
+            verdict
+        };
+        stretches.iter().map(judge).collect()
     }
 
     pub fn is_early(&self, stretch: &Stretch, terms: &Terms) -> bool {

@@ -59,6 +59,18 @@ impl Route {
         })
     }
 
+    /// Notes that arrivals alone have passed a break, if the date can later show that they were wrong.
+    pub(super) fn await_proof(&mut self, terms: &Terms) {
+        let is_dated = |top: &i64| terms.peers[1].max(*top) <= terms.date + terms.jitter;
+        self.unproved = self.unproved.or(self.floor.record.filter(is_dated));
+    }
+
+    /// The quickest lead that even unbroken frames may have. A step forward that hid in a lag shows when that ends,
+    /// since frames then come before they can have been sampled.
+    pub(super) fn limit(&self, terms: &Terms) -> Option<i64> {
+        self.unproved.map(|_| terms.date.max(terms.peers[0]))
+    }
+
     /// Whether a clock that was seen to step back is right again at this lead. No delay between the known ones will do.
     pub(super) fn is_set_right(&self, lead: i64, terms: &Terms) -> bool {
         !self.is_measured() || self.known_near(lead, terms.time, terms).is_some()

@@ -33,13 +33,13 @@ fn a_frame_that_steps_back_and_overtakes_the_right_one_is_never_saved() {
 
 impl Night {
     /// Gives the first antenna a frame with this stamp, and the samples of that time.
-    fn deliver(&mut self, stamp: i64, sampled: i64) {
+    pub fn deliver(&mut self, stamp: i64, sampled: i64) {
         let (position, samples) = ((DUSK + stamp) as u64 * FRAME, samples(sampled, 1).to_vec().into());
         let frame = Frame { station: 0, position, samples };
         _ = self.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(self.now));
     }
 
-    fn journalled(&self) -> i64 {
+    pub fn journalled(&self) -> i64 {
         self.journal[&0].len() as i64 / FRAME as i64
     }
 }

@@ -3,8 +3,11 @@ mod bursts;
 mod delays;
 mod late;
 mod routes;
+mod skies;
 mod stalls;
 mod starved;
+mod strays;
+mod zeros;
 
 use std::ops::Range;
 
@@ -40,6 +43,20 @@ fn samples(number: i64, port: u16) -> [u8; FRAME as usize] {
     samples
 }
 
+/// Adds what a capture would to a station's bytes, which begin at `origin`.
+fn journal(assembler: &mut Assembler, station: Station, origin: u64, bytes: &mut Vec<u8>) {
+    let (overdue, longest) =
+        (assembler.overdue_of(station).unwrap_or(0), assembler.rate.bytes(span(1 << 17)));
+    let held = assembler.stream_mut(station);
+    held.settle(overdue);
+    for run in held.runs(origin + bytes.len() as u64..u64::MAX, u64::MAX) {
+        assert!(run.positions.end - origin < longest, "the night was stretched");
+        bytes.extend(run.samples.concat());
+        bytes.resize((run.positions.end - origin) as usize, 0);
+    }
+    held.release(origin + bytes.len() as u64);
+}
+
 impl Night {
     fn new(stations: Station, date_error: i64, has_start: bool) -> Self {
         let assembler = Assembler::new(RATE, 0..stations, Duration::from_millis(300), 1 << 20);
@@ -63,16 +80,7 @@ impl Night {
         let Some(origin) = self.origin else { return };
         self.assembler.start_at(origin);
         for station in Vec::from_iter(self.assembler.stations()) {
-            let overdue = self.assembler.overdue_of(station).unwrap_or(0);
-            let (held, bytes) =
-                (self.assembler.stream_mut(station), self.journal.entry(station).or_default());
-            held.settle(overdue);
-            for run in held.runs(origin + bytes.len() as u64..u64::MAX, u64::MAX) {
-                assert!(run.positions.end - origin < FRAME << 17, "the night was stretched");
-                bytes.extend(run.samples.concat());
-                bytes.resize((run.positions.end - origin) as usize, 0);
-            }
-            held.release(origin + bytes.len() as u64);
+            journal(&mut self.assembler, station, origin, self.journal.entry(station).or_default());
         }
     }
 
