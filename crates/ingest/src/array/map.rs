@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use kahn_journal::assembler::{Assembler, Rate, Statement};
+use kahn_journal::assembler::{Rate, Statement};
 use kahn_journal::{Block, Claim, Kept, Plan, Station, blocks};
 use kahn_protocol::control::Listening;
 use kahn_retry::Domains;
@@ -101,8 +101,7 @@ impl AntennaMap {
 
     /// The same for one antenna.
     pub fn memory_of_one(&self) -> u64 {
-        let (rate, wait) = (Rate(self.sample_rate), self.longest_wait());
-        rate.bytes(wait + IN_MEMORY) + Assembler::memory_for_fringes(rate, wait)
+        Rate(self.sample_rate).bytes(self.longest_wait() + IN_MEMORY)
     }
 
     /// Every worker that it names.

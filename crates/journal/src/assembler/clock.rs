@@ -55,7 +55,7 @@ const PROOF_BY_MAJORITY: Duration = Duration::from_secs(2);
 const LONGEST_PROOF: Duration = Duration::from_secs(10);
 
 /// How long a frame waits to be judged.
-pub fn patience(lateness: Duration) -> Duration {
+fn patience(lateness: Duration) -> Duration {
     lateness + RECENT
 }
 

@@ -172,11 +172,6 @@ impl Assembler {
         assembler
     }
 
-    /// What it takes for each station besides, to compare its samples with the others'.
-    pub fn memory_for_fringes(rate: Rate, lateness: Duration) -> u64 {
-        sky::Sky::memory(rate, clock::patience(lateness))
-    }
-
     /// Changes what [`Assembler::new`] was given, and keeps every frame.
     pub fn set_lateness(&mut self, lateness: Duration, memory: u64) {
         (self.clock.lateness, self.memory) = (lateness, memory);

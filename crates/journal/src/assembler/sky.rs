@@ -114,11 +114,6 @@ impl Sky {
         Self { grid: Grid::new(rate), antennas, patience, now, credit: 0, share: 0 }
     }
 
-    /// The bytes that it takes for each antenna.
-    pub fn memory(rate: Rate, patience: Duration) -> u64 {
-        Grid::new(rate).within(patience + ECHO) * size_of::<Piece>() as u64
-    }
-
     /// Takes the time, and every station with whether it has broken off.
     pub fn review(&mut self, now: Duration, patience: Duration, all: impl Iterator<Item = (Station, bool)>) {
         let mut old = std::mem::take(&mut self.antennas);

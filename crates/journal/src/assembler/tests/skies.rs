@@ -7,6 +7,8 @@ use super::*;
 /// A frame's delay and its clock's error, in hundredths of a second, unless it is lost.
 type Fate = Option<(i64, i64)>;
 
+type Delays = fn(i64) -> i64;
+
 const FIRST: i64 = 3 * SECOND;
 
 #[derive(Clone, Debug)]
@@ -143,7 +145,7 @@ fn wandering(sent: i64) -> i64 {
 }
 
 /// Delays before a hole, its length, the delays after it, and the step that explains them too.
-const TWINS: [(&str, fn(i64) -> i64, i64, fn(i64) -> i64, i64); 4] = [
+const TWINS: [(&str, Delays, i64, Delays, i64); 4] = [
     ("a route returns slower", |_| 0, 10, |_| 6, -6),
     ("a lag is dropped whole", |_| 20, 20, |_| 0, 20),
     (
