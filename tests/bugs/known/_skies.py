@@ -4,6 +4,7 @@ import runpy
 from pathlib import Path
 
 import numpy as np
+
 from antennas import _nights
 
 FLUX = 0.5

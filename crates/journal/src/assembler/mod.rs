@@ -365,7 +365,14 @@ impl Assembler {
     pub fn overdue_of(&self, station: Station) -> Option<u64> {
         let awaited = self.clock.routes.get(&station).and_then(Route::awaited);
         let late = self.streams.get(&station).and_then(|it| it.awaited);
-        Some(awaited.into_iter().chain(late).fold(self.clock.overdue_of(station)?, u64::min))
+        let lone = self.streams.get(&station).into_iter().flat_map(|it| it.strays.waiting());
+        Some(
+            awaited
+                .into_iter()
+                .chain(late)
+                .chain(lone.map(|it| it.frame.position))
+                .fold(self.clock.overdue_of(station)?, u64::min),
+        )
     }
 
     /// The position that the antennas have reached.
@@ -395,7 +402,9 @@ impl Assembler {
 
     /// The stations that have sent frames since then whose time is not believed, each with the end of the last.
     pub(crate) fn doubted_since(&self, since: Duration) -> impl Iterator<Item = (Station, u64)> {
-        self.clock.doubted_since(since)
+        let all = self.streams.values().filter(|_| self.clock.overdue.is_none());
+        let first = all.flat_map(|it| it.strays.waiting()).filter(move |it| it.at >= since);
+        self.clock.doubted_since(since).chain(first.map(|it| (it.frame.station, it.frame.end())))
     }
 
     /// The position at which the antennas were first heard, once their time is known.

@@ -147,6 +147,12 @@ impl Strays {
         sifted.passed.push(new);
     }
 
+    /// The frames that wait for their turn.
+    pub fn waiting(&self) -> impl Iterator<Item = &Arrival> {
+        let suspect = self.suspect.iter().filter(|(it, end)| *end <= Some(it.frame.position));
+        suspect.map(|it| &it.0).chain(self.ahead.iter().map(|it| &it.arrival))
+    }
+
     /// Decides on those that came before `since`, or begin by `due`.
     pub fn settle(&mut self, since: Duration, due: u64, limits: Limits, sifted: &mut Sifted) {
         let is_due = |it: &Arrival| it.at < since || it.frame.position <= due;
