@@ -108,6 +108,8 @@ async fn killing_each_capture_in_turn_leaves_no_gap() {
 async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasured() {
     const FRAME_BYTES: usize = 8000;
     const FRAMES: u32 = 2 * RATE / FRAME_BYTES as u32;
+    // With equal steps, the antenna that is accepted would have a fringe with the other.
+    const STEPS: [u32; 2] = [FRAMES / 5, FRAMES / 8];
     let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
     let five = |listen, remeasure| Capture {
         stations: (0..5).map(|station| (station, station.to_string())).collect(),
@@ -117,14 +119,15 @@ async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasure
     let first = site.capture(five(a, vec![]));
     let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let to = [relay.local_addr().unwrap()];
-    // After 2 s, the clocks of stations 0 and 1 step back by a fifth of a second.
+    // After 2 s, the clocks of stations 0 and 1 step back by so many frames.
     tokio::spawn(async move {
         let (mut buffer, mut start) = (vec![0; 9000], None);
         while let Ok(length) = relay.recv(&mut buffer).await {
             let (mut header, mut packet) = (FrameHeader::parse(&buffer[..length]).unwrap(), Vec::new());
             let start = *start.get_or_insert(header.second);
             if header.station < 2 && header.second >= start + 2 {
-                let frame = (header.second - start) * FRAMES + header.number - FRAMES / 5;
+                let frame =
+                    (header.second - start) * FRAMES + header.number - STEPS[usize::from(header.station)];
                 (header.second, header.number) = (start + frame / FRAMES, frame % FRAMES);
             }
             header.encode(&mut packet);
@@ -147,7 +150,7 @@ async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasure
     let wrong = Vec::from_iter(wrong.map(|(number, _)| number));
     assert!(wrong.is_empty(), "frames are saved at a wrong time: {wrong:?}");
     let last = records[0].len() - FRAME_BYTES;
-    for (station, step) in [(1, FRAMES as usize / 5 * FRAME_BYTES), (2, 0), (3, 0), (4, 0)] {
+    for (station, step) in [(1, STEPS[1] as usize * FRAME_BYTES), (2, 0), (3, 0), (4, 0)] {
         let saved = read_all(&site.journal(), &station.to_string(), last - step).await;
         assert!(saved[..FRAME_BYTES] == records[station][last..], "station {station} is not heard");
     }
