@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -11,13 +11,23 @@ use kahn_disk::{Disk, Entry};
 use kahn_journal::{
     Block, Cluster, Drops, Epoch, Label, Notice, Place, Reply, Request, Sign, Station, World,
 };
-use tokio::task::spawn_blocking;
+use tokio::runtime::{Builder, Runtime};
 
 use super::news::News;
 use crate::array::Array;
 use crate::array::jobs::Jobs;
 use crate::array::links::Signs;
 use crate::replica::encode;
+
+/// The disk has threads of its own, since a call to the store or a name server can hold one for any time. Reads have
+/// others than writes, which so queue behind nothing.
+static WRITER: LazyLock<Runtime> = LazyLock::new(|| disk_threads(1));
+static READERS: LazyLock<Runtime> = LazyLock::new(|| disk_threads(3));
+
+fn disk_threads(count: usize) -> Runtime {
+    let threads = Builder::new_current_thread().max_blocking_threads(count).thread_name("disk").build();
+    threads.expect("it opens nothing")
+}
 
 pub struct Machine {
     address: SocketAddr,
@@ -35,10 +45,11 @@ impl Machine {
 
     async fn on_disk<T: Send + 'static>(
         &self,
+        threads: &Runtime,
         work: impl FnOnce(&Disk) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let disk = self.disk.clone();
-        spawn_blocking(move || work(&disk)).await?
+        threads.spawn_blocking(move || work(&disk)).await?
     }
 }
 
@@ -101,15 +112,20 @@ impl World for Machine {
             bytes,
         };
         let entries = Vec::from_iter(entries.into_iter().map(entry));
-        Ok(self.on_disk(move |disk| disk.append(&entries)).await?.into_iter().map(from_disk).collect())
+        Ok(self
+            .on_disk(&WRITER, move |disk| disk.append(&entries))
+            .await?
+            .into_iter()
+            .map(from_disk)
+            .collect())
     }
 
     async fn read(&self, Place { segment, offset, length }: Place) -> Result<Bytes> {
-        self.on_disk(move |disk| disk.read(kahn_disk::Place { segment, offset, length })).await
+        self.on_disk(&READERS, move |disk| disk.read(kahn_disk::Place { segment, offset, length })).await
     }
 
     async fn free(&self, segment: u32) -> Result<()> {
-        self.on_disk(move |disk| disk.free(segment)).await
+        self.on_disk(&WRITER, move |disk| disk.free(segment)).await
     }
 
     fn capacity(&self) -> u64 {
@@ -130,5 +146,35 @@ impl World for Machine {
 
     fn notice(&self, station: Station, notice: Notice) {
         self.news.take(self.address, station, notice);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kahn_store::Store;
+
+    use super::*;
+    use crate::replica::decode;
+
+    #[test]
+    fn samples_are_written_and_read_while_other_calls_hold_every_thread() {
+        let runtime = Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        runtime.block_on(async {
+            let store = Store::open(folder.path().join("store").to_str().unwrap()).await.unwrap();
+            let disk = Disk::open(&folder.path().join("disk"), "c", Some(1 << 30), |_, _| {}).unwrap();
+            let machine = Machine::new(([127, 0, 0, 1], 1).into(), Array::new(store), disk);
+            let (_release, hang) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || hang.recv());
+            // The station, the block, and samples that were set aside, with their position and checksum.
+            let label = decode(&encode(&(7u16, 1u64, 4u32, 0u64, 0u32))).unwrap();
+            let work = async {
+                let places = machine.write(vec![(label, "samples".into())]).await.unwrap();
+                machine.read(places[0]).await.unwrap()
+            };
+            assert_eq!(tokio::time::timeout(Duration::from_secs(60), work).await.unwrap(), "samples");
+        });
     }
 }

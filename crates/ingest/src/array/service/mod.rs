@@ -30,7 +30,8 @@ use crate::{Complaints, Journal, wire};
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 const WATCH_FOR: Duration = Duration::from_secs(10);
 const POLL_EVERY: Duration = Duration::from_millis(250);
-const DISK_THREADS: usize = 4;
+/// They look up names, and make the calls to a store in a directory.
+const STORE_THREADS: usize = 4;
 
 /// A worker's disk.
 #[derive(Clone, Debug)]
@@ -81,7 +82,8 @@ impl Service {
         let listening = Listening::new(holder.clone(), address, socket, map.clone());
         std::thread::Builder::new().name("listen".into()).spawn(|| listening.run())?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
-        let runtime = runtime.max_blocking_threads(DISK_THREADS).thread_name("disk").enable_all().build()?;
+        let runtime =
+            runtime.max_blocking_threads(STORE_THREADS).thread_name("store").enable_all().build()?;
         let service = Self { holder: holder.clone(), runtime: runtime.handle().clone(), maps: map };
         let Machine { jobs, news, .. } = holder.world();
         runtime.spawn(news.clone().pass_on(array.clone(), jobs.clone()));
