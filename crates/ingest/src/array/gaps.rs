@@ -53,8 +53,8 @@ impl Array {
 
         // Holders take positions to be at the map's rate.
         let has_other_rate = map.sample_rate != binding.sample_rate;
-        let machines = map.machines().into_iter().filter(|_| !has_other_rate);
-        let holders = self.ask_holders(machines, within.clone()).await;
+        let machines = Vec::from_iter(map.machines().into_iter().filter(|_| !has_other_rate));
+        let holders = self.ask_holders(machines.iter().copied(), within.clone()).await;
         let mut best = BTreeMap::<Station, (u64, u64, SocketAddr)>::new();
         for (&holder, status) in &holders {
             for (&station, known) in status.stations.iter().filter(|(_, it)| it.known_to > within.start) {
@@ -159,6 +159,10 @@ impl Array {
         let spell = if (1..FEW_RANGES).contains(&ranges) { job.logged.spell.saturating_add(1) } else { 0 };
         let bytes = found.iter().map(|(&station, (gaps, _))| (station, gaps.bytes));
         let to = (within.end - binding.origin()).max(own_end.and(binding.length).unwrap_or(0));
+        // Another may reach those that did not answer. It steps in only if this turn does not count.
+        if to == job.logged.to && holders.len() < machines.len() {
+            return Ok(());
+        }
         let logged = Logged { to, bytes: bytes.collect(), by, turns: 1, spell };
         log.change(|array| {
             let is_next = array.jobs.get(folder).is_some_and(|now| now.logged.to == job.logged.to)

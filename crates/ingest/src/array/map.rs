@@ -159,7 +159,7 @@ pub struct Logged {
     pub bytes: BTreeMap<Station, u64>,
     /// The holder that sees to it.
     pub by: Option<SocketAddr>,
-    /// It rises for as long as that one is at work, even if nothing is released.
+    /// It rises for as long as that one gets further, or hears from every holder that nothing more is released.
     pub turns: u64,
     /// How many turns in a row have found gaps, and few enough that a longer one could place them all.
     pub spell: u32,

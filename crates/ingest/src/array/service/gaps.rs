@@ -1,4 +1,4 @@
-//! Taking turns at logging jobs' gaps. One holder does it, and another steps in when that one stops.
+//! Taking turns at logging jobs' gaps. One holder does it, and another steps in when that one gets nowhere.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -26,6 +26,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(120);
 struct Seen {
     turns: (u64, Instant),
     to: (u64, Instant),
+    /// When this holder last took a turn.
+    tried_at: Option<Instant>,
 }
 
 /// For how long a value has been what it is.
@@ -55,12 +57,20 @@ pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
             let Some(rank) = state.map.as_ref().and_then(|map| rank(map, me)) else { continue };
             for (folder, job) in state.jobs.iter().filter(|(_, job)| job.has_unlogged()) {
                 let (&Logged { to, by, turns, spell, .. }, now) = (&job.logged, Instant::now());
-                let seen = seen.entry(folder.clone()).or_insert(Seen { turns: (turns, now), to: (to, now) });
+                let seen = seen.entry(folder.clone()).or_insert(Seen {
+                    turns: (turns, now),
+                    to: (to, now),
+                    tried_at: None,
+                });
                 let (idle, stuck) = (age(&mut seen.turns, turns), age(&mut seen.to, to));
                 let rest = LONGEST_REST.min(period * spell.saturating_sub(PROMPT_TURNS))
                     * u32::from(job.needed.is_some());
                 let patience = period * (rank as u32 + if by.is_some() { MISSED_TURNS } else { 0 });
-                if idle >= rest + if by == Some(me) { Duration::ZERO } else { patience } {
+                // While nobody can get further, about one tries in each period, and not all.
+                let has_rested =
+                    seen.tried_at.is_none_or(|at| at.elapsed() >= period * state.machines() as u32);
+                if if by == Some(me) { idle >= rest } else { idle >= rest + patience && has_rested } {
+                    seen.tried_at = Some(now);
                     due.push((folder.clone(), stuck > GIVE_UP_AFTER));
                 }
             }
