@@ -313,7 +313,9 @@ impl Leader {
             }
             self.health.review(io.now, &self.members);
             self.drop_needless_floors(io);
-            let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered);
+            // A leader that runs no process learns only from its own requests that it has lost the store.
+            let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered)
+                || self.jobs.values().any(|job| job.is_freeing_overdue(io.now));
             self.output_gap.allow_for(self.log.ledger(), io.unix);
             let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
             let needed = self.jobs.values().map(Job::memory_lacked_to_lead).max().unwrap_or(0);

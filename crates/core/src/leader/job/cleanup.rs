@@ -10,6 +10,7 @@ use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{PieceEntry, writer_of};
 use kahn_protocol::ledger::{FOLLOWING_SECONDS, RunChange, RunId, Sink, output_folder};
+use kahn_protocol::limits::STORE_OVERDUE;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::manifests::Manifests;
@@ -73,6 +74,10 @@ impl Cleanup {
 
     pub fn is_done(&self) -> bool {
         self.requests.pending().next().is_none() && !self.has_last_tails
+    }
+
+    pub fn is_overdue(&self, now: Time) -> bool {
+        self.requests.overdue(now, STORE_OVERDUE).next().is_some()
     }
 
     pub fn cancel(&mut self, io: &mut Io) {

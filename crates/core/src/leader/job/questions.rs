@@ -1,6 +1,7 @@
 //! What the rest of the leader, and its clients, ask about a job.
 
 use kahn_protocol::ledger::{self, JobState, Reason};
+use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 
 use super::candidates::{Promised, candidates};
@@ -20,6 +21,11 @@ impl Job {
         let is_for_arrivals =
             |wait: &Wait| matches!(wait, Wait::Wanted(_) | Wait::OwnWorkers | Wait::Newcomers);
         !self.is_placed() && self.lifecycle.waits_for().is_some_and(|wait| !is_for_arrivals(wait))
+    }
+
+    /// Whether the store keeps the leader waiting to free the job's input or checkpoints.
+    pub fn is_freeing_overdue(&self, now: Time) -> bool {
+        self.cleanup.is_overdue(now)
     }
 
     pub fn needs_other_leader(&self) -> bool {
