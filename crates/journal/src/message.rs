@@ -103,6 +103,7 @@ pub struct Hello {
     pub member: Member,
     /// Whether its disk can hold more.
     pub is_fit: bool,
+    pub room: Room,
     /// Whether its machine keeps being held up.
     pub is_starved: bool,
 }

@@ -31,6 +31,7 @@ impl<W: World> Holder<W> {
                 Reply::Hello(Hello {
                     member: self.me,
                     is_fit: state.space.is_fit(self.world.capacity()),
+                    room: state.room(self.world.capacity()),
                     is_starved: state.is_starved(),
                 })
             }

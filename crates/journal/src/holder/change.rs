@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::Holder;
 use super::hearing::{Hearing, Voice};
 use crate::block::{FAR, blocks};
-use crate::message::{Purpose, Record};
+use crate::message::{Purpose, Record, Room};
 use crate::planted::{Bug, planted};
 use crate::tail::Tail;
 use crate::world::{SILENCE, ask};
@@ -57,6 +57,10 @@ impl<W: World> Holder<W> {
         let Some((history, end)) = self.end(station, after).await? else { return Ok(()) };
         let heard = self.lock().shelf(station).heard();
         sleep(rest_before_change(&history, heard)).await;
+        let suspect = suspect.or(match &end {
+            Some(End::Proved(tail)) => barren_owner(&history, tail),
+            _ => None,
+        });
         // The wait for the end may have been long, so the holders are chosen only now.
         let holders = self.choose(station, history.last(), suspect).await?;
         let start = match (&end, history.last()) {
@@ -221,7 +225,7 @@ impl<W: World> Holder<W> {
                 plan.domains.clone(),
             )
         };
-        let listeners = candidates.clone();
+        let listeners = &candidates.clone();
         // A dead machine's stations then go to different ones.
         let turn = self.world.random() as usize % spares.len().max(1);
         spares.rotate_left(turn);
@@ -235,23 +239,24 @@ impl<W: World> Holder<W> {
 
         let greet = |address| async move {
             let hello = self.greet(address).await.filter(|hello| hello.is_fit)?;
-            Some((Member { address, ..hello.member }, hello.is_starved))
+            // A stand-in is sent every block, and the past too.
+            let is_full =
+                hello.room == Room::None || hello.room == Room::Reserve && !listeners.contains(&address);
+            Some((Member { address, ..hello.member }, hello.is_starved || is_full))
         };
         let mut answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
-        let (mut chosen, mut starved) = (Vec::new(), Vec::new());
+        let (mut chosen, mut ailing) = (Vec::new(), Vec::new());
         while chosen.len() < 3
             && let Some(answer) = answers.next().await
         {
-            answer
-                .into_iter()
-                .for_each(|(it, is_starved)| if is_starved { &mut starved } else { &mut chosen }.push(it));
+            answer.into_iter().for_each(|(it, ails)| if ails { &mut ailing } else { &mut chosen }.push(it));
         }
-        // One that is starved is taken if there are too few others, or if none of them listens.
+        // One that is starved or full is taken if there are too few others, or if none of them listens.
         let listens = |member: &Member| listeners.contains(&member.address);
-        if let Some(at) = starved.iter().position(listens).filter(|_| !chosen.iter().any(listens)) {
-            chosen.insert(0, starved.remove(at));
+        if let Some(at) = ailing.iter().position(listens).filter(|_| !chosen.iter().any(listens)) {
+            chosen.insert(0, ailing.remove(at));
         }
-        chosen.extend(starved);
+        chosen.extend(ailing);
         chosen.truncate(3);
         let count = chosen.len();
         chosen
@@ -333,6 +338,14 @@ fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, dat
     };
     let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };
     if over_at.is_none() && epoch.leaps(date) { Epoch { doubt: Some(Doubt::Future), ..epoch } } else { epoch }
+}
+
+/// The owner of the last two epochs, if they had the same holders and neither has released anything. It answers
+/// greetings, but may be unable to make calls of its own.
+fn barren_owner(history: &[Epoch], tail: &Tail) -> Option<SocketAddr> {
+    let [before, last] = history.last_chunk()?;
+    let is_repeat = (before.holders, before.first_sealed) == (last.holders, last.first_sealed);
+    (is_repeat && tail.unconfirmed.end <= last.first_sealed).then_some(last.holders[0].address)
 }
 
 /// Changes that come thick and fast cure nothing, and each takes a record of the log.

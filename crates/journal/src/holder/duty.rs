@@ -105,13 +105,13 @@ impl<W: World> Holder<W> {
         });
     }
 
-    /// While it is slow, deaf or starved, it would only hold the others up again. If they fail, their change asks it anyway.
+    /// While it is slow, deaf, starved or full, it would only hold the others up again. If they fail, their change asks it anyway.
     async fn await_health(&self, station: Station) {
         let is_well = |state: &mut State| {
             let shelf = state.shelf(station);
             shelf.wanted = 0;
-            (shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2 && !state.is_starved())
-                .then_some(())
+            let is_quick = shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2;
+            (is_quick && !state.is_starved() && state.space.has_room(self.world.capacity())).then_some(())
         };
         self.wait(station, LONGEST_EXILE, is_well).await;
     }

@@ -49,6 +49,8 @@
 //! | a holder's machine is held up for 0.4 s three times in 40 s | the same, if the map has a fourth worker. It comes back once that has stopped |
 //! | an owner falls ever further behind for 10 s | the same |
 //! | a listener misses over half of its frames for seconds, and the others almost none | the same, if the map has a fourth worker. It comes back once it hears again |
+//! | an owner releases nothing in two epochs with the same holders | the same |
+//! | a holder's disk is full, and another worker's has room | the same. A listener comes back once it has room |
 //! | a listener comes back | it is a holder again |
 
 mod alibi;

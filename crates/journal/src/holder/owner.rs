@@ -125,6 +125,9 @@ impl<W: World> Owner<'_, W> {
                     };
                     format!("only {listener} may have heard it, and that is out of reach; {advice}")
                 }
+                Round::Full(holder) if self.holder.has_roomy_spare(self.epoch).await => {
+                    return Err(Ending::Change(Some(holder)));
+                }
                 Round::Full(holder) => format!(
                     "the disk of {holder} is full of samples that jobs keep; remove a job, or give it a larger --disk-size"
                 ),

@@ -7,11 +7,12 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
+use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Holder;
 use super::alibi::is_refusal;
-use crate::message::Hello;
+use crate::message::{Hello, Room};
 use crate::world::{PATIENCE, announce, ask};
 use crate::{BLOCK_TIME, Epoch, Reply, Request, Station, World};
 
@@ -27,6 +28,8 @@ const CENSUS_REST_PER_MACHINE: Duration = Duration::from_millis(25);
 #[derive(Default)]
 pub struct Census {
     disks: BTreeMap<SocketAddr, Option<u64>>,
+    /// Those that could take a full holder's place.
+    roomy: Vec<SocketAddr>,
     stale_at: Option<Instant>,
 }
 
@@ -148,21 +151,34 @@ impl<W: World> Holder<W> {
         asked.buffer_unordered(CENSUS_AT_ONCE).collect::<Vec<_>>().await.into_iter().collect()
     }
 
-    /// Has the log say where the disks of a station's holders are now, and returns whether that is final: none had
-    /// moved, and every machine of the map answered.
-    pub(super) async fn find_disks(&self, station: Station, history: &[Epoch]) -> Result<bool> {
+    async fn census(&self) -> MutexGuard<'_, Census> {
         let mut census = self.census.lock().await;
         if census.stale_at.is_none_or(|at| at <= Instant::now()) {
             let machines = self.lock().plan.machines.clone();
             let rest = SHORTEST_CENSUS_REST.max(CENSUS_REST_PER_MACHINE * machines.len() as u32);
-            let greet = |address| async move { Some((address, self.greet(address).await?.member.disk)) };
+            let greet = |address| async move { Some((address, self.greet(address).await?)) };
             let answers: Vec<_> =
                 stream::iter(machines).map(greet).buffer_unordered(CENSUS_AT_ONCE).collect().await;
+            let answers = || answers.iter().flatten();
+            let roomy = answers().filter(|(_, it)| it.is_fit && !it.is_starved && it.room == Room::Ample);
             *census = Census {
-                disks: answers.into_iter().flatten().collect(),
+                disks: answers().map(|(address, hello)| (*address, hello.member.disk)).collect(),
+                roomy: roomy.map(|(address, _)| *address).collect(),
                 stale_at: Some(Instant::now() + rest),
             };
         }
+        census
+    }
+
+    /// Whether a machine with room could take the place of one of an epoch's holders.
+    pub(super) async fn has_roomy_spare(&self, epoch: &Epoch) -> bool {
+        self.census().await.roomy.iter().any(|it| !epoch.addresses().contains(it))
+    }
+
+    /// Has the log say where the disks of a station's holders are now, and returns whether that is final: none had
+    /// moved, and every machine of the map answered.
+    pub(super) async fn find_disks(&self, station: Station, history: &[Epoch]) -> Result<bool> {
+        let census = self.census().await;
         let Some(survey) = self.survey(station, history, &census).await else { return Ok(false) };
         let relocate = |history: &mut Vec<Epoch>| {
             history.iter_mut().for_each(|epoch| identify(epoch, &survey));

@@ -727,6 +727,18 @@ async fn a_plain_kill_is_no_reason_to_give_up() {
     assert!(!stalls.is_empty() && !stalls.iter().any(|why| why.contains("give-up")), "{stalls:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_cannot_call_out_does_not_stop_the_job() {
+    for (count, holder) in [(5, 0), (5, 1), (3, 0), (3, 2)] {
+        let drill = Drill::new(1, count, &[0, 1, 2]);
+        drill.at(5).await;
+        drill.sim.lock().machines[holder].cannot_call = true;
+        drill.at(200).await;
+        assert!(drill.job.lag() < Duration::from_secs(15), "{holder} of {count}: {:?}", drill.job.lag());
+        drill.assert_whole(0..200).await;
+    }
+}
+
 /// A listener that restarts three times a second comes back into each epoch.
 #[tokio::test(start_paused = true)]
 async fn changes_of_holders_back_off() {

@@ -110,7 +110,8 @@ impl Job {
                     state.keep =
                         state.keep.max(state.marks.into_iter().min().unwrap() - state.checkpoint_lag);
                 }
-                let lives = state.machines.iter().flat_map(|machine| &machine.life);
+                let lives =
+                    state.machines.iter().filter(|it| !it.has_old_plan).flat_map(|machine| &machine.life);
                 (state.plan(), Vec::from_iter(lives.map(|life| life.holder.clone())))
             };
             holders.iter().for_each(|holder| holder.follow(plan.clone()));

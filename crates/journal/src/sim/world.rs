@@ -73,6 +73,10 @@ pub struct Machine {
     pub dropped_draft: bool,
     /// Until when it takes connections, though it is cut off from all. That is how a paused one looks.
     pub paused_until: Option<Instant>,
+    /// Whether it can open no connection to other machines, though they can to it.
+    pub cannot_call: bool,
+    /// Whether it learns nothing of what jobs keep.
+    pub has_old_plan: bool,
     pub sign: Sign,
     /// The blocks in whose time it was down, or cut off from the log.
     pub lifeless: BTreeSet<Block>,
@@ -327,6 +331,11 @@ impl Node {
 
 impl Cluster for Node {
     async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        if to != address(self.index)
+            && self.sim.lock().machines.get(self.index).is_some_and(|it| it.cannot_call)
+        {
+            std::future::pending().await
+        }
         // A request arrives even if its sender has died or given up.
         tokio::spawn(self.sim.clone().deliver(self.index, machine_at(to), request)).await?
     }

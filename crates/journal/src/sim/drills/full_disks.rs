@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::Claim;
-use crate::sim::world::LARGE_DISK;
+use crate::sim::world::{LARGE_DISK, machine_at};
 
 /// What a second of both antennas takes of a disk.
 const SECOND: u64 = 3360;
@@ -71,13 +71,35 @@ async fn records_of_gaps_do_not_take_the_smallest_of_unequal_disks_past_its_size
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the full disk holds the job up")]
 async fn a_spare_replaces_a_holder_whose_disk_is_too_small() {
     let drill = Drill::with_disks([LARGE_DISK, LARGE_DISK, 60_000, LARGE_DISK], None);
     drill.at(100).await;
     drill.job.check_gaps().unwrap();
     let lag = drill.job.lag();
     assert!(lag < Duration::from_secs(15), "the full disk holds the job up: it is {lag:?} behind");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stand_in_that_frees_nothing_is_replaced() {
+    let drill = Drill::with_disks([60 * SECOND; 5], Some(5));
+    drill.at(5).await;
+    drill.stop(&[2]);
+    drill.at(15).await;
+    let stand_in = machine_at(drill.sim.lock().logs[&0].last().unwrap().addresses()[2]);
+    drill.sim.lock().machines[stand_in].has_old_plan = true;
+    drill.cut_from_the_log(stand_in, 999);
+    drill.at(400).await;
+    drill.assert_whole(0..400).await;
+    assert!(drill.sim.lock().logs[&0].len() < 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_all_full_do_not_take_turns() {
+    let drill = Drill::with_disks([20 * SECOND; 5], None);
+    drill.at(300).await;
+    drill.assert_within_sizes();
+    // A silence on full disks takes an epoch every 10 s.
+    assert!(drill.sim.lock().logs[&0].len() < 45);
 }
 
 #[tokio::test(start_paused = true)]
