@@ -33,7 +33,7 @@ fn a_table_means_the_same_however_it_was_saved() {
         &format!("# From the survey, 2024\n\n{},,,,\n\n", TABLE.replace('\n', ",,\n")),
         &TABLE.replace("delay_ns", "delay_ns,notes").replace("10.5", "10.5,\"A note\nof 2, or 3 lines\""),
         "Antenna Name;Number;East (m);North [m];Up;Cable delay (ns);Notes\nÅs 1;11;0;0;0;10,5;new\nB, 2;7;90,5;−4;0,25;;",
-        "E\tN\tU\tname\tnumber\tdelay_ns\n0\t0\t0\t Ås 1 \t11\t1.05E+01\n90.5\t-4\t.25\tB, 2\t7",
+        "E\tN\tU\tname\tnumber\tdelay_ns\n0\t0\t0\t Ås 1 \t11\t1.05E+01\n90.5\t-4\t.25\tB, 2\t7\t",
     ] {
         let found = manifest(SITE, "'a.csv'", table.as_bytes()).unwrap();
         assert_eq!((&found.labels, &found.positions), (&expected.labels, &expected.positions), "{table}");
@@ -59,6 +59,7 @@ fn a_bad_table_is_refused_by_line_and_cause() {
     for (from, to, cause) in [
         ("delay_ns", "delay", "a.csv: line 1: the column \"delay\" is none of name, number"),
         ("up", "east", "\"east\" is there twice"),
+        ("90.5,", "", "line 3: it has 5 cells, and the heading has 6"),
         ("90.5", "90,5", "line 3: \"0\" is in no named column"),
         ("90.5", "\"1,090\"", "line 3: `east` is \"1,090\""),
         ("Ås", "#", "line 2: it starts with `#`"),

@@ -1,5 +1,5 @@
 //! The seeded sky's bytes are frozen, so that work on speed can be compared. Only a fix to the science may change
-//! `frozen.txt`, and it must raise the versions of the kinds that it changes.
+//! `frozen.txt`, and it must raise the versions of the kinds that would replay an earlier network differently.
 
 use std::collections::BTreeMap;
 
