@@ -100,7 +100,7 @@ def _header(observation: Observation, integrations: range, telescope: str) -> fi
     for axis, (name, (first, step)) in enumerate(axes.items(), 1):
         header.update({f"CTYPE{axis}": name, f"CRPIX{axis}": 1, f"CRVAL{axis}": first, f"CDELT{axis}": step})
     header.add_history(
-        f"Gains as known after integrations {integrations[0]} to {integrations[-1]} of the kahn job {observation.job.name}."
+        f"Gains as known after integrations {integrations[0]} to {integrations[-1]} of the kahn job {observation.job.name!a}."
         " The quality is a gain's relative error. X is taken to point east."
     )
     return header

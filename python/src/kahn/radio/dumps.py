@@ -10,7 +10,7 @@ import numpy as np
 
 from ..binary import PathLike
 from ..errors import BadInput, KahnError
-from .files import PARTIAL, sync
+from .files import partial_suffix, sync
 from .manifest import SAMPLE_BYTES, Manifest
 from .observation import Observation
 
@@ -59,7 +59,7 @@ def _write_missing(
     if not (sinks := [f"dump_{n}" for n in inputs if not (is_own and (path / f"antenna_{n}.vdif").exists())]):
         return
     path.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(PARTIAL, ".", path.parent) as scratch:
+    with tempfile.TemporaryDirectory(partial_suffix(), ".", path.parent) as scratch:
         failure = None
         try:
             observation.job.export(scratch, sinks, offset=offset, length=length, sync=False)

@@ -1,6 +1,7 @@
 """Output files that appear whole or not at all."""
 
 import os
+import re
 import secrets
 import shutil
 from collections.abc import Iterator
@@ -10,7 +11,12 @@ from pathlib import Path
 from ..binary import PathLike
 from ..errors import BadInput
 
-PARTIAL = ".partial"
+PARTIAL = re.compile(r".*\.[0-9a-f]{12}\.partial", re.DOTALL)
+
+
+def partial_suffix() -> str:
+    """What ends the name of an unfinished file: no user's, and no other command's."""
+    return f".{secrets.token_hex(6)}.partial"
 
 
 @contextmanager
@@ -20,8 +26,7 @@ def replacing(path: PathLike) -> Iterator[Path]:
     if whole.exists() and not whole.is_file():
         raise BadInput(f"{whole} exists, and is not a plain file")
     whole.parent.mkdir(parents=True, exist_ok=True)
-    # Another command may be writing the same file.
-    partial = whole.with_name(f"{whole.name}.{secrets.token_hex(6)}{PARTIAL}")
+    partial = whole.with_name(whole.name + partial_suffix())
     try:
         yield partial
         # Once the job is removed, this is the only copy.
@@ -35,7 +40,7 @@ def replacing(path: PathLike) -> Iterator[Path]:
 @contextmanager
 def new_folder(whole: Path) -> Iterator[Path]:
     """Gives a folder for files that the block syncs. It gets its name only if the block succeeds."""
-    partial = whole.with_name(f".{whole.name}.{secrets.token_hex(6)}{PARTIAL}")
+    partial = whole.with_name(f".{whole.name}{partial_suffix()}")
     partial.mkdir()
     try:
         yield partial
@@ -48,8 +53,9 @@ def new_folder(whole: Path) -> Iterator[Path]:
 
 def clear_partial(folder: Path) -> None:
     """Removes what writers left there that were killed. None may be at work."""
-    for path in folder.glob(f"*{PARTIAL}"):
-        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    for path in folder.glob("*.partial"):
+        if PARTIAL.fullmatch(path.name):
+            shutil.rmtree(path) if path.is_dir() else path.unlink()
 
 
 def sync(path: Path) -> None:
