@@ -2,45 +2,9 @@
 restarted whenever it exits. The bare mount point is like any new directory, so it may make a store there.
 Right: it leaves that, and runs the job, once the real one is mounted. The control mounts first."""
 
-from _leads_store import *
+from _late_mount import made_and_state
+from _leads_store import verdict
 
-
-def trial(is_early):
-    with Site() as site:
-        disk, shared = site.dir / "disk", site.dir / "shared"
-        disk.mkdir(), shared.mkdir()
-        site.store = shared / "store"
-        home = lambda name: {"HOME": str(site.dir / name), "XDG_STATE_HOME": str(site.dir / name / "state")}
-        mount = lambda: site.run("mount", "--bind", disk, shared)
-        start = lambda: site.worker("--disk", site.dir / "own", "--disk-size", "512MiB", env=home("new"))
-        site.env |= home("old")
-        mount()
-        try:
-            site.kahn("init", "--etcd", f"http://127.0.0.1:{site.etcd()}")
-            site.kahn(
-                "submit",
-                site.network({"src": {"kind": "count", "tokens": 9}, "out": {"kind": "sink"}}, ["src>out"]),
-            )
-            if is_early:
-                site.run("umount", shared)
-            worker, is_made = start(), False
-            if is_early:
-                time.sleep(3)
-                is_made = (site.store / "kahn-store.json").exists()
-                mount()
-            end = time.time() + 15
-            while (state := site.status()["state"]) != "finished" and time.time() < end:
-                time.sleep(0.5)
-                if worker.poll() is not None:
-                    said, worker = worker.log.read_text()[-200:], start()
-                    print(f"the worker exited: {said.strip()}")
-            print(f"early: {is_early}; another store was made: {is_made}; the job is {state}")
-            return state != "finished" and f"another store was made: {is_made}; the job is {state}"
-        finally:
-            site.kill(*site.children)
-            while site.run("umount", shared, check=False).returncode == 0:
-                pass
-
-
-assert not trial(False), "the control fails"
-verdict([trial(True)], "the worker ran the job")
+assert made_and_state(False)[1] == "finished", "the control fails"
+state = made_and_state(True)[1]
+verdict([state != "finished" and f"the job is {state}"], "the worker ran the job")
