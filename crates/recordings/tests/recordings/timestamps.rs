@@ -125,6 +125,18 @@ fn misplaces(played: &[Option<i64>]) -> bool {
 
 #[test]
 fn close_faults_play_as_the_model_says_and_every_remedy_works() {
+    let (refused, misplaced) = refused_and_misplaced_with_close_faults();
+    println!("{refused} were refused, and {misplaced} have the bytes of a file whose times are right");
+}
+
+#[test]
+#[should_panic(expected = "files play frames at a wrong time")]
+fn close_faults_play_no_frame_at_a_wrong_time() {
+    let (_, misplaced) = refused_and_misplaced_with_close_faults();
+    assert!(misplaced == 0, "{misplaced} files play frames at a wrong time");
+}
+
+fn refused_and_misplaced_with_close_faults() -> (usize, usize) {
     let (mut refused, mut misplaced) = (0, 0);
     for seed in 0..std::env::var("FUZZ_SEEDS").map_or(1000, |seeds| seeds.parse().unwrap()) {
         let mut random = Random(seed);
@@ -154,7 +166,7 @@ fn close_faults_play_as_the_model_says_and_every_remedy_works() {
         (refused, misplaced) =
             (refused + usize::from(played.is_none()), misplaced + usize::from(is_misplaced));
     }
-    println!("{refused} were refused, and {misplaced} have the bytes of a file whose times are right");
+    (refused, misplaced)
 }
 
 #[test]
