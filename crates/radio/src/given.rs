@@ -42,6 +42,9 @@ pub struct Given {
     pub lacking: Vec<usize>,
     /// Whether they are applied all night.
     pub hold: bool,
+    /// Whether the solver's estimates start from them, so that each fit is weighed against them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub prior: bool,
 }
 
 impl GivenGains {
@@ -52,6 +55,6 @@ impl GivenGains {
     pub(crate) fn of_channel(&self, channel: usize, channels: usize) -> Given {
         let gains = self.gains.0[channel..].iter().step_by(channels).enumerate();
         let lacking = gains.filter(|(_, gain)| **gain == Complex32::ZERO).map(|(input, _)| input);
-        Given { lacking: lacking.collect(), hold: self.hold }
+        Given { lacking: lacking.collect(), hold: self.hold, prior: !self.hold }
     }
 }

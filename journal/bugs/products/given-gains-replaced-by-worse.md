@@ -11,4 +11,7 @@ Choosing between the given gain and the solved one afterwards was considered, an
 
 **Test:** `tests/bugs/products/given_gains_are_replaced_by_worse_ones.py`: within 0.8%, and all has weight.
 
-**Cost:** The state's layout is unchanged, and the estimates start in the first firing. So an unfinished job of 36bdd967 resumes with the same bytes, unless it has saved an integration and has no checkpoint after its first.
+**Cost:** A tester (a model) saw gains that were 25% stale keep half their weight for six integrations, where they had for three; most of that was within `gain_bounds`.
+The network says `prior`, so `observe` makes another network than 36bdd967 did, whose unfinished jobs resume on a worker or with `--mend`.
+
+**A wrong guess:** that no such key was needed, since only the first firing differs. The same tester killed a night of 36bdd967 between its first integration and the next checkpoint, and its replay failed.

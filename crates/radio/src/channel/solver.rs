@@ -174,7 +174,7 @@ impl Kind for Solver {
         };
         let (count, seconds) =
             (self.band.polarisations, (self.integration as f64 * self.band.block_seconds()) as f32);
-        if let Some(given) = self.given.as_ref().filter(|given| state.count == 0 && !given.hold) {
+        if let Some(given) = self.given.as_ref().filter(|given| state.count == 0 && given.prior) {
             for (polarisation, own) in state.calibrations[..count].iter_mut().enumerate() {
                 let inputs = (polarisation..applied.len()).step_by(count);
                 let have = inputs.map(|input| given.lacking.binary_search(&input).is_err());
