@@ -202,6 +202,10 @@ Most folders are named after those of the scripts in [`tests/bugs`](../tests/bug
 | [live](bugs/live) | live nights, maps and senders |
 | [holders](bugs/holders) | samples on the workers' disks |
 | [science](bugs/science) | recordings, calibration, the search and products |
+| [products](bugs/products), [files](bugs/files) | the same, and tables of antennas and gains |
+| [faults](bugs/faults) | failing disks, spares and replays |
+| [tools](bugs/tools) | drains, maps, copies and mends |
+| [uses](bugs/uses) | captures, feeders and clocks |
 | [guards](bugs/guards) | the page, verdicts and limits |
 | [regression](bugs/regression) | what other fixes broke |
 | [known](bugs/known) | any area, from [the list at df82f81](bugs/known/known-bugs.md) |
