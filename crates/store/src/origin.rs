@@ -31,6 +31,14 @@ pub const UNRECORDED: &str = "an earlier release wrote this store, and it cannot
 pub struct Origin {
     /// The inode of its objects, or else its location.
     directory: String,
+    /// When that was made, and where it was last seen. A copy on a new disk, or a snapshot, may have the same inode.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    born: Option<u64>,
+    #[serde(default)]
+    location: String,
+    /// What tells it from an original that has its inode.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub suffix: String,
     /// Whether `kahn init --take-over` has put this very store in the original's place.
     pub is_restored: bool,
     /// The jobs' folders.
@@ -70,7 +78,7 @@ impl Lineage<'_> {
 
     /// Takes such a directory for the original. A full disk has room only for an empty note, which makes it a copy.
     pub async fn record(&self) -> Result<()> {
-        match self.save(&Origin { directory: self.directory(), ..Origin::default() }).await {
+        match self.save(&self.here(Origin::default())).await {
             Err(error) if error.is_full() => self.write(FILE, Vec::new()).await,
             saved => saved,
         }
@@ -100,12 +108,13 @@ impl Lineage<'_> {
 
     /// For a writer, before it adds any job.
     pub async fn find(&self) -> Result<Origin> {
-        let noted = self.load().await?;
-        let origin = match noted {
-            Some(noted) if self.home.is_some() || noted.directory == self.directory() => return Ok(noted),
-            None if self.home.is_some() => return Ok(Origin::default()),
-            Some(_) => self.inheriting().await?,
-            None => Origin { directory: self.directory(), ..Origin::default() },
+        let origin = match self.load().await? {
+            noted if self.home.is_some() => return Ok(noted.unwrap_or_default()),
+            Some(noted) if !self.is_of_this_directory(&noted).await? => self.inheriting().await?,
+            Some(noted) if (noted.born, &noted.location) == (self.place.born, &self.place.location) => {
+                return Ok(noted);
+            }
+            noted => self.here(noted.unwrap_or_default()),
         };
         // A full disk must not keep a user from emptying it. The next process finds the same.
         _ = self.save(&origin).await;
@@ -119,7 +128,26 @@ impl Lineage<'_> {
 
     async fn inheriting(&self) -> Result<Origin> {
         let inherited = self.objects.within(OBJECTS).folders("jobs").await?.into_iter().collect();
-        Ok(Origin { directory: self.directory(), is_restored: false, inherited, is_derived: true })
+        let noted = self.load().await?.unwrap_or_default();
+        let suffix = match noted.directory == self.directory() && !self.is_of_this_directory(&noted).await? {
+            true => format!(" of {} at {}", self.place.born.unwrap_or(0), self.place.location),
+            false => noted.suffix,
+        };
+        Ok(self.here(Origin { inherited, is_derived: true, suffix, ..Origin::default() }))
+    }
+
+    fn here(&self, origin: Origin) -> Origin {
+        let Place { born, location, .. } = self.place.clone();
+        Origin { directory: self.directory(), born, location, ..origin }
+    }
+
+    async fn is_of_this_directory(&self, noted: &Origin) -> Result<bool> {
+        let is_as_old = noted.born.zip(self.place.born).is_none_or(|(noted, own)| noted == own);
+        let (place, original) = (self.place.clone(), noted.location.clone());
+        let is_snapshot = move || Ok(!original.is_empty() && place.is_snapshot_of(&original, OBJECTS));
+        Ok(noted.directory == self.directory()
+            && is_as_old
+            && !off_thread(&self.place.location, is_snapshot).await?)
     }
 
     fn directory(&self) -> String {

@@ -21,6 +21,9 @@ pub struct Place {
     pub inode: Option<u64>,
     /// In Unix seconds. It tells a bucket from its namesake on another server.
     made: Option<i64>,
+    /// A directory's `made`, in nanoseconds.
+    #[serde(skip)]
+    pub born: Option<u64>,
     /// It means nothing on another machine, or after a restart.
     #[serde(skip)]
     device: u64,
@@ -28,7 +31,7 @@ pub struct Place {
 
 impl Place {
     pub fn in_bucket(location: String, descriptor_written: i64) -> Self {
-        Self { location, inode: None, made: Some(descriptor_written), device: 0 }
+        Self { location, inode: None, made: Some(descriptor_written), born: None, device: 0 }
     }
 
     /// It goes by a folder that was made with the store, since the root may be a whole disk's. It blocks.
@@ -36,11 +39,11 @@ impl Place {
         let (folder, location) = (root.join(folder), root.canonicalize().at(root)?.display().to_string());
         let metadata = fs::metadata(&folder).at(&folder)?;
         if rustix::fs::statfs(&folder).is_ok_and(|disk| RENUMBERING.contains(&(disk.f_type as u32))) {
-            return Ok(Self { location, inode: None, made: None, device: 0 });
+            return Ok(Self { location, inode: None, made: None, born: None, device: 0 });
         }
         let made = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());
-        let made = made.map(|since| since.as_secs() as i64);
-        Ok(Self { location, inode: Some(metadata.ino()), made, device: metadata.dev() })
+        let (made, born) = made.map(|since| (since.as_secs() as i64, since.as_nanos() as u64)).unzip();
+        Ok(Self { location, inode: Some(metadata.ino()), made, born, device: metadata.dev() })
     }
 
     pub fn to_json(&self) -> Vec<u8> {
@@ -58,6 +61,13 @@ impl Place {
         let own = fs::metadata(Path::new(&self.location).join(descriptor::NAME));
         let is_snapshot = matches!((original, own), (Ok(original), Ok(own)) if original.dev() != own.dev());
         is_as_old && inode == recorded_inode && !is_snapshot
+    }
+
+    /// Whether the directory at another location is the original of this one, on another device. It blocks.
+    pub fn is_snapshot_of(&self, location: &str, folder: &str) -> bool {
+        let is_twin =
+            |other: Self| (other.inode, other.born) == (self.inode, self.born) && other.device != self.device;
+        location != self.location && Self::in_directory(Path::new(location), folder).is_ok_and(is_twin)
     }
 
     /// Where its file system begins, if a snapshot of that would pass for it. It blocks.

@@ -392,8 +392,9 @@ impl Store {
         let (Place { location, inode, .. }, etcd) = (&self.0.place, &self.0.descriptor.etcd);
         let is_adopted =
             self.is_restored() || if etcd.is_empty() { inode.is_none() } else { !self.is_copy() };
+        let suffix = self.0.origin.get().map_or("", |origin| &origin.suffix);
         let (own, inode) =
-            (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
+            (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}{suffix}")));
         let prefix = if self.0.origin.get().is_some_and(Origin::may_share_urls) { "copy at " } else { "" };
         let etcd = etcd.iter().map(|url| format!("{prefix}{url}"));
         [location.clone()].into_iter().chain(own).chain(inode).chain(etcd).collect()

@@ -61,6 +61,27 @@ async fn a_copy_with_a_log_of_its_own_is_a_stranger_to_the_original() {
 }
 
 #[tokio::test]
+async fn a_copy_that_has_got_the_originals_inode_is_a_copy() {
+    let fixture = Fixture::directory().await;
+    append(&fixture.store, 1).await;
+    let Some(born) = fixture.store.0.place.born else { return eprintln!("skipped: it needs times of birth") };
+    let (file, names) = (fixture.directory.path().join("marks/origin"), fixture.store.names());
+    let mut note: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    // An earlier release noted only the inode.
+    note.as_object_mut().unwrap().retain(|key, _| key != "born" && key != "location");
+    fs::write(&file, note.to_string()).unwrap();
+    let original = fixture.site.open().await.unwrap();
+    assert!(!original.is_copy() && original.names() == names);
+
+    let note = fs::read_to_string(&file).unwrap().replace(&born.to_string(), &(born - 1).to_string());
+    fs::write(&file, note).unwrap();
+    for _ in 0..2 {
+        let copy = fixture.site.open().await.unwrap();
+        assert!(copy.is_copy() && !copy.names()[1..].iter().any(|name| names.contains(name)));
+    }
+}
+
+#[tokio::test]
 async fn a_copy_gets_the_log_in_etcd_only_by_taking_the_originals_place() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let (original, elsewhere) = (&fixture.store, tempfile::tempdir().unwrap());
