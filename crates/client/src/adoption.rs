@@ -40,7 +40,7 @@ impl Client {
             client.check_job(job).await.map_err(|error| match is_damage(&error) {
                 true => bad_input(format!(
                     "{location} is not a whole copy of job `{name}`: {error:#}\n\
-                     copy it again with every worker stopped, or accept the loss with `kahn init --restored`"
+                     copy it again with every worker stopped, or accept the loss with `kahn init --restored --take-over`"
                 )),
                 false => error,
             })?;

@@ -34,6 +34,8 @@ pub struct Home {
     pub is_new: bool,
     /// Whether the directory that is recorded can be seen from here.
     pub is_original_in_sight: bool,
+    /// The place that is recorded, if that was [disregarded](Claim::Disregard).
+    pub disregarded: Option<Place>,
 }
 
 /// What to do about the record at opening.
@@ -76,6 +78,7 @@ impl Home {
             is_recorded: false,
             is_new: false,
             is_original_in_sight: false,
+            disregarded: None,
         };
         let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
         let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
@@ -97,7 +100,8 @@ impl Home {
         };
         let recorded = serde_json::from_slice::<Place>(&recorded);
         if claim == Claim::Disregard {
-            return Ok(Self { fingerprint: String::from_utf8_lossy(&fingerprint).into(), ..home });
+            let fingerprint = String::from_utf8_lossy(&fingerprint).into();
+            return Ok(Self { fingerprint, disregarded: recorded.ok(), ..home });
         }
         let recorded = recorded.map_err(|error| Error::corrupt(&place_key, error))?;
         let (here, there) = (place.clone(), recorded.clone());
@@ -106,7 +110,7 @@ impl Home {
         if !is_here || fingerprint != home.fingerprint {
             let cause = format!(
                 "this is a copy of the store that was at {}, and {} holds that one's log. If this is to take \
-                 its place, run `kahn init --moved`, or `kahn init --restored` for a backup",
+                 its place, run `kahn init --moved`, or `kahn init --restored --take-over` for a backup",
                 recorded.location,
                 home.etcd.place()
             );

@@ -17,6 +17,7 @@ use crate::location::Location;
 use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, Witness};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
+use crate::namesakes::forget_original;
 use crate::origin::Lineage;
 use crate::privacy::{Outsiders, close};
 use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
@@ -71,8 +72,9 @@ impl Site {
             })
             .await?;
         }
+        let came_with = found.descriptor.clone();
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
-            found = self.rewrite(&root, found, options.adoption, options.takes_over).await?;
+            found = self.rewrite(&root, found, &came_with, options.adoption, options.takes_over).await?;
         }
         if let Root::Directory(path) = root.clone() {
             off_thread(&self.location, move || Ok(Mounts::of_this_user().forget(&path))).await?;
@@ -160,6 +162,7 @@ impl Site {
         &self,
         root: &Root,
         mut found: Found,
+        came_with: &Descriptor,
         adoption: Option<Adoption>,
         takes_over: bool,
     ) -> Result<Found> {
@@ -178,7 +181,7 @@ impl Site {
         if let Some(marks) = &marks {
             Patience::BRIEF.retry(|| marks.home.check_room()).await?;
         }
-        let (mut lead, mut goes_back) = (None, false);
+        let (mut lead, mut goes_back, mut new_home) = (None, false, None);
         match (marks, &adoption) {
             (None, Some(Adoption::Restored(_))) => {
                 if (Lineage { place: &found.place, objects: &objects, home: None }).was_overwritten().await? {
@@ -191,6 +194,10 @@ impl Site {
             (None, _) => {}
             // A log that cannot be read costs no key.
             (Some(marks), Some(Adoption::Restored(_))) => {
+                if !takes_over {
+                    self.refuse_originals_etcd(&marks, &found, came_with).await?;
+                    new_home = (came_with.etcd != found.descriptor.etcd).then(|| marks.home.clone());
+                }
                 if marks.home.has_another_key(&found.descriptor) && marks.predate_restores().await? {
                     return Err(self.refusal(TOO_OLD));
                 }
@@ -208,6 +215,9 @@ impl Site {
             }
             (Some(marks), Some(Adoption::Moved)) => marks.check_copy().await?,
             (Some(marks), _) => marks.check().await?,
+        }
+        if let Some(home) = new_home {
+            forget_original(&home, &found).await?;
         }
         if adoption.is_some() {
             found.descriptor.credentials = Credentials::generate();

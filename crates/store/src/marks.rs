@@ -281,6 +281,14 @@ impl Marks {
         Ok(false)
     }
 
+    /// Whether marks are being made that don't show here, so that another store is using this etcd.
+    pub async fn are_going_elsewhere(&self) -> Result<bool> {
+        let before = self.in_etcd().await?;
+        sleep(MARKING_TIME).await;
+        let after = self.counts().await?;
+        Ok(after.in_etcd > before && after.is_store_behind)
+    }
+
     /// Fails if either is older than the other.
     pub async fn check(&self) -> Result<()> {
         self.checked_counts().await.map(drop)

@@ -27,8 +27,7 @@ use crate::{Error, Result, s3};
 /// The known addresses may be out of this machine's reach.
 const LOOKING_TIME: Duration = Duration::from_secs(2);
 
-const ADVICE: &str =
-    "If this is to take its place, run `kahn init --moved`, or `kahn init --restored` for a backup";
+const ADVICE: &str = "If this is to take its place, run `kahn init --moved`, or `kahn init --restored --take-over` for a backup";
 
 impl Site {
     /// Fails if another server is seen to have the bucket that this log belongs to. If it may be a copy, returns why
@@ -40,11 +39,7 @@ impl Site {
         found: &Found,
         claim: Claim,
     ) -> Result<Option<Error>> {
-        let place = found.place.clone();
-        let own = match self.location {
-            Location::S3 { .. } => s3::endpoints(&self.settings)?,
-            _ => off_thread(&self.location, move || Ok(Vec::from_iter(place.file_system()))).await?,
-        };
+        let own = self.addresses(found).await?;
         let (start, end) = gateways(home);
         let run = |success| home.transact(Transaction { success, ..Transaction::default() });
         if claim == Claim::Disregard {
@@ -52,12 +47,10 @@ impl Site {
         }
         let listed = run(vec![Operation::range(&start, &end)]).await?;
         let mut known = Vec::from_iter(listed.found().filter_map(|entry| entry.key.strip_prefix(&start)));
-        // The others lead to the old place only if the store has left them all.
-        if claim == (Claim::Replace { may_have_moved: true })
-            && !own.iter().any(|url| known.contains(&&**url))
-        {
-            run(vec![Operation::delete(&start, &end)]).await?;
-            known.clear();
+        // A copy may come to answer at any of the others.
+        if claim == (Claim::Replace { may_have_moved: true }) {
+            let others = known.extract_if(.., |url| !own.iter().any(|own| own == url));
+            run(others.map(|url| Operation::delete(&format!("{start}{url}"), "")).collect()).await?;
         }
         let (mut proved, new): (Vec<_>, Vec<_>) =
             own.iter().map(String::as_str).partition(|url| known.contains(url));
@@ -106,6 +99,59 @@ impl Site {
             *objects = self.through(&proved).objects().await?;
         }
         Ok(None)
+    }
+
+    async fn addresses(&self, found: &Found) -> Result<Vec<String>> {
+        let place = found.place.clone();
+        match self.location {
+            Location::S3 { .. } => s3::endpoints(&self.settings),
+            _ => off_thread(&self.location, move || Ok(Vec::from_iter(place.file_system()))).await,
+        }
+    }
+
+    /// Fails unless a backup that is not to take over has this etcd to itself: it is the store that etcd knows, or etcd is
+    /// not the one that the backup `came_with`. An idle original's etcd has just what its snapshot has.
+    pub async fn refuse_originals_etcd(
+        &self,
+        marks: &Marks,
+        found: &Found,
+        came_with: &Descriptor,
+    ) -> Result<()> {
+        let home = &marks.home;
+        let Some(recorded) = home.disregarded.clone() else { return Ok(()) };
+        if came_with.etcd != found.descriptor.etcd && !self.is_etcd_of(home, came_with).await? {
+            return Ok(());
+        }
+        let (place, location) = (found.place.clone(), recorded.location.clone());
+        let mut is_own = off_thread(&self.location, move || Ok(place.is(&recorded))).await?;
+        // The objects may have been put back, or this may be another machine's directory.
+        if !is_own && location == found.place.location {
+            is_own = !marks.are_going_elsewhere().await?;
+        }
+        if let Location::S3 { .. } = self.location {
+            let (start, end) = gateways(home);
+            let success = vec![Operation::range(&start, &end)];
+            let listed = home.transact(Transaction { success, ..Transaction::default() }).await?;
+            let is_known = |url: &String| listed.value(&format!("{start}{url}")).is_some();
+            is_own &= listed.found().next().is_none() || self.addresses(found).await?.iter().any(is_known);
+        }
+        let cause = format!(
+            "this is a copy of the store that was at {location}, and {} holds that one's log. Restore its snapshot to \
+             another etcd, at other URLs, and give those with --etcd. If the original is out of use, add --take-over",
+            home.etcd.place()
+        );
+        if is_own { Ok(()) } else { Err(Error::refused(&self.location, cause)) }
+    }
+
+    /// Whether a key that is put in this etcd shows at a descriptor's URLs.
+    async fn is_etcd_of(&self, home: &Home, descriptor: &Descriptor) -> Result<bool> {
+        let trial = home.key(&trial_name());
+        let only = |operation| Transaction { success: vec![operation], ..Transaction::default() };
+        home.transact(only(Operation::put(&trial, "?"))).await?;
+        let look = async { self.etcd(descriptor).await?.transact(only(Operation::get(&trial))).await };
+        let shown = timeout(LOOKING_TIME, look).await;
+        home.transact(only(Operation::delete(&trial, ""))).await?;
+        Ok(matches!(shown, Ok(Ok(found)) if found.value(&trial).is_some()))
     }
 
     /// Whether a new address leads to the same store as the known ones, if that can be told.
@@ -162,6 +208,14 @@ impl Site {
         site.settings.0.insert(s3::ENDPOINTS.into(), urls.join(","));
         site
     }
+}
+
+/// Has an etcd that is to be a copy's own forget the original, so that an `init` which is cut short can be run again.
+pub async fn forget_original(home: &Home, found: &Found) -> Result<()> {
+    let (start, end) = gateways(home);
+    let success =
+        vec![Operation::put(&home.key("place"), found.place.to_json()), Operation::delete(&start, &end)];
+    home.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
 }
 
 /// The range of the keys that list the addresses.

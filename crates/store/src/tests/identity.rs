@@ -101,6 +101,25 @@ async fn a_copy_gets_the_log_in_etcd_only_by_taking_the_originals_place() {
 }
 
 #[tokio::test]
+async fn a_backup_gets_the_originals_etcd_only_if_it_takes_over() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    append(&fixture.store, 1).await;
+    let elsewhere = tempfile::tempdir().unwrap();
+    let backup = copy(fixture.directory.path(), elsewhere.path());
+    let restore = |etcd, takes_over| {
+        let adoption = Some(Adoption::Restored("restored".into()));
+        backup.init(InitOptions { etcd, adoption, takes_over, ..InitOptions::default() })
+    };
+    let other_way = super::Relay::to(&fixture.etcd_relays[0].url);
+    for etcd in [Vec::new(), super::urls(&fixture.etcd_relays), vec![other_way.url.clone()]] {
+        assert_says(restore(etcd, false).await, "--take-over");
+    }
+    append(&fixture.site.open().await.unwrap(), 2).await;
+    restore(Vec::new(), true).await.unwrap();
+    assert_says(fixture.site.open().await, "is a copy");
+}
+
+#[tokio::test]
 async fn a_store_from_before_places_is_claimed_by_init_alone() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     append(&fixture.store, 1).await;
