@@ -67,6 +67,17 @@ struct Made {
 
 type Keys = BTreeMap<String, Bytes>;
 
+/// A whole copy with its additions.
+#[derive(Default)]
+struct Chain {
+    keys: Keys,
+    /// The revision that those are of.
+    reached: u64,
+    /// What the sound additions have that follow a hole, and the name of the first.
+    beyond: Keys,
+    first_beyond: Option<String>,
+}
+
 impl Copies {
     /// `objects` are all of the store's.
     pub fn new(home: Arc<Home>, objects: &Objects) -> Self {
@@ -164,10 +175,28 @@ impl Copies {
     }
 
     /// The logs that the store has more of than etcd, the cluster's own last. It changes nothing.
+    ///
+    /// It fails if there is more beyond a hole, since what the logs need before that has been deleted.
     pub async fn lead(&self) -> Result<Lead> {
-        let (copied, own) = (self.newest().await?, self.home.key("last"));
+        let (Chain { keys: copied, beyond, first_beyond, .. }, own) =
+            (self.newest().await?, self.home.key("last"));
         let present = keys_in(&self.read_logs(0).await?);
-        match kinship(&self.restores_in(&copied)?, &self.restores_in(&present)?, self.end_of(&present)?) {
+        let is_news = |(key, index): (&String, &Bytes)| {
+            key.ends_with("/last") && Some(index) > copied.get(key).max(present.get(key))
+        };
+        let kinship =
+            kinship(&self.restores_in(&copied)?, &self.restores_in(&present)?, self.end_of(&present)?);
+        if let Some(name) = first_beyond
+            && (copied.is_empty() || kinship == Kinship::Descendant)
+            && beyond.iter().any(is_news)
+        {
+            let cause = format!(
+                "a piece of the log's copy before {name} is missing or damaged. Put it back, or try again if the store is \
+                 healing. To give up all that was logged and saved since, move {name} and every later piece out of this folder"
+            );
+            return Err(Error::refused(self.objects.place(""), cause));
+        }
+        match kinship {
             Kinship::Descendant => {}
             Kinship::Outdated => return Ok(Lead::default()),
             Kinship::Forked => return Ok(Lead { is_forked: true, ..Lead::default() }),
@@ -212,26 +241,29 @@ impl Copies {
     ///
     /// An earlier release's restore leaves the copies of the history that it gives up, which may be the longer one. But it
     /// replaces the cluster's key, and raises the [count](crate::marks) past that history's.
-    async fn newest(&self) -> Result<Keys> {
-        let mut by_key = BTreeMap::<Option<Bytes>, (Keys, u64)>::new();
+    async fn newest(&self) -> Result<Chain> {
+        let mut by_key = BTreeMap::<Option<Bytes>, Chain>::new();
         for name in self.objects.sizes("").await?.into_keys() {
             let numbers: Vec<u64> = stem(&name).split('-').filter_map(|number| number.parse().ok()).collect();
             let [index, revision, since] = numbers[..] else { continue };
             let Some(found) = self.read(&name, index).await? else { continue };
-            let (keys, reached) = by_key.entry(found.value(&self.home.key("key"))).or_default();
-            if since > *reached {
+            let chain = by_key.entry(found.value(&self.home.key("key"))).or_default();
+            if since > chain.reached {
+                chain.beyond.extend(keys_in(&found));
+                chain.first_beyond.get_or_insert(name);
                 continue;
             }
             if since == 0 {
-                keys.clear();
+                *chain = Chain::default();
             }
-            keys.extend(keys_in(&found));
-            *reached = revision;
+            chain.keys.extend(keys_in(&found));
+            chain.reached = revision;
         }
-        let age = |(keys, revision): &(Keys, u64)| {
-            (["mark", "last"].map(|name| keys.get(&self.home.key(name)).cloned()), *revision)
+        let age = |chain: &Chain| {
+            let furthest = |key: String| chain.keys.get(&key).max(chain.beyond.get(&key)).cloned();
+            (["mark", "last"].map(|name| furthest(self.home.key(name))), chain.reached)
         };
-        Ok(by_key.into_values().max_by_key(age).unwrap_or_default().0)
+        Ok(by_key.into_values().max_by_key(age).unwrap_or_default())
     }
 
     async fn read(&self, name: &str, index: u64) -> Result<Option<Outcome>> {

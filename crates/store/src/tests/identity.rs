@@ -347,16 +347,26 @@ async fn additions_to_the_copy_have_every_log_that_has_changed() {
 }
 
 #[tokio::test]
-async fn a_damaged_copy_of_the_logs_costs_only_what_follows_it() {
-    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
-    let older = fixture.back_etcd_up().await;
-    for index in 1..=3 {
-        append(&fixture.store, index).await;
-        fixture.store.prepare_to_free().await.unwrap();
+async fn a_hole_in_the_copy_of_the_logs_is_passed_only_on_the_users_word() {
+    for (lost, is_put_back) in [(0, true), (1, true), (1, false)] {
+        let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+        let older = fixture.back_etcd_up().await;
+        for index in 1..=3 {
+            append(&fixture.store, index).await;
+            fixture.store.prepare_to_free().await.unwrap();
+        }
+        let pieces = fixture.store.0.objects.list("marks/copies").await.unwrap();
+        let path = |piece: usize| fixture.directory.path().join("objects").join(&pieces[piece]);
+        let sound = fs::read(path(lost)).unwrap();
+        fixture.restore_etcd(&older).await;
+        let restore = || adopt(&fixture.site, Adoption::Restored("restored".into()));
+        fs::remove_file(path(lost)).unwrap();
+        assert_says(restore().await, "missing or damaged");
+        fs::write(path(lost), "damaged").unwrap();
+        assert_says(restore().await, "missing or damaged");
+
+        if is_put_back { fs::write(path(lost), sound) } else { fs::remove_file(path(2)) }.unwrap();
+        let records = restore().await.unwrap().log().read(1).await.unwrap().records;
+        assert_eq!(records, if is_put_back { &["1", "2", "3", "restored"][..] } else { &["1", "restored"] });
     }
-    let second = &fixture.store.0.objects.list("marks/copies").await.unwrap()[1];
-    fs::write(fixture.directory.path().join("objects").join(second), "damaged").unwrap();
-    fixture.restore_etcd(&older).await;
-    let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
-    assert_eq!(store.log().read(1).await.unwrap().records, ["1", "restored"]);
 }
