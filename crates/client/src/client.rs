@@ -17,7 +17,7 @@ const SHORTEST_POLL: Duration = Duration::from_millis(10);
 const LONGEST_POLL: Duration = Duration::from_millis(500);
 
 const UNCONFIRMED: &str = "the change is in the log, but the store has not confirmed it, so an older snapshot of etcd \
-                           would undo it unnoticed; see `kahn status`, and take a new snapshot";
+                           would undo it; see `kahn status`, and take a new snapshot";
 
 /// A store, and the state of its cluster when the log was last read.
 #[derive(Clone)]
@@ -215,7 +215,7 @@ impl Client {
     ) -> Result<bool> {
         let Some(change) = self.append_change(decide).await? else { return Ok(false) };
         let mark = || async {
-            match self.store.mark_appends().await {
+            match self.store.mark_changes().await {
                 // The commands that empty a store must act however full it is. They end with `confirm_changes`.
                 Err(error) if error.is_full() && leads_to_room(&change) => Ok(()),
                 marked => marked,
@@ -225,8 +225,8 @@ impl Client {
         Ok(true)
     }
 
-    /// Fails unless a restore that lost any change so far would be noticed. It follows the deletions that make room.
-    pub(crate) async fn confirm_changes(&self) -> Result<()> {
+    /// Fails unless every change so far would outlast the loss of etcd. It follows the deletions that make room.
+    pub async fn confirm_changes(&self) -> Result<()> {
         self.patience.retry(|| self.store.mark_changes()).await.context(UNCONFIRMED)
     }
 
@@ -261,7 +261,7 @@ impl Client {
         }
     }
 
-    /// Returns once a restore that lost any live input so far would be noticed. It comes before an exit with 0.
+    /// Returns once all live input so far would outlast the loss of etcd. It comes before an exit with 0.
     pub async fn confirm_input(&self) -> Result<()> {
         Ok(Patience::ENDLESS.retry(|| self.store.mark_logs()).await?)
     }

@@ -245,11 +245,16 @@ impl Store {
     /// etcd won't need it either.
     pub async fn prepare_to_free(&self) -> Result<()> {
         self.0.guard.may_delete().await?;
-        if let Some(copies) = &self.0.copies {
-            let copied = self.0.guard.heed(copies.make().await);
-            copied.map_err(|error| error.leading_to("nothing is freed until the log has been copied"))?;
-        }
+        self.copy_logs()
+            .await
+            .map_err(|error| error.leading_to("nothing is freed until the log has been copied"))?;
         self.0.guard.may_write()
+    }
+
+    async fn copy_logs(&self) -> Result<()> {
+        let Some(copies) = &self.0.copies else { return Ok(()) };
+        self.0.guard.may_delete().await?;
+        self.0.guard.heed(copies.make().await)
     }
 
     pub(crate) async fn refill_ballast(&self) {
@@ -318,17 +323,20 @@ impl Store {
         copies.ballast.make_way_for(|| self.0.guard.mark()).await
     }
 
-    /// Like [`Store::mark_appends`], for all that the logs hold, whoever appended it. Call it before telling a
-    /// sender that it may let go of its input.
+    /// Like [`Store::mark_appends`], for all that the logs hold, whoever appended it. That then also outlasts the loss of
+    /// etcd. Call it before telling a sender that it may let go of its input.
     pub async fn mark_logs(&self) -> Result<()> {
-        self.0.guard.mark_all().await
+        self.0.guard.mark_all().await?;
+        self.copy_logs().await
     }
 
     /// Like [`Store::mark_logs`], for a command that may have found its change in the log already.
     pub async fn mark_changes(&self) -> Result<()> {
         let Some(copies) = &self.0.copies else { return Ok(()) };
         self.mark_appends().await?;
-        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await
+        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await?;
+        // A process that may not write has changed nothing.
+        if self.0.guard.may_write().is_ok() { self.copy_logs().await } else { self.0.guard.may_read() }
     }
 
     /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It returns false if that needs a

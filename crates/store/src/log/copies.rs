@@ -1,7 +1,8 @@
 //! Copies of etcd's logs among the objects, from which a restored etcd catches up.
 //!
 //! A snapshot of etcd names checkpoints and input that are deleted seconds later. So before anything is deleted, the
-//! store gets the logs as they then are, which no longer need it. All are read at one revision, so they agree.
+//! store gets the logs as they then are, which no longer need it. It also gets them before a user is told that
+//! anything is safe. All are read at one revision, so they agree.
 //! They lie within `objects/`, so that they go back in time with what they name.
 //!
 //! A copy is named `INDEX-REVISION-SINCE`: it has the keys that were put after the revision `SINCE`, up to `REVISION`,

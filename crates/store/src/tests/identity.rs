@@ -322,6 +322,21 @@ async fn a_restored_etcd_catches_up_with_the_logs_as_they_were_at_the_last_delet
 }
 
 #[tokio::test]
+async fn what_was_acknowledged_outlasts_etcd_though_nothing_is_deleted() {
+    for fixture in [Fixture::directory_and_etcd().await, Fixture::s3_and_etcd().await].iter().flatten() {
+        for index in 1..=2 {
+            let (older, store) = (fixture.back_etcd_up().await, fixture.reopen().await);
+            assert!(store.named_log("x/a").await.unwrap().append(index, "input".into()).await.unwrap());
+            if index == 1 { store.mark_logs().await } else { store.mark_changes().await }.unwrap();
+            fixture.restore_etcd(&older).await;
+            let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+            let records = store.named_log("x/a").await.unwrap().read(1).await.unwrap().records;
+            assert_eq!(records.len() as u64, index);
+        }
+    }
+}
+
+#[tokio::test]
 async fn additions_to_the_copy_have_every_log_that_has_changed() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let (store, mut records) = (&fixture.store, vec![Vec::new(); 70]);

@@ -11,6 +11,7 @@ pub async fn give_up(JobArgument { name, store }: &JobArgument) -> Result<()> {
     let client = store.open().await?;
     let (journal, folder) = (Journal::new(client.store().clone()), &client.job(name)?.submission.folder);
     let lost = journal.array().give_up(folder).await.map_err(blame)?;
+    client.confirm_changes().await?;
     let outcome = match journal.array().station_ahead(folder).await? {
         Some(station) => format!(
             "still waits, since the clock of station {station} is ahead of the workers' date: set the wrong one right. It does"

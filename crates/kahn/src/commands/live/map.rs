@@ -110,6 +110,9 @@ impl Map {
             journal.array().state_delays(&delays).await.map_err(blame)?;
             note(format!("the listeners take the new delay of {}", counted(delays.len() as u64, "antenna")));
         }
+        if !delays.is_empty() || !self.dry_run && (self.array.is_some() || self.antennas.is_some()) {
+            client.confirm_changes().await?;
+        }
         if self.json { print_json(&map) } else { print(describe(&map)) }
     }
 
