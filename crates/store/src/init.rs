@@ -202,7 +202,7 @@ impl Site {
                     return Err(self.refusal(TOO_OLD));
                 }
                 let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
-                goes_back = !found_lead.is_empty() && marks.show_a_backup().await?;
+                goes_back = !found_lead.is_empty() && marks.show_a_backup(found_lead.cleared).await?;
                 if found_lead.is_forked && !goes_back {
                     return Err(self.refusal(FORKED));
                 }

@@ -42,6 +42,8 @@ const TIDYING_TIME: Duration = Duration::from_secs(1);
 pub const MEMORY: Duration = Duration::from_secs(2);
 
 pub const APPENDS: &str = "appends";
+/// etcd's key for a count below which every mark has been deleted.
+pub const CLEARED: &str = "cleared";
 
 pub const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
                      copy them again with every worker stopped, or accept the loss with `kahn init --restored`";
@@ -315,11 +317,14 @@ impl Marks {
     }
 
     /// Whether a backup as old as etcd has been copied over the store: its mark is back, beside one that had replaced it.
-    pub async fn show_a_backup(&self) -> Result<bool> {
+    /// The log's copy says how far marks were [`CLEARED`], unless an earlier release made it.
+    pub async fn show_a_backup(&self, cleared: Option<u64>) -> Result<bool> {
         let (names, etcd) = (self.objects.list("").await?, self.look().await?);
         let (in_etcd, reached) = (etcd.mark, etcd.reached());
         let counts = Vec::from_iter(names.iter().filter_map(|name| count_of(name)));
-        let is_back = counts.iter().any(|count| (reached..=in_etcd).contains(count));
+        let is_back = counts
+            .iter()
+            .any(|&count| (reached..=in_etcd).contains(&count) && cleared.is_none_or(|below| count < below));
         let was_replaced = counts.iter().any(|&count| count > in_etcd && count != in_etcd + LEAP);
         // A store that fails deletes keeps every mark.
         let never_went = [1, 2].iter().all(|step| counts.contains(&(in_etcd + step)));
@@ -363,8 +368,13 @@ impl Marks {
         let success = vec![Operation::put(&self.home.key("marked"), padded(next))];
         self.home.transact(Transaction { compare, success, failure: Vec::new() }).await?;
         // Only the highest mark counts, and the next step deletes what this one leaves.
-        let objects = self.objects.clone();
-        _ = timeout(TIDYING_TIME, tokio::spawn(async move { objects.delete_all(&names).await })).await;
+        let (objects, home) = (self.objects.clone(), self.home.clone());
+        let tidy = async move {
+            objects.delete_all(&names).await?;
+            let success = vec![Operation::put(&home.key(CLEARED), padded(next))];
+            home.transact(Transaction { success, ..Transaction::default() }).await
+        };
+        _ = timeout(TIDYING_TIME, tokio::spawn(tidy)).await;
         Ok(())
     }
 

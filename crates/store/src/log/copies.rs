@@ -28,6 +28,7 @@ use crate::ballast::Ballast;
 use crate::error::optional;
 use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use crate::home::Home;
+use crate::marks::CLEARED;
 use crate::objects::Objects;
 use crate::site::{MARKS, NAMED_LOGS, OBJECTS};
 use crate::{Error, Result};
@@ -210,7 +211,8 @@ impl Copies {
         let lasts = lasts.filter(|last| copied.get(*last) > present.get(*last));
         let log =
             |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
-        Ok(Lead { logs: lasts.map(log).collect(), copied, is_forked: false })
+        let cleared = self.index_in(copied.get(&self.home.key(CLEARED)).cloned()).ok();
+        Ok(Lead { logs: lasts.map(log).collect(), copied, cleared, is_forked: false })
     }
 
     /// Records that a new history starts where the log now ends, once it has caught up with this lead, if any.
@@ -291,6 +293,8 @@ pub struct Lead {
     copied: Keys,
     /// The start of each such log's keys, and its index in etcd.
     logs: Vec<(String, Option<Bytes>)>,
+    /// See [`CLEARED`].
+    pub cleared: Option<u64>,
     /// The copies are of another history than etcd's, so there is no catching up with them.
     pub is_forked: bool,
 }
