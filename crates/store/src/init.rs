@@ -10,6 +10,7 @@ use kahn_transport::Credentials;
 
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
+use crate::etcd::{Operation, Transaction};
 use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::home::Claim;
@@ -82,6 +83,15 @@ impl Site {
         let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
         store.log().read(u64::MAX).await?;
         store.refill_ballast().await;
+        if let Root::S3(_) = root {
+            let success = vec![Operation::put(&self.tenant_key(), store.cluster_id().to_owned())];
+            // A full etcd must not keep the store from being opened.
+            _ = self
+                .etcd(&store.0.descriptor)
+                .await?
+                .transact(Transaction { success, ..Transaction::default() })
+                .await;
+        }
         if let Root::S3(objects) = &root
             && objects.keeps_versions().await.unwrap_or(false)
         {

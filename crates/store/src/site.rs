@@ -120,9 +120,18 @@ impl Site {
         }
     }
 
+    /// etcd's key for the cluster that was last set up here. An earlier one's keys stay, and agree with its bookmarks.
+    pub fn tenant_key(&self) -> String {
+        format!("kahn/tenants/{}", self.location)
+    }
+
     /// etcd refuses a descriptor that is out of date.
     async fn open_logs(&self, root: &Root, found: Found, absence: Error) -> Result<Store> {
-        let etcd = self.etcd(&found.descriptor).await?.into();
+        let (etcd, key) = (Arc::new(self.etcd(&found.descriptor).await?), self.tenant_key());
+        let look = etcd::Transaction { success: vec![etcd::Operation::get(&key)], ..Default::default() };
+        if etcd.transact(look).await?.value(&key).is_some_and(|tenant| tenant != found.descriptor.cluster) {
+            return Err(absence);
+        }
         let home = Home::open(etcd, &found.descriptor, &found.place, Claim::None, None).await?;
         let mut objects = self.objects_of(root, &found).await?;
         objects.absence = Some(absence.clone());
