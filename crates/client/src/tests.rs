@@ -52,7 +52,7 @@ async fn save_with(
     copy: impl Fn(&[Segment]) -> Copies,
 ) -> Result<String> {
     let job = leader.job(JOB)?;
-    let object = format!("{}/out/{}", job.submission.folder, leader.ledger().index);
+    let object = format!("{}/output/{}", job.submission.folder, leader.ledger().index);
     let segments = job.sinks.iter().zip(parts).map(|((&sink, saved), part)| {
         let mut to = saved.position;
         to.advance(part.as_bytes());
