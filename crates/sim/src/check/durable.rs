@@ -91,7 +91,9 @@ impl Checker<'_> {
         match change {
             RunChange::Save(output) => {
                 self.note_saves(now, output);
-                self.check_output(output, objects)
+                self.check_output(output, objects);
+                let job = &self.ledger.jobs[&self.workload.network.name];
+                self.freeing.check(job, output, objects[&output.object].len() as u64)
             }
             RunChange::EndSink { sink, at, ending } => {
                 let name = &self.workload.graph.process(*sink).name;

@@ -8,6 +8,7 @@
 //! - `availability`: no job is rolled back or left idle without a cause.
 //! - `shortages`: nor for a lack of memory that is not real.
 //! - `durable`: what the log and the store hold is right, and stays so.
+//! - `freeing`: no client deletes an object that a later save names.
 //! - `input`: a job that finishes frees the live input that it has used.
 //! - `course`: a stop or a change of settings alters nothing that is saved.
 //! - `restores`: a run restores just what a checkpoint had.
@@ -63,6 +64,7 @@ mod costs;
 mod course;
 mod durable;
 mod floors;
+mod freeing;
 mod input;
 mod lives;
 mod outages;
@@ -88,6 +90,7 @@ use kahn_shard::{ChannelMessage, CheckpointMessage, Message, Shard};
 
 pub use self::availability::{Availability, Saves};
 use self::floors::Floors;
+use self::freeing::Freeing;
 use self::input::Input;
 use self::lives::Pasts;
 use self::outages::Outage;
@@ -138,6 +141,7 @@ pub struct Checker<'a> {
     input: Input,
     restores: Restores,
     floors: Floors,
+    freeing: Freeing,
     shortages: Shortages,
     /// When a firing that holds up its thread last began, and when all of them are over.
     naps: Range<Time>,
@@ -181,6 +185,7 @@ impl<'a> Checker<'a> {
             input: Input::default(),
             restores: Restores::default(),
             floors: Floors::default(),
+            freeing: Freeing::default(),
             shortages: Shortages::default(),
             naps: 0..0,
             is_starved_of_memory: false,
