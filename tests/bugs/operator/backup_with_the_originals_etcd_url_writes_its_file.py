@@ -18,8 +18,13 @@ with Site() as site:
     etcd.save()
     site.run("cp", "-a", store, backup)
 
+    # At the original's URL it could be the original's etcd, so the backup begins with another.
+    assert "--take-over" in site.kahn(backup, "init", "--restored", check=False).said
+    other = Etcd(site, "other").restore()
+    site.kahn(backup, "init", "--restored", "--etcd", other.url)
+    other.save()
     etcd.restore()
-    site.kahn(backup, "init", "--restored")
+    site.kahn(backup, "init", "--etcd", etcd.url)
     site.kahn(backup, "feed", "night", "in", input=SKY)
     workers = site.workers(backup, 1, "--allow-programs")
     has_tried = lambda status: status["state"] == "finished" or "another copy" in (status["cause"] or "")

@@ -125,7 +125,7 @@ def backups_and_moves_lose_nothing_unnoticed(kahn: str, hosts: Hosts, folder: Pa
 
     worker.kill()
     etcd.restore(folder / "snapshot")
-    yield init(backup, "--restored")
+    yield init(backup, "--restored", "--take-over")
     backup.worker(host)
     backup.ask("feed", "antenna", stdin=job.fed)
     yield backup.finishes_right()
