@@ -48,7 +48,6 @@ with Cluster() as site:
     first = restore()
     print("pieces left of those:", sum(it.exists() for it in pieces))
     if first.returncode or site.saved("night") < before - 8 * STEP:
-        print("saved now:", site.saved("night"), "of", before)
         piece.write_bytes(sound)
         restore()
     kept = len(site.ask("cat", "night", "out").stdout)
