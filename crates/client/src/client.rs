@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use futures_util::future::{BoxFuture, FutureExt, Shared, ready};
+use futures_util::future::{BoxFuture, FutureExt, Shared, TryFutureExt, ready};
 use kahn_network::did_you_mean;
 use kahn_protocol::checkpoint::twin_of;
 use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTail, Record};
@@ -215,7 +215,7 @@ impl Client {
     ) -> Result<bool> {
         let Some(change) = self.append_change(decide).await? else { return Ok(false) };
         let mark = || async {
-            match self.store.mark_changes().await {
+            match self.store.mark_appends().and_then(|()| self.store.copy_logs()).await {
                 // The commands that empty a store must act however full it is. They end with `confirm_changes`.
                 Err(error) if error.is_full() && leads_to_room(&change) => Ok(()),
                 marked => marked,

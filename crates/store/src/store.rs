@@ -25,6 +25,8 @@ use crate::settings::Settings;
 use crate::site::{MARKS, Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
+const NO_ROOM_FOR_COPY: &str = "the store has no room for a copy of the log, so take a new snapshot of etcd";
+
 /// A shared file system may show another machine's files late.
 const DIRECTORY_DISBELIEF: Duration = Duration::from_secs(10);
 
@@ -235,7 +237,7 @@ impl Store {
             .or_else(|error| if error.is_full() { self.0.guard.may_write() } else { Err(error) })?;
         deletion.await?;
         if prepared.is_err() && self.prepare_to_free().await.is_err() {
-            tracing::warn!("the store has no room for a copy of the log, so take a new snapshot of etcd");
+            tracing::warn!("{NO_ROOM_FOR_COPY}");
         }
         self.refill_ballast().await;
         Ok(())
@@ -251,8 +253,11 @@ impl Store {
         self.0.guard.may_write()
     }
 
-    async fn copy_logs(&self) -> Result<()> {
-        let Some(copies) = &self.0.copies else { return Ok(()) };
+    /// Returns once all that the logs hold would outlast the loss of etcd. A process that may only read does nothing.
+    pub async fn copy_logs(&self) -> Result<()> {
+        let Some(copies) = self.0.copies.as_ref().filter(|_| self.0.guard.may_write().is_ok()) else {
+            return self.0.guard.may_read();
+        };
         self.0.guard.may_delete().await?;
         self.0.guard.heed(copies.make().await)
     }
@@ -330,16 +335,20 @@ impl Store {
         self.copy_logs().await
     }
 
-    /// Like [`Store::mark_logs`], for a command that may have found its change in the log already.
+    /// Like [`Store::mark_logs`], for a command that may have found its change in the log already. Those that empty a
+    /// store must work though it has no room for the log's copy.
     pub async fn mark_changes(&self) -> Result<()> {
         let Some(copies) = &self.0.copies else { return Ok(()) };
         self.mark_appends().await?;
         copies.ballast.make_way_for(|| self.0.guard.cover_all()).await?;
-        // A process that may not write has changed nothing.
-        if self.0.guard.may_write().is_ok() { self.copy_logs().await } else { self.0.guard.may_read() }
+        match self.copy_logs().await {
+            Err(error) if error.is_full() => tracing::warn!("{NO_ROOM_FOR_COPY}"),
+            copied => copied?,
+        }
+        Ok(())
     }
 
-    /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It returns false if that needs a
+    /// Like [`Store::mark_appends`], for a reader that is about to show what it has read. It returns false if that needs a
     /// write to the store, which fails or takes seconds.
     pub async fn mark_sight(&self) -> bool {
         self.absence_of_objects().is_none() && self.0.guard.mark_sight().await

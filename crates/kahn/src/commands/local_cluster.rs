@@ -224,6 +224,9 @@ impl LocalCluster {
         if let Some(rehearsal) = rehearsal {
             rehearsal.clear_up(client.ledger(), client.store()).await?;
         }
+        if let Err(error) = client.store().copy_logs().await {
+            tracing::warn!("an older snapshot of etcd would have the job unfinished: {error}");
+        }
         let exit = exit::of_job(&client, name, &seen.reports).await?;
         confirm(summary(&client, name, &effort)?);
         if let Some(server) = server {

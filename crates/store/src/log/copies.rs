@@ -90,12 +90,15 @@ impl Copies {
 
     /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
     pub async fn make(&self) -> Result<()> {
-        self.make_replacing(|other, whole| other < whole).await
+        if let Err(error) = self.make_replacing(|other, whole| other < whole).await? {
+            tracing::debug!(%error, "earlier copies of the log stay until the next whole one");
+        }
+        Ok(())
     }
 
     /// After a restore, earlier copies may be of a history that has been given up, so this replaces them all.
     pub async fn begin_anew(self) -> Result<()> {
-        self.make_replacing(|other, whole| other != whole).await
+        self.make_replacing(|other, whole| other != whole).await?
     }
 
     /// Deletes them all, for their history has been given up.
@@ -103,11 +106,12 @@ impl Copies {
         self.objects.delete_all(&self.objects.list("").await?).await
     }
 
-    async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<()> {
+    /// The inner result is that of deleting those that it replaces.
+    async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<Result<()>> {
         let asked_at = Instant::now();
         let mut made = self.made.lock().await;
         if made.read_at > Some(asked_at) {
-            return Ok(());
+            return Ok(Ok(()));
         }
         sleep_until(made.rests_until.unwrap_or(asked_at)).await;
         let (copies, bytes) = made.allowance;
@@ -126,13 +130,16 @@ impl Copies {
         (made.revision, made.read_at) = (revision, Some(read_at));
         if since > 0 {
             made.allowance = (copies - 1, bytes.saturating_sub(length));
-            return Ok(());
+            return Ok(Ok(()));
         }
         made.allowance = (MOST_ADDITIONS, length.max(LEAST_ADDED_BYTES));
         self.ballast.provide_for(length);
-        let mut others = self.objects.list("").await?;
-        others.retain(|other| is_replaced(stem(other), &name));
-        self.objects.delete_all(&others).await
+        let delete = async {
+            let mut others = self.objects.list("").await?;
+            others.retain(|other| is_replaced(stem(other), &name));
+            self.objects.delete_all(&others).await
+        };
+        Ok(delete.await)
     }
 
     /// As [`Copies::read_logs`]. etcd fetches a whole range before it drops the old keys, so this names only the logs that
