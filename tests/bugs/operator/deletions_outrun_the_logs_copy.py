@@ -19,8 +19,13 @@ def set_up(site):
     return etcd, minio, proxy
 
 
-def use(site, length, seconds=60):
-    site.kahn(STORE, "feed", "night", "sky", "--keep-open", input=INPUT[:length])
+def use(site, length, seconds=60, can_copy=True):
+    words = STORE, "feed", "night", "sky", "--keep-open"
+    if can_copy:
+        site.kahn(*words, input=INPUT[:length])
+    else:
+        fed = site.kahn(*words, input=INPUT[:length], check=False, timeout=15)
+        assert fed.returncode != 0, "input is acknowledged that the log's copy lacks"
     freed = lambda: site.status(STORE, "night")["live_sources"]["sky"]["trimmed"] == length
     until(freed, seconds, "the input is freed", 0.5)
 
@@ -31,7 +36,7 @@ def restore_fails(site, refusal):
     use(site, 8000)
     etcd.save()
     proxy.rule = lambda method, path: method == "PUT" and "/marks/copies/" in path and refusal
-    use(site, 16_000)
+    use(site, 16_000, can_copy=False)
     time.sleep(6)
     site.kill(*workers)
     proxy.rule = lambda *_: None
