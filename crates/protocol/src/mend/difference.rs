@@ -164,6 +164,14 @@ impl<'a> Difference<'a> {
         if !self.afresh.contains(&id) {
             self.registry.check_mend(&new.kind, &old.params, &new.params)?;
         }
+        // An upgrade asks for `--afresh`, but nobody has asked for its input twice.
+        let is_upgraded =
+            old.kind == new.kind && version(self.old, &old.kind) != version(self.new, &new.kind);
+        ensure!(
+            !(is_upgraded && new.inputs.is_empty() && job.checkpoint.is_some())
+                || self.registry.is_own(&new.kind),
+            "it would give again what the job has used; finish the job with its old build, or start another"
+        );
         let changes = job.settings.iter().filter(|change| change.applies_to(&new.name));
         for key in changes.flat_map(|change| change.values.keys()) {
             let [old, new] = [old, new].map(|process| {
