@@ -7,5 +7,6 @@
 - **Cause:** `Cluster::serve` (crates/kahn/src/commands/cluster.rs) runs `kahn init --moved` by itself whenever the port has changed. That is the operator's word that the original is gone, and nobody gave it.
   So the store is no copy, and `Store::names` includes its location, which is `s3://kahn/cluster` in every such cluster. The file's label has that name too.
   By reading, a copy on the original's port, while that is stopped, passes for it as well.
-- **Suggested fix:** Note the folder's inode beside the port. If that has changed, run `kahn init --restored`, which leaves the store a copy, and say how to take over.
+- **Fix:** The folder's time of birth is noted beside the port. If that has changed, the command runs `kahn init --restored`, which leaves the store a copy, and says how to take over.
+- **Cost:** A folder that is moved to another file system is a copy too. One that this build has never started has no note, so its copy is not known for one.
 - **Test:** `tests/bugs/tools/copy_of_a_rehearsal_cluster_writes_the_originals_file.py`.

@@ -5,11 +5,11 @@ use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
@@ -28,6 +28,8 @@ use crate::terminal::{counted, note, print};
 const START_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
 const LAST_PORT: &str = "port";
+/// It has the [`birth`] of the directory in which the cluster last ran.
+const LAST_BIRTH: &str = "birth";
 /// The clients' settings. It is written first, so it is also the label by which the directory is known.
 const SETTINGS: &str = "environment";
 const STAGED_SETTINGS: &str = "environment.new";
@@ -98,11 +100,24 @@ impl Cluster {
         let line = format!("server --address={} --certs-dir=certificates minio", address(S3));
         site.servers.push(site.start("minio", "minio", &line)?);
         site.require_password(&etcd).await?;
-        // On another port its bucket would pass for a copy.
-        let (note, port) = (site.directory.join(LAST_PORT), self.port.to_string());
-        let moved = if fs::read_to_string(&note).is_ok_and(|last| last != port) { " --moved" } else { "" };
-        site.until_done(&kahn, &format!("init --etcd={etcd}{moved}"), "").await?;
-        fs::write(note, port)?;
+        let notes = [(LAST_BIRTH, birth(&site.directory)?), (LAST_PORT, self.port.to_string())];
+        let notes = notes.map(|(name, now)| (site.directory.join(name), now));
+        let adoption = match notes
+            .each_ref()
+            .map(|(file, now)| fs::read_to_string(file).is_ok_and(|last| last != *now))
+        {
+            [true, _] => {
+                note(
+                    "this is a copy of a cluster, whose jobs wait rather than write the original's files; if that is out of use, run `kahn init --restored --take-over`, and start this again",
+                );
+                " --restored"
+            }
+            // On another port its bucket would pass for a copy.
+            [false, true] => " --moved",
+            [false, false] => "",
+        };
+        site.until_done(&kahn, &format!("init --etcd={etcd}{adoption}"), "").await?;
+        notes.into_iter().try_for_each(|(file, now)| fs::write(file, now))?;
 
         let threads = self.size.threads.unwrap_or((cores() / u32::from(self.workers)).max(1));
         let size =
@@ -131,6 +146,13 @@ impl Cluster {
             site.tend().await?;
         }
     }
+}
+
+/// What a directory keeps when it is renamed, and its copy lacks. The stores in the two are the same in all else.
+fn birth(directory: &Path) -> Result<String> {
+    let found = fs::metadata(directory)?;
+    let time = found.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(time.map_or(found.ino().into(), |time| time.as_nanos()).to_string())
 }
 
 /// How [`SETTINGS`] begins, in every release.
