@@ -25,6 +25,8 @@ use crate::settings::Settings;
 use crate::site::{MARKS, Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
+const NO_ROOM_FOR_COPY: &str = "the store has no room for a copy of the log, so take a new snapshot of etcd";
+
 /// A shared file system may show another machine's files late.
 const DIRECTORY_DISBELIEF: Duration = Duration::from_secs(10);
 
@@ -235,7 +237,7 @@ impl Store {
             .or_else(|error| if error.is_full() { self.0.guard.may_write() } else { Err(error) })?;
         deletion.await?;
         if prepared.is_err() && self.prepare_to_free().await.is_err() {
-            tracing::warn!("the store has no room for a copy of the log, so take a new snapshot of etcd");
+            tracing::warn!("{NO_ROOM_FOR_COPY}");
         }
         self.refill_ballast().await;
         Ok(())
@@ -245,11 +247,19 @@ impl Store {
     /// etcd won't need it either.
     pub async fn prepare_to_free(&self) -> Result<()> {
         self.0.guard.may_delete().await?;
-        if let Some(copies) = &self.0.copies {
-            let copied = self.0.guard.heed(copies.make().await);
-            copied.map_err(|error| error.leading_to("nothing is freed until the log has been copied"))?;
-        }
+        self.copy_logs()
+            .await
+            .map_err(|error| error.leading_to("nothing is freed until the log has been copied"))?;
         self.0.guard.may_write()
+    }
+
+    /// Returns once all that the logs hold would outlast the loss of etcd. A process that may only read does nothing.
+    pub async fn copy_logs(&self) -> Result<()> {
+        let Some(copies) = self.0.copies.as_ref().filter(|_| self.0.guard.may_write().is_ok()) else {
+            return self.0.guard.may_read();
+        };
+        self.0.guard.may_delete().await?;
+        self.0.guard.heed(copies.make().await)
     }
 
     pub(crate) async fn refill_ballast(&self) {
@@ -318,20 +328,27 @@ impl Store {
         copies.ballast.make_way_for(|| self.0.guard.mark()).await
     }
 
-    /// Like [`Store::mark_appends`], for all that the logs hold, whoever appended it. Call it before telling a
-    /// sender that it may let go of its input.
+    /// Like [`Store::mark_appends`], for all that the logs hold, whoever appended it. That then also outlasts the loss of
+    /// etcd. Call it before telling a sender that it may let go of its input.
     pub async fn mark_logs(&self) -> Result<()> {
-        self.0.guard.mark_all().await
+        self.0.guard.mark_all().await?;
+        self.copy_logs().await
     }
 
-    /// Like [`Store::mark_logs`], for a command that may have found its change in the log already.
+    /// Like [`Store::mark_logs`], for a command that may have found its change in the log already. Those that empty a
+    /// store must work though it has no room for the log's copy.
     pub async fn mark_changes(&self) -> Result<()> {
         let Some(copies) = &self.0.copies else { return Ok(()) };
         self.mark_appends().await?;
-        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await
+        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await?;
+        match self.copy_logs().await {
+            Err(error) if error.is_full() => tracing::warn!("{NO_ROOM_FOR_COPY}"),
+            copied => copied?,
+        }
+        Ok(())
     }
 
-    /// Like [`Store::mark_logs`], for a reader that is about to show what it has read. It returns false if that needs a
+    /// Like [`Store::mark_appends`], for a reader that is about to show what it has read. It returns false if that needs a
     /// write to the store, which fails or takes seconds.
     pub async fn mark_sight(&self) -> bool {
         self.absence_of_objects().is_none() && self.0.guard.mark_sight().await
@@ -392,8 +409,9 @@ impl Store {
         let (Place { location, inode, .. }, etcd) = (&self.0.place, &self.0.descriptor.etcd);
         let is_adopted =
             self.is_restored() || if etcd.is_empty() { inode.is_none() } else { !self.is_copy() };
+        let suffix = self.0.origin.get().map_or("", |origin| &origin.suffix);
         let (own, inode) =
-            (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}")));
+            (is_adopted.then(|| location.clone()), inode.map(|inode| format!("inode {inode}{suffix}")));
         let prefix = if self.0.origin.get().is_some_and(Origin::may_share_urls) { "copy at " } else { "" };
         let etcd = etcd.iter().map(|url| format!("{prefix}{url}"));
         [location.clone()].into_iter().chain(own).chain(inode).chain(etcd).collect()

@@ -1,7 +1,8 @@
 //! Copies of etcd's logs among the objects, from which a restored etcd catches up.
 //!
 //! A snapshot of etcd names checkpoints and input that are deleted seconds later. So before anything is deleted, the
-//! store gets the logs as they then are, which no longer need it. All are read at one revision, so they agree.
+//! store gets the logs as they then are, which no longer need it. It also gets them before a user is told that
+//! anything is safe. All are read at one revision, so they agree.
 //! They lie within `objects/`, so that they go back in time with what they name.
 //!
 //! A copy is named `INDEX-REVISION-SINCE`: it has the keys that were put after the revision `SINCE`, up to `REVISION`,
@@ -27,6 +28,7 @@ use crate::ballast::Ballast;
 use crate::error::optional;
 use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use crate::home::Home;
+use crate::marks::CLEARED;
 use crate::objects::Objects;
 use crate::site::{MARKS, NAMED_LOGS, OBJECTS};
 use crate::{Error, Result};
@@ -67,6 +69,17 @@ struct Made {
 
 type Keys = BTreeMap<String, Bytes>;
 
+/// A whole copy with its additions.
+#[derive(Default)]
+struct Chain {
+    keys: Keys,
+    /// The revision that those are of.
+    reached: u64,
+    /// What the sound additions have that follow a hole, and the name of the first.
+    beyond: Keys,
+    first_beyond: Option<String>,
+}
+
 impl Copies {
     /// `objects` are all of the store's.
     pub fn new(home: Arc<Home>, objects: &Objects) -> Self {
@@ -77,12 +90,15 @@ impl Copies {
 
     /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
     pub async fn make(&self) -> Result<()> {
-        self.make_replacing(|other, whole| other < whole).await
+        if let Err(error) = self.make_replacing(|other, whole| other < whole).await? {
+            tracing::debug!(%error, "earlier copies of the log stay until the next whole one");
+        }
+        Ok(())
     }
 
     /// After a restore, earlier copies may be of a history that has been given up, so this replaces them all.
     pub async fn begin_anew(self) -> Result<()> {
-        self.make_replacing(|other, whole| other != whole).await
+        self.make_replacing(|other, whole| other != whole).await?
     }
 
     /// Deletes them all, for their history has been given up.
@@ -90,11 +106,12 @@ impl Copies {
         self.objects.delete_all(&self.objects.list("").await?).await
     }
 
-    async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<()> {
+    /// The inner result is that of deleting those that it replaces.
+    async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<Result<()>> {
         let asked_at = Instant::now();
         let mut made = self.made.lock().await;
         if made.read_at > Some(asked_at) {
-            return Ok(());
+            return Ok(Ok(()));
         }
         sleep_until(made.rests_until.unwrap_or(asked_at)).await;
         let (copies, bytes) = made.allowance;
@@ -113,13 +130,16 @@ impl Copies {
         (made.revision, made.read_at) = (revision, Some(read_at));
         if since > 0 {
             made.allowance = (copies - 1, bytes.saturating_sub(length));
-            return Ok(());
+            return Ok(Ok(()));
         }
         made.allowance = (MOST_ADDITIONS, length.max(LEAST_ADDED_BYTES));
         self.ballast.provide_for(length);
-        let mut others = self.objects.list("").await?;
-        others.retain(|other| is_replaced(stem(other), &name));
-        self.objects.delete_all(&others).await
+        let delete = async {
+            let mut others = self.objects.list("").await?;
+            others.retain(|other| is_replaced(stem(other), &name));
+            self.objects.delete_all(&others).await
+        };
+        Ok(delete.await)
     }
 
     /// As [`Copies::read_logs`]. etcd fetches a whole range before it drops the old keys, so this names only the logs that
@@ -164,10 +184,28 @@ impl Copies {
     }
 
     /// The logs that the store has more of than etcd, the cluster's own last. It changes nothing.
+    ///
+    /// It fails if there is more beyond a hole, since what the logs need before that has been deleted.
     pub async fn lead(&self) -> Result<Lead> {
-        let (copied, own) = (self.newest().await?, self.home.key("last"));
+        let (Chain { keys: copied, beyond, first_beyond, .. }, own) =
+            (self.newest().await?, self.home.key("last"));
         let present = keys_in(&self.read_logs(0).await?);
-        match kinship(&self.restores_in(&copied)?, &self.restores_in(&present)?, self.end_of(&present)?) {
+        let is_news = |(key, index): (&String, &Bytes)| {
+            key.ends_with("/last") && Some(index) > copied.get(key).max(present.get(key))
+        };
+        let kinship =
+            kinship(&self.restores_in(&copied)?, &self.restores_in(&present)?, self.end_of(&present)?);
+        if let Some(name) = first_beyond
+            && (copied.is_empty() || kinship == Kinship::Descendant)
+            && beyond.iter().any(is_news)
+        {
+            let cause = format!(
+                "a piece of the log's copy before {name} is missing or damaged. Put it back, or try again if the store is \
+                 healing. To give up all that was logged and saved since, move {name} and every later piece out of this folder"
+            );
+            return Err(Error::refused(self.objects.place(""), cause));
+        }
+        match kinship {
             Kinship::Descendant => {}
             Kinship::Outdated => return Ok(Lead::default()),
             Kinship::Forked => return Ok(Lead { is_forked: true, ..Lead::default() }),
@@ -180,7 +218,8 @@ impl Copies {
         let lasts = lasts.filter(|last| copied.get(*last) > present.get(*last));
         let log =
             |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
-        Ok(Lead { logs: lasts.map(log).collect(), copied, is_forked: false })
+        let cleared = self.index_in(copied.get(&self.home.key(CLEARED)).cloned()).ok();
+        Ok(Lead { logs: lasts.map(log).collect(), copied, cleared, is_forked: false })
     }
 
     /// Records that a new history starts where the log now ends, once it has caught up with this lead, if any.
@@ -212,26 +251,29 @@ impl Copies {
     ///
     /// An earlier release's restore leaves the copies of the history that it gives up, which may be the longer one. But it
     /// replaces the cluster's key, and raises the [count](crate::marks) past that history's.
-    async fn newest(&self) -> Result<Keys> {
-        let mut by_key = BTreeMap::<Option<Bytes>, (Keys, u64)>::new();
+    async fn newest(&self) -> Result<Chain> {
+        let mut by_key = BTreeMap::<Option<Bytes>, Chain>::new();
         for name in self.objects.sizes("").await?.into_keys() {
             let numbers: Vec<u64> = stem(&name).split('-').filter_map(|number| number.parse().ok()).collect();
             let [index, revision, since] = numbers[..] else { continue };
             let Some(found) = self.read(&name, index).await? else { continue };
-            let (keys, reached) = by_key.entry(found.value(&self.home.key("key"))).or_default();
-            if since > *reached {
+            let chain = by_key.entry(found.value(&self.home.key("key"))).or_default();
+            if since > chain.reached {
+                chain.beyond.extend(keys_in(&found));
+                chain.first_beyond.get_or_insert(name);
                 continue;
             }
             if since == 0 {
-                keys.clear();
+                *chain = Chain::default();
             }
-            keys.extend(keys_in(&found));
-            *reached = revision;
+            chain.keys.extend(keys_in(&found));
+            chain.reached = revision;
         }
-        let age = |(keys, revision): &(Keys, u64)| {
-            (["mark", "last"].map(|name| keys.get(&self.home.key(name)).cloned()), *revision)
+        let age = |chain: &Chain| {
+            let furthest = |key: String| chain.keys.get(&key).max(chain.beyond.get(&key)).cloned();
+            (["mark", "last"].map(|name| furthest(self.home.key(name))), chain.reached)
         };
-        Ok(by_key.into_values().max_by_key(age).unwrap_or_default().0)
+        Ok(by_key.into_values().max_by_key(age).unwrap_or_default())
     }
 
     async fn read(&self, name: &str, index: u64) -> Result<Option<Outcome>> {
@@ -258,6 +300,8 @@ pub struct Lead {
     copied: Keys,
     /// The start of each such log's keys, and its index in etcd.
     logs: Vec<(String, Option<Bytes>)>,
+    /// See [`CLEARED`].
+    pub cleared: Option<u64>,
     /// The copies are of another history than etcd's, so there is no catching up with them.
     pub is_forked: bool,
 }

@@ -61,6 +61,27 @@ async fn a_copy_with_a_log_of_its_own_is_a_stranger_to_the_original() {
 }
 
 #[tokio::test]
+async fn a_copy_that_has_got_the_originals_inode_is_a_copy() {
+    let fixture = Fixture::directory().await;
+    append(&fixture.store, 1).await;
+    let Some(born) = fixture.store.0.place.born else { return eprintln!("skipped: it needs times of birth") };
+    let (file, names) = (fixture.directory.path().join("marks/origin"), fixture.store.names());
+    let mut note: serde_json::Value = serde_json::from_slice(&fs::read(&file).unwrap()).unwrap();
+    // An earlier release noted only the inode.
+    note.as_object_mut().unwrap().retain(|key, _| key != "born" && key != "location");
+    fs::write(&file, note.to_string()).unwrap();
+    let original = fixture.site.open().await.unwrap();
+    assert!(!original.is_copy() && original.names() == names);
+
+    let note = fs::read_to_string(&file).unwrap().replace(&born.to_string(), &(born - 1).to_string());
+    fs::write(&file, note).unwrap();
+    for _ in 0..2 {
+        let copy = fixture.site.open().await.unwrap();
+        assert!(copy.is_copy() && !copy.names()[1..].iter().any(|name| names.contains(name)));
+    }
+}
+
+#[tokio::test]
 async fn a_copy_gets_the_log_in_etcd_only_by_taking_the_originals_place() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let (original, elsewhere) = (&fixture.store, tempfile::tempdir().unwrap());
@@ -77,6 +98,25 @@ async fn a_copy_gets_the_log_in_etcd_only_by_taking_the_originals_place() {
     assert!(original.log().append(4, "late".into()).await.unwrap_err().is_superseded());
     assert_says(fixture.site.open().await, "is a copy");
     assert_eq!(whole.open().await.unwrap().log().read(1).await.unwrap().records, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn a_backup_gets_the_originals_etcd_only_if_it_takes_over() {
+    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+    append(&fixture.store, 1).await;
+    let elsewhere = tempfile::tempdir().unwrap();
+    let backup = copy(fixture.directory.path(), elsewhere.path());
+    let restore = |etcd, takes_over| {
+        let adoption = Some(Adoption::Restored("restored".into()));
+        backup.init(InitOptions { etcd, adoption, takes_over, ..InitOptions::default() })
+    };
+    let other_way = super::Relay::to(&fixture.etcd_relays[0].url);
+    for etcd in [Vec::new(), super::urls(&fixture.etcd_relays), vec![other_way.url.clone()]] {
+        assert_says(restore(etcd, false).await, "--take-over");
+    }
+    append(&fixture.site.open().await.unwrap(), 2).await;
+    restore(Vec::new(), true).await.unwrap();
+    assert_says(fixture.site.open().await, "is a copy");
 }
 
 #[tokio::test]
@@ -282,6 +322,21 @@ async fn a_restored_etcd_catches_up_with_the_logs_as_they_were_at_the_last_delet
 }
 
 #[tokio::test]
+async fn what_was_acknowledged_outlasts_etcd_though_nothing_is_deleted() {
+    for fixture in [Fixture::directory_and_etcd().await, Fixture::s3_and_etcd().await].iter().flatten() {
+        for index in 1..=2 {
+            let (older, store) = (fixture.back_etcd_up().await, fixture.reopen().await);
+            assert!(store.named_log("x/a").await.unwrap().append(index, "input".into()).await.unwrap());
+            if index == 1 { store.mark_logs().await } else { store.mark_changes().await }.unwrap();
+            fixture.restore_etcd(&older).await;
+            let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
+            let records = store.named_log("x/a").await.unwrap().read(1).await.unwrap().records;
+            assert_eq!(records.len() as u64, index);
+        }
+    }
+}
+
+#[tokio::test]
 async fn additions_to_the_copy_have_every_log_that_has_changed() {
     let Some(fixture) = Fixture::directory_and_etcd().await else { return };
     let (store, mut records) = (&fixture.store, vec![Vec::new(); 70]);
@@ -307,16 +362,26 @@ async fn additions_to_the_copy_have_every_log_that_has_changed() {
 }
 
 #[tokio::test]
-async fn a_damaged_copy_of_the_logs_costs_only_what_follows_it() {
-    let Some(fixture) = Fixture::directory_and_etcd().await else { return };
-    let older = fixture.back_etcd_up().await;
-    for index in 1..=3 {
-        append(&fixture.store, index).await;
-        fixture.store.prepare_to_free().await.unwrap();
+async fn a_hole_in_the_copy_of_the_logs_is_passed_only_on_the_users_word() {
+    for (lost, is_put_back) in [(0, true), (1, true), (1, false)] {
+        let Some(fixture) = Fixture::directory_and_etcd().await else { return };
+        let older = fixture.back_etcd_up().await;
+        for index in 1..=3 {
+            append(&fixture.store, index).await;
+            fixture.store.prepare_to_free().await.unwrap();
+        }
+        let pieces = fixture.store.0.objects.list("marks/copies").await.unwrap();
+        let path = |piece: usize| fixture.directory.path().join("objects").join(&pieces[piece]);
+        let sound = fs::read(path(lost)).unwrap();
+        fixture.restore_etcd(&older).await;
+        let restore = || adopt(&fixture.site, Adoption::Restored("restored".into()));
+        fs::remove_file(path(lost)).unwrap();
+        assert_says(restore().await, "missing or damaged");
+        fs::write(path(lost), "damaged").unwrap();
+        assert_says(restore().await, "missing or damaged");
+
+        if is_put_back { fs::write(path(lost), sound) } else { fs::remove_file(path(2)) }.unwrap();
+        let records = restore().await.unwrap().log().read(1).await.unwrap().records;
+        assert_eq!(records, if is_put_back { &["1", "2", "3", "restored"][..] } else { &["1", "restored"] });
     }
-    let second = &fixture.store.0.objects.list("marks/copies").await.unwrap()[1];
-    fs::write(fixture.directory.path().join("objects").join(second), "damaged").unwrap();
-    fixture.restore_etcd(&older).await;
-    let store = adopt(&fixture.site, Adoption::Restored("restored".into())).await.unwrap();
-    assert_eq!(store.log().read(1).await.unwrap().records, ["1", "restored"]);
 }
