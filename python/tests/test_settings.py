@@ -207,3 +207,24 @@ def test_a_set_whose_position_cannot_come_is_refused(empty, start_worker):
     list(job.stream("out", "<u8", 0, 4, follow=True))
     with pytest.raises(kahn.BadInput, match="nothing is changed"):
         job.set("stage", gain=7)
+
+
+def test_a_template_leaves_a_stages_own_settings_alone(empty, tmp_path):
+    class Format(kahn.Stage):
+        numbers, text, form = kahn.In(np.uint64, 1), kahn.Out(np.uint8, most=8), kahn.Setting("")
+
+        def fire(self, state, numbers):
+            self.text.write(self.form.format(int(numbers[0])).encode())
+
+    def run(form):
+        network, stage = kahn.Network("formats"), Format()
+        network.document["ranges"], stage.form = {"n": 2}, form
+        ends = [network.add("in_{n}", "count", tokens=2), network.add("format_{n}", stage)]
+        network.chain(*ends, network.add("out_{n}", "sink"))
+        network.save(tmp_path / "network.json")
+        empty.binary.call("reference", tmp_path / "network.json", tmp_path / "right")
+
+    with pytest.raises(kahn.BadInput, match="mentions a range"):
+        run("{n}")
+    run("{0:3}")
+    assert (tmp_path / "right/out_1.bin").read_text() == "  0  1"

@@ -212,11 +212,29 @@ fn fill_process<'a>(
         copy.name = fill(&template.name).map_err(|message| (None, message))?;
         copy.group =
             template.group.as_deref().map(fill).transpose().map_err(|message| (Some("group"), message))?;
+        let is_packed = template.kind == "python" && template.params.contains_key("program");
         for (key, value) in template.params.keys().zip(copy.params.values_mut()) {
-            fill_value(value, values).map_err(|message| (Some(key.as_str()), message))?;
+            match &**key {
+                "program" if is_packed => Ok(()),
+                "settings" if is_packed => check_own_settings(value, values),
+                _ => fill_value(value, values),
+            }
+            .map_err(|message| (Some(key.as_str()), message))?;
         }
     }
     Ok(copy)
+}
+
+/// A Python stage's own values are no templates. One that mentions a range may be meant as either.
+fn check_own_settings(settings: &Value, values: &[(&str, u64)]) -> Result<(), String> {
+    let is_range = |name: &&str| values.iter().any(|(range, _)| range == name);
+    let mentions_a_range = |text: &&str| Pattern::parse(text).is_ok_and(|it| it.names().iter().any(is_range));
+    let texts = settings.as_object().into_iter().flat_map(|table| table.values().filter_map(Value::as_str));
+    texts.into_iter().find(mentions_a_range).map_or(Ok(()), |text| {
+        Err(format!(
+            "{text:?} mentions a range, but a stage's own settings are not filled in; add each copy by itself"
+        ))
+    })
 }
 
 fn fill_value(value: &mut Value, values: &[(&str, u64)]) -> Result<(), String> {
