@@ -6,6 +6,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, SystemTime};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,10 @@ const MOST_KNOWN: usize = 256;
 /// change a stamp.
 const STAMPING: [u32; 6] = [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0x6969, 0x0bd0_0bd0];
 
-/// While this stays the same, a file has been neither written nor replaced.
+/// The longest step of a file system's times, if they are whole seconds and if they are not.
+const TICKS: [Duration; 2] = [Duration::from_secs(2), Duration::from_millis(20)];
+
+/// While this stays the same once it [has settled](Stamp::is_settled), a file has been neither written nor replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Stamp {
     inode: i64,
@@ -30,6 +34,20 @@ impl From<Metadata> for Stamp {
     fn from(file: Metadata) -> Self {
         let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
         Self { inode: file.ino() as i64, length: file.len(), modified, changed }
+    }
+}
+
+impl Stamp {
+    /// Whether any write from now on would change it. One within the same tick of the file system's clock would not.
+    pub fn is_settled(&self) -> bool {
+        self.time_to_settle().is_zero()
+    }
+
+    /// At most a tick, even if its time is ahead of this machine's.
+    fn time_to_settle(&self) -> Duration {
+        let (tick, (seconds, nanoseconds)) = (TICKS[usize::from(self.changed.1 != 0)], self.changed);
+        let changed = Duration::new(seconds.max(0) as u64, nanoseconds as u32);
+        (changed + tick).saturating_sub(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).min(tick)
     }
 }
 
@@ -51,7 +69,8 @@ impl FileSum {
 
     /// Reads them all.
     pub fn of(file: &File, length: u64) -> io::Result<Self> {
-        let stamp = file.metadata()?.into();
+        let stamp = Stamp::from(file.metadata()?);
+        std::thread::sleep(stamp.time_to_settle());
         Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp, survey: None })
     }
 
@@ -110,7 +129,7 @@ impl FileGuard {
 
     /// Call it after reading these bytes, and before using them.
     pub fn check(&mut self, file: &File, bytes: Range<u64>) -> io::Result<()> {
-        let (stamp, length) = (file.metadata()?.into(), self.sum.length);
+        let (stamp, length) = (Stamp::from(file.metadata()?), self.sum.length);
         let (start, end) = (bytes.start, bytes.end.min(length));
         if let Some(parts) = self.parts.as_ref().filter(|_| start < end) {
             let first = start / BUFFER_BYTES;
@@ -128,17 +147,18 @@ impl FileGuard {
             true => 0..length,
             false => first * PIECE_BYTES..end.next_multiple_of(PIECE_BYTES).min(length),
         };
-        let found = if span == (0..length) {
-            shared((stamp, length, None), || all_pieces(file, length))?.to_vec()
-        } else {
-            pieces_of(file, span.clone(), PIECE_BYTES)?
+        let is_settled = stamp.is_settled();
+        let found = match span == (0..length) {
+            true if is_settled => shared((stamp, length, None), || all_pieces(file, length))?.to_vec(),
+            true => all_pieces(file, length)?,
+            false => pieces_of(file, span.clone(), PIECE_BYTES)?,
         };
         if self.pieces.is_empty() && sum_of(&found) == self.sum.sum {
             self.pieces = found;
         } else if self.pieces.is_empty() || !self.pieces[first as usize..].starts_with(&found) {
             return changed();
         }
-        self.checked = (stamp, span);
+        self.checked = (stamp, if is_settled { span } else { 0..0 });
         Ok(())
     }
 }
@@ -216,6 +236,16 @@ mod tests {
             file.set_modified(time).unwrap();
             assert!(guard.check(&file, at..at + 1).is_err() && sum.guard(&file).is_err());
         }
+    }
+
+    #[test]
+    fn a_stamp_is_trusted_only_once_its_tick_is_over() {
+        let file = tempfile::tempfile().unwrap();
+        assert!(FileSum::of(&file, 0).unwrap().stamp.is_settled());
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+        let changed_at = |changed| Stamp { changed, ..file.metadata().unwrap().into() };
+        assert!(changed_at((now - 2, 0)).is_settled() && changed_at((now - 2, 1)).is_settled());
+        assert_eq!([0, 1].map(|part| changed_at((now + 3600, part)).time_to_settle()), TICKS);
     }
 
     #[test]
