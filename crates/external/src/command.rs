@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read as _, Seek, Write};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process;
 
 use kahn_network::ByteSize;
-use kahn_process::Stamp;
 use kahn_process::engine::Scope;
 use kahn_process::prelude::*;
+use kahn_process::{Params, Stamp};
 use rustix::fs::{MemfdFlags, memfd_create};
 
 use crate::child::{Child, Fate};
@@ -43,11 +43,21 @@ pub struct Command {
     pub program: Option<PathBuf>,
     /// What the program's file must be on every worker. It is filled in when the job is submitted.
     pub identity: Option<Identity>,
+    /// What the files that its arguments name must be. It is filled in when the job is submitted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    files: Option<BTreeMap<String, Identity>>,
     #[serde(skip)]
     scope: Scope,
-    /// The program's, from before it was last summed.
+    /// Those files' and the program's, from before each was last summed.
     #[serde(skip)]
-    stamp: Option<Stamp>,
+    stamps: BTreeMap<PathBuf, Stamp>,
+}
+
+/// Earlier releases pinned no files.
+pub fn is_alike(old: &Params, new: &Params) -> bool {
+    let mut new = new.clone();
+    new.remove("files");
+    *old == new
 }
 
 fn usual_size() -> ByteSize {
@@ -86,10 +96,34 @@ impl Command {
         })
     }
 
+    /// Scripts and tables, as whole arguments or after a `=`. The system's own files, such as those of `/proc`, have no length.
+    fn named_files(&self) -> BTreeMap<String, Identity> {
+        let words =
+            self.command.iter().skip(1).flat_map(|word| [Some(&**word), word.split_once('=').map(|it| it.1)]);
+        let identify = |word: &str| Some((word.into(), Identity::of_sample(word.as_ref()).ok()?));
+        let files = words.flatten().filter(|word| word.starts_with('/')).filter_map(identify);
+        files.filter(|(_, identity)| identity.length > 0).collect()
+    }
+
+    /// Whether a file must be summed again, which it is then taken to have been.
+    fn may_have_changed(stamps: &mut BTreeMap<PathBuf, Stamp>, path: &Path) -> bool {
+        match std::fs::metadata(path).map(Stamp::from).ok().filter(Stamp::is_settled) {
+            Some(stamp) => stamps.insert(path.into(), stamp) != Some(stamp),
+            None => true,
+        }
+    }
+
     fn check_program(&mut self) -> Result<()> {
-        let program = self.find_program()?;
-        let stamp = std::fs::metadata(&program).ok().map(Stamp::from);
-        if stamp.is_none() || stamp != self.stamp {
+        // They count only if all is well.
+        let (program, mut stamps) = (self.find_program()?, std::mem::take(&mut self.stamps));
+        for (path, identity) in self.files.iter().flatten() {
+            ensure!(
+                !Self::may_have_changed(&mut stamps, path.as_ref())
+                    || Identity::of_sample(path.as_ref())? == *identity,
+                "{path} is not the file that the job was submitted with; put that back, or mend the job to use the new one"
+            );
+        }
+        if Self::may_have_changed(&mut stamps, &program) {
             let own = Identity::of_whole(&program)?;
             ensure!(
                 *self.identity.get_or_insert(own) == own,
@@ -97,7 +131,7 @@ impl Command {
                 program.display()
             );
         }
-        (self.program, self.stamp) = (Some(program), stamp);
+        (self.program, self.stamps) = (Some(program), stamps);
         Ok(())
     }
 
@@ -156,6 +190,12 @@ impl Kind for Command {
         let identity = self.identity.map_or_else(|| Identity::of_whole(&program), Ok)?;
         declare.pinned.insert("program".into(), serde_json::to_value(program)?);
         declare.pinned.insert("identity".into(), serde_json::to_value(identity)?);
+        // A network that has been submitted has its identity.
+        let unpinned = || if self.identity.is_none() { self.named_files() } else { BTreeMap::new() };
+        let files = self.files.clone().unwrap_or_else(unpinned);
+        if !files.is_empty() {
+            declare.pinned.insert("files".into(), serde_json::to_value(files)?);
+        }
         declare.input(Self::IN);
         declare.output(Self::OUT, Size::AtMost(self.size.0 as usize));
         declare.scratch_bytes = self.memory.0.saturating_add(self.size.0.saturating_mul(2)) as usize;

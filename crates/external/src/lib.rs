@@ -24,7 +24,8 @@ pub fn register(registry: &mut Registry) {
         .add_environment(python::ENVIRONMENT)
         .add_mend_check(Python::NAME, python::check_mend)
         .add_likeness(Python::NAME, python::is_alike);
-    registry.add::<Command>().add::<ReadLines>().add::<ReadRecords>();
+    registry.add::<Command>().add_likeness(Command::NAME, command::is_alike);
+    registry.add::<ReadLines>().add::<ReadRecords>();
     registry.add::<WriteFile>().add_likeness(WriteFile::NAME, files::is_alike);
     for kind in [Command::NAME, ReadLines::NAME, ReadRecords::NAME, WriteFile::NAME] {
         registry.add_environment(Environment::plain(kind));

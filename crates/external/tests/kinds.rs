@@ -255,3 +255,18 @@ fn a_change_to_the_input_of_an_earlier_releases_job_is_refused() {
     fs::write(&path, bytes).unwrap();
     assert_refused(Trial::new(kind).run(), "--mend");
 }
+
+#[test]
+fn a_command_is_held_to_the_files_that_its_arguments_name() -> Result<()> {
+    let (_directory, script) = file_of("tr a b\n");
+    let (command, mut declared) = (Command::new(&["sh", script.to_str().unwrap()]), Declaration::default());
+    command.declare(&mut declared)?;
+    let mut params = serde_json::to_value(command)?;
+    params.as_object_mut().unwrap().extend(declared.pinned);
+    let run =
+        || Trial::new(serde_json::from_value::<Command>(params.clone())?).feed(Command::IN, [*b"a"]).run();
+    assert_eq!(texts(run()), ["b"]);
+    fs::write(&script, "tr a c\n")?;
+    assert_refused(run(), "not the file that the job was submitted with");
+    Ok(())
+}

@@ -25,6 +25,11 @@ impl Identity {
         Self::of(&file, length, u64::MAX)
     }
 
+    /// Of a file that may be long, and must not grow.
+    pub(crate) fn of_sample(path: &Path) -> Result<Self> {
+        Self::of_data(path, None).map(|(_, own)| own)
+    }
+
     /// Opens a file of data. It may have grown since it was `pinned`.
     pub(crate) fn of_data(path: &Path, pinned: Option<Self>) -> Result<(File, Self)> {
         let (file, length) = open(path)?;
