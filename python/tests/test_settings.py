@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from conftest import wait_until
-from test_changes import fed
+from test_changes import Scale, answer, fed
 
 import kahn
 from kahn.stages.instance import Instance
@@ -228,3 +228,27 @@ def test_a_template_leaves_a_stages_own_settings_alone(empty, tmp_path):
         run("{n}")
     run("{0:3}")
     assert (tmp_path / "right/out_1.bin").read_text() == "  0  1"
+
+
+def test_a_mend_is_free_of_the_values_that_a_stage_has_left_behind(empty, start_worker):
+    class Bounded(Scale):
+        gain = kahn.Setting(1.0, high=10)
+
+    class Renamed(kahn.Stage):
+        x, y, factor = Scale.x, Scale.y, kahn.Setting(4.0)
+
+        def fire(self, state, x):
+            self.y.write([0, self.factor])
+
+    start_worker("--allow-programs")
+    assert answer(job := empty.submit(fed(Scale(2)))) == [2, 2]
+    job.set("stage", gain=50)
+    assert answer(job) == [4, 50]
+    with pytest.raises(kahn.BadInput, match="no longer fits"):
+        empty.mend(fed(Bounded(2)))
+    job.set("stage", gain=3)
+    with pytest.raises(kahn.BadInput, match="yet to get past"):
+        empty.mend(fed(Bounded(2)))
+    assert answer(job) == [6, 3]
+    assert answer(empty.mend(fed(Bounded(2)))) == [8, 3]
+    assert answer(empty.mend(fed(Renamed()), afresh="stage")) == [0, 4]

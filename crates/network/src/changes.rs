@@ -74,11 +74,13 @@ impl SettingChange {
         Ok(())
     }
 
-    fn check_one(&self, process: &GraphProcess, registry: &Registry, earlier: &[Self]) -> Result<()> {
+    /// The same for one process.
+    pub fn check_one(&self, process: &GraphProcess, registry: &Registry, earlier: &[Self]) -> Result<()> {
         let kind = registry
             .get(&process.kind)
             .with_context(|| format!("this build has no kind `{}`", process.kind))?;
-        if let Some(key) = self.values.keys().find(|key| !kind.settings.has(key)) {
+        let all = || earlier.iter().filter(|change| change.applies_to(&process.name)).chain([self]);
+        if let Some(key) = all().flat_map(|change| change.values.keys()).find(|key| !kind.settings.has(key)) {
             match kind.settings.names {
                 [] => bail!("the kind `{}` has no settings", kind.name),
                 names => bail!(
@@ -89,7 +91,7 @@ impl SettingChange {
             }
         }
         let mut params = process.params.clone();
-        for change in earlier.iter().filter(|change| change.applies_to(&process.name)).chain([self]) {
+        for change in all() {
             Settings::apply(&mut params, &change.values)?;
         }
         let connected = process.port_counts();

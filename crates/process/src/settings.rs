@@ -92,9 +92,9 @@ impl Schedule {
         position.saturating_sub(present).div_ceil(step.max(1))
     }
 
-    /// The position of a process whose ports were saved at these positions.
-    pub fn position_among(&self, mut inputs: impl Iterator<Item = u64>, first_output: Option<u64>) -> u64 {
-        inputs.nth(self.input).or(first_output).unwrap_or(0)
+    /// As in [`Settings::input`].
+    pub fn input(&self) -> usize {
+        self.input
     }
 
     /// Whether the input that counts has ended before this position, which the process then never reaches.

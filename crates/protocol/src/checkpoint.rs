@@ -42,6 +42,13 @@ pub struct Snapshot {
     pub state: Bytes,
 }
 
+impl Snapshot {
+    /// How far its process had come, as changes of its settings count that.
+    pub fn position_in(&self, schedule: &kahn_process::Schedule) -> u64 {
+        self.inputs.get(schedule.input()).or(self.outputs.first()).map_or(0, |port| port.position)
+    }
+}
+
 /// One port in a [`Snapshot`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct PortSnapshot {

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use kahn_network::changes::SettingChange;
 use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId};
 use kahn_process::engine::Ending;
 use kahn_process::{Registry, Role};
@@ -102,16 +101,10 @@ impl<'a> Difference<'a> {
                 );
             }
         }
-        for (id, process) in (0..).zip(&new.graph.processes) {
-            this.check(job, id).with_context(|| format!("process `{}`", process.name))?;
-        }
         let settings = this.settings(job);
-        for (number, change) in settings.iter().enumerate() {
-            if change.targets(new.graph).next().is_some() {
-                change
-                    .check(new.graph, registry, &settings[..number])
-                    .context("an earlier `kahn set` no longer fits")?;
-            }
+        for (id, process) in (0..).zip(&new.graph.processes) {
+            let checked = this.check(job, id).and_then(|()| this.check_last_settings(id, &settings));
+            checked.with_context(|| format!("process `{}`", process.name))?;
         }
         this.changed =
             (0..new.graph.processes.len() as ProcessId).filter(|&id| this.is_changed(id)).collect();
@@ -174,15 +167,6 @@ impl<'a> Difference<'a> {
         if !self.afresh.contains(&id) {
             self.registry.check_mend(&new.kind, &old.params, &new.params)?;
         }
-        let changes = job.settings.iter().filter(|change| change.applies_to(&new.name));
-        for key in changes.flat_map(|change| change.values.keys()) {
-            let [old, new] = [old, new].map(|process| {
-                let mut parts = key.split('.');
-                let first = parts.next().and_then(|part| process.params.get(part));
-                parts.fold(first, |value, part| value?.get(part))
-            });
-            ensure!(old == new, "`kahn set` has changed its `{key}`, and overrides the file; use that again");
-        }
         Ok(())
     }
 
@@ -234,23 +218,6 @@ impl<'a> Difference<'a> {
 
     pub(super) fn old_process(&self, id: ProcessId) -> Option<&'a GraphProcess> {
         self.before[id as usize].map(|id| self.old.graph.process(id))
-    }
-
-    /// The job's changes of settings, none of which is for a process that is added now, or that starts afresh as a
-    /// kind with none of those settings.
-    fn settings(&self, job: &Job) -> Vec<SettingChange> {
-        let mut settings = job.settings.clone();
-        for change in &mut settings {
-            let takes_it = |kind| {
-                self.registry.get(kind).is_some_and(|it| change.values.keys().any(|key| it.settings.has(key)))
-            };
-            let added = change.targets(self.new.graph).filter(|&(id, process)| {
-                self.old_process(id).is_none() || self.afresh.contains(&id) && !takes_it(&process.kind)
-            });
-            let added = Vec::from_iter(added.map(|(_, process)| process.name.clone()));
-            change.except.extend(added);
-        }
-        settings
     }
 
     /// Whether one of a new process's inputs now has the positions of another stream.

@@ -3,8 +3,8 @@
 //! A changed process writes other tokens at the same indexes, and so does all that is downstream of it. None of those
 //! may have a reader that is ahead, or output that is saved beyond the checkpoint. All the rest replays as usual.
 //!
-//! `difference` compares the networks, `streams` their channels, and `parts` how those are dealt out. `pieces` makes the
-//! new checkpoint, and `storing` its objects.
+//! `difference` compares the networks, `streams` their channels, and `parts` how those are dealt out. `settings` compares
+//! the job's changes with the new network. `pieces` makes the new checkpoint, and `storing` its objects.
 //!
 //! The design is explained in `journal/decisions/mending.md`.
 
@@ -12,6 +12,7 @@ mod difference;
 mod outside;
 mod parts;
 mod pieces;
+mod settings;
 mod storing;
 mod streams;
 

@@ -58,6 +58,7 @@ impl Difference<'_> {
     pub fn carry(&self, job: &Job, entries: &[PieceEntry], snapshots: &Snapshots) -> Result<Vec<Carried>> {
         self.check_destinations(job)?;
         self.check_sinks(job, snapshots)?;
+        self.check_settings_ahead(job, snapshots)?;
         if snapshots.is_empty() {
             return Ok(vec![]);
         }

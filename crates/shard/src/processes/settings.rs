@@ -103,10 +103,7 @@ impl Processes {
         }
         let Settable { maker, schedule, scope, .. } = &mut **settable;
         let position = match snapshot {
-            Some(Snapshot { inputs, outputs, .. }) => schedule.position_among(
-                inputs.iter().map(|port| port.position),
-                outputs.first().map(|port| port.position),
-            ),
+            Some(snapshot) => snapshot.position_in(schedule),
             None => schedule.position(&process.ports, queues).0,
         };
         let scope = scope.clone();

@@ -1,0 +1,88 @@
+//! Which of a job's changes of settings a mend keeps, and whether the new network can take them.
+//!
+//! A process is only ever opened with the values at its position, so those that it has left behind need not fit.
+
+use anyhow::{Context, Result, ensure};
+use kahn_network::changes::{SettingChange, schedule};
+use kahn_network::{GraphProcess, ProcessId};
+
+use super::Difference;
+use super::pieces::Snapshots;
+use crate::ledger::Job;
+
+impl Difference<'_> {
+    /// The job's changes, none of which is for a process that is added now, or that starts afresh and cannot take them.
+    pub(super) fn settings(&self, job: &Job) -> Vec<SettingChange> {
+        let mut settings = job.settings.clone();
+        for change in &mut settings {
+            let takes_it = |kind| {
+                self.registry.get(kind).is_some_and(|it| change.values.keys().any(|key| it.settings.has(key)))
+            };
+            let added = change.targets(self.new.graph).filter(|&(id, process)| {
+                self.old_process(id).is_none() || self.afresh.contains(&id) && !takes_it(&process.kind)
+            });
+            let added = Vec::from_iter(added.map(|(_, process)| process.name.clone()));
+            change.except.extend(added);
+        }
+        for process in self.afresh.iter().map(|&id| self.new.graph.process(id)) {
+            if self.check_values(process, &settings, u64::MAX).is_err() {
+                let own = settings.iter_mut().filter(|change| change.is_for(&process.name));
+                own.for_each(|change| _ = change.except.insert(process.name.clone()));
+            }
+        }
+        settings
+    }
+
+    /// That a process can take the last values of these changes, and that the network gives it no others.
+    pub(super) fn check_last_settings(&self, id: ProcessId, settings: &[SettingChange]) -> Result<()> {
+        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return Ok(()) };
+        self.check_values(new, settings, u64::MAX).with_context(|| {
+            format!(
+                "an earlier `kahn set` no longer fits; `set` a value that does, or {}",
+                self.advice_to_do_without(new)
+            )
+        })?;
+        let changes = settings.iter().filter(|change| change.applies_to(&new.name));
+        for key in changes.flat_map(|change| change.values.keys()) {
+            let [old, new] = [old, new].map(|process| {
+                let mut parts = key.split('.');
+                let first = parts.next().and_then(|part| process.params.get(part));
+                parts.fold(first, |value, part| value?.get(part))
+            });
+            ensure!(old == new, "`kahn set` has changed its `{key}`, and overrides the file; use that again");
+        }
+        Ok(())
+    }
+
+    /// That each changed process can take all the values that it has from this checkpoint on.
+    pub(super) fn check_settings_ahead(&self, job: &Job, snapshots: &Snapshots) -> Result<()> {
+        let settings = self.settings(job);
+        for &id in &self.changed {
+            let process = self.new.graph.process(id);
+            let snapshot = self.before[id as usize].and_then(|old| snapshots.get(&old));
+            let position = snapshot.zip(schedule(process, self.registry, &settings));
+            let position = position.map_or(0, |(snapshot, schedule)| snapshot.position_in(&schedule));
+            self.check_values(process, &settings, position).with_context(|| {
+                format!(
+                    "process `{}` has yet to get past an earlier `kahn set`, which no longer fits",
+                    process.name
+                )
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Those that it has at a position, and after it.
+    fn check_values(&self, process: &GraphProcess, settings: &[SettingChange], position: u64) -> Result<()> {
+        let mut own = (0..).zip(settings).filter(|(_, change)| change.applies_to(&process.name)).peekable();
+        while let Some((number, change)) = own.next() {
+            let is_replaced = own
+                .peek()
+                .is_some_and(|(_, next)| next.position(&process.name).unwrap_or(u64::MAX) <= position);
+            if !is_replaced {
+                change.check_one(process, self.registry, &settings[..number])?;
+            }
+        }
+        Ok(())
+    }
+}
