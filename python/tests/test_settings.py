@@ -152,13 +152,6 @@ def test_a_state_that_does_not_tell_its_settings_is_read():
     assert new.state.filter is new.stage.filter
 
 
-def test_a_whole_number_that_json_would_round_is_refused():
-    stage = Keeping()
-    stage.gain = 1 << 64
-    with pytest.raises(kahn.StageError, match="64 bits"):
-        kahn.process_of(stage)
-
-
 def feed(job, count):
     with job.feed("input", offset=job.fed_bytes("input"), keep_open=True) as feeder:
         feeder.write(np.full(count, 100, np.uint64))
@@ -252,3 +245,18 @@ def test_a_mend_is_free_of_the_values_that_a_stage_has_left_behind(empty, start_
     assert answer(job) == [6, 3]
     assert answer(empty.mend(fed(Bounded(2)))) == [8, 3]
     assert answer(empty.mend(fed(Renamed()), afresh="stage")) == [0, 4]
+
+
+def test_a_long_whole_number_is_never_rounded(empty, start_worker):
+    class Seeded(Scale):
+        seed = kahn.Setting((1 << 100) + 7, low=0)
+
+        def fire(self, state, x):
+            self.y.write([0, self.seed % 16])
+
+    start_worker("--allow-programs")
+    assert answer(job := empty.submit(fed(Seeded(1)))) == [0, 7]
+    with pytest.raises(kahn.BadInput, match="64 bits"):
+        job.set("stage", seed=(1 << 100) + 8)
+    job.set("stage", seed=3)
+    assert answer(job) == [0, 3]

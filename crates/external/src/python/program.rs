@@ -42,20 +42,24 @@ pub struct Setting {
     pub first: Value,
     low: Option<f64>,
     high: Option<f64>,
+    /// Its first value is a whole number of over 64 bits, as text.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_long: bool,
 }
 
 impl Setting {
     fn check(&self, value: &Value) -> Result<()> {
+        let long = value.as_str().filter(|_| self.is_long && *value == self.first);
         let (is_alike, wanted) = match &self.first {
             Value::Bool(_) => (value.is_boolean(), "true or false"),
-            Value::String(_) => (value.is_string(), "a text"),
+            Value::String(_) if !self.is_long => (value.is_string(), "a text"),
             first if first.is_f64() => (value.is_number(), "a number"),
-            _ => (value.is_number() && !value.is_f64(), "a whole number"),
+            _ => (long.is_some() || value.is_number() && !value.is_f64(), "a whole number of up to 64 bits"),
         };
         ensure!(is_alike, "{value} is not {wanted}");
         let (low, high) = (self.low.unwrap_or(f64::NEG_INFINITY), self.high.unwrap_or(f64::INFINITY));
         ensure!(
-            value.as_f64().is_none_or(|it| (low..=high).contains(&it)),
+            value.as_f64().or_else(|| long?.parse().ok()).is_none_or(|it| (low..=high).contains(&it)),
             "{value} is not from {low} to {high}"
         );
         Ok(())

@@ -53,7 +53,8 @@ def described(stage: object) -> dict[str, dict[str, Any]]:
             raise StageError(
                 f"the setting `{name}` is {value!r}, but must be like its default, {setting.default!r}"
             )
-        if kind is int and not -(1 << 63) <= value < 1 << 64:
-            raise StageError(f"the setting `{name}` is {value}, which takes over 64 bits; make it a text")
         found[name] = {"first": kind(value), "low": setting.low, "high": setting.high}
+        if kind is int and not -(1 << 63) <= value < 1 << 64:
+            # A worker would read it as a float.
+            found[name] |= {"first": str(value), "is_long": True}
     return found
