@@ -167,6 +167,11 @@ impl Child {
         lock(&self.0).beyond.get_or_insert_default().clone()
     }
 
+    /// Brings that count up to date, after a peak that is over.
+    pub fn measure(&self) {
+        lock(&self.0).review(&[]);
+    }
+
     /// Waits for the end of a program that has closed its output.
     pub fn fate(&self) -> Fate {
         let began = Instant::now();

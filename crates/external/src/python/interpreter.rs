@@ -307,7 +307,9 @@ impl Interpreter {
 
     /// Returns what the next firing reads, which new code may have changed.
     pub fn restore(&mut self, process: u64, state: &[u8]) -> Result<NextReads> {
-        Ok(self.call(Call::Restore { process }, state)?.0)
+        let (reads, _) = self.call(Call::Restore { process }, state)?;
+        self.child.measure();
+        Ok(reads)
     }
 
     fn limit(&self) -> u64 {

@@ -253,8 +253,9 @@ impl Kind for Python {
         if program.is_sink && !self.is_stand_in {
             lock(&remote.interpreter).sync(remote.process.number)?;
         }
-        let pickled = state.stored()?.map_or(0, |(_, pickle)| pickle.len() as u64);
+        // Python's own copy of the pickle is no growth, and has headroom already.
         let share = lock(&remote.interpreter).share_of(&remote.process);
+        let pickled = state.stored()?.map_or(0, |(_, pickle)| pickle.len() as u64);
         self.undeclared = (share, pickled.saturating_sub(program.state_bytes));
         Ok(())
     }

@@ -5,6 +5,7 @@ Its standard output is memory that it shares with the worker, for its last words
 """
 
 import collections
+import ctypes
 import faulthandler
 import functools
 import gc
@@ -228,6 +229,9 @@ class Host:
     def restore(self, process: int, state: bytes) -> object:
         hosted = self._processes[process]
         hosted.instance.restore(state)
+        # The unpickler's buffers lay between the state's arrays, where they would count as the stage's.
+        if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+            trim(0)
         return hosted.instance.reads
 
 
