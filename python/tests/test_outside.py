@@ -12,6 +12,9 @@ from kahn.stages.shipping import pack
 STAGE = """
 import collections, dataclasses, enum, functools, itertools, logging, random, warnings
 import kahn
+import contextlib
+import mmap
+
 import numpy as np
 
 seen, table, count, ids = set(), None, 0, itertools.count()
@@ -116,3 +119,30 @@ def test_an_array_that_adds_up_is_named_at_a_trial(tmp_path):
 @pytest.mark.filterwarnings("ignore:late")
 def test_scratch_space_and_caches_pass(tmp_path, line):
     fire_and_save(tmp_path, line, 10, may_try=True)
+
+
+@pytest.mark.parametrize("is_scratch", [True, False])
+def test_an_array_that_changes_late_is_found_at_a_save(is_scratch):
+    class Flatten(kahn.Stage):
+        out, memory = kahn.Out(np.float64, 1), 1 << 40
+
+        def open(self):
+            self.baseline = np.zeros(1)
+
+        def start(self, state):
+            state.seen = 0
+
+        def fire(self, state):
+            state.seen += 1
+            if is_scratch:
+                self.baseline[0] = state.seen
+            self.out.write(state.seen - self.baseline[0])
+            if state.seen % 100 == 0:
+                self.baseline[0] = state.seen
+
+    hosted = Hosted(mmap.mmap(-1, 4096), pack(Flatten())[0], True, {}, {})
+    hosted.is_tried = True
+    for _ in range(100):
+        hosted._fire([], 0)
+    with contextlib.nullcontext() if is_scratch else pytest.raises(kahn.StageError, match="self.baseline"):
+        hosted.save()

@@ -25,9 +25,9 @@ import numpy as np
 
 from .. import logs
 from ..errors import StageError
-from . import environment, likeness, shipping
+from . import environment, likeness, saving, shipping
 from .instance import Array, Instance
-from .outside import Outside, Scratch
+from .outside import Outside, Scratch, Traces, copy_arrays
 from .stage import Temporary
 
 ALIGNMENT = 64
@@ -40,6 +40,8 @@ TRIED_FIRINGS = {1, 2, 3, 8, 64}
 TRIED_PROCESSES = 2
 TRIED_BYTES = 8 << 20
 TRIED_SECONDS = 0.2
+# After so many times as long as a check of its arrays took, a process has another.
+REST_FACTOR = 20
 # Comparing two states takes up to this many times their pickle.
 COMPARING_FACTOR = 64
 # An error so soon after a SIGTERM is put down to that.
@@ -78,6 +80,10 @@ class Hosted:
         self._keeps_inputs, self._firings = self.instance.is_sink, 0
         self._is_checked = False
         self._outside: Outside | None = None
+        self._traces: Traces | None = None
+        # By input: the token of a firing that was tried.
+        self._examples: dict[int, bytes] = {}
+        self._rests_until = 0.0
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
         self._free = 0
@@ -111,13 +117,39 @@ class Hosted:
             if name := scratch.carried(self.instance.code):
                 raise self.instance.left_outside(name)
             self._check_outside()
+            self._examples.update(tokens)
         return writes
 
     def save(self) -> bytes:
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
         self._is_checked = True
+        if self.is_tried and (began := time.monotonic()) >= self._rests_until and self._check_arrays(saved):
+            self._rests_until = time.monotonic() + REST_FACTOR * (time.monotonic() - began)
         return saved
+
+    def _check_arrays(self, saved: bytes) -> bool:
+        """Tries a firing from the saved state, without and with what firings have left in arrays outside it. Returns whether
+        there was any. Scratch space makes no difference for any tokens, so earlier ones will do."""
+        reads, arrays = self.instance.reads, self._traces and self._traces.since()
+        if not arrays or reads is None or not self._examples.keys() >= set(reads):
+            return False
+        tokens = [(number, self._examples[number]) for number in reads]
+        held = sum(len(token) for _, token in tokens) + sum(it.nbytes for it in arrays.values())
+        if not self._has_room(4 * held + COMPARING_FACTOR * len(saved) + self.instance.stage.table_bytes):
+            return False
+        try:
+            (twin := self._opened()).restore(saved)
+            clean, state = (twin.fire_apart(tokens), twin.reads), twin.state
+            twin.restore(saved)
+            copy_arrays(arrays, twin.code)
+            is_same = (twin.fire_apart(tokens), twin.reads) == clean
+        except Exception:  # noqa: BLE001
+            # Those tokens may not suit this state.
+            return True
+        if not is_same or saving.difference(state, twin.state, twin.code):
+            raise self.instance.left_outside(" or ".join(dict.fromkeys(name for name, _ in arrays)))
+        return True
 
     def _check_outside(self) -> None:
         if self._outside and self.instance.reads is not None and (name := self._outside.changed()):
@@ -157,6 +189,7 @@ class Hosted:
         if self._outside is None and not self.instance.is_sink:
             # Every instance has a first firing, in which it may still build tables.
             self._outside = Outside(self.instance.code, vars(self.instance.state))
+            self._traces = Traces(self.instance.code) if self.is_tried else None
         if lent.is_kept():
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True

@@ -35,7 +35,7 @@ DATA = (
 
 class Outside:
     """The stage's attributes, and its code's globals, class attributes, closures and defaults. Arrays among them may
-    be scratch space, so only `Scratch` looks at their values."""
+    be scratch space, so only `Scratch` and `Traces` look at their values."""
 
     def __init__(self, code: Code, state: object) -> None:
         self._code = code
@@ -69,17 +69,40 @@ class Scratch:
         return None
 
 
+class Traces:
+    """The arrays outside an instance's state, as its first firing has left them."""
+
+    def __init__(self, code: Code) -> None:
+        self._code, self._first = code, _samples(code)
+
+    def since(self) -> dict[tuple[str, int], Array]:
+        """Those that later firings have changed."""
+        arrays, samples = _arrays(self._code), _samples(self._code).items()
+        return {at: arrays[at] for at, now in samples if self._first.get(at, now).tobytes() != now.tobytes()}
+
+
+def copy_arrays(arrays: dict[tuple[str, int], Array], code: Code) -> None:
+    """Into another instance's of the same places."""
+    for place, own in _arrays(code).items():
+        if place in arrays and (own.shape, own.dtype) == (arrays[place].shape, arrays[place].dtype):
+            own[...] = arrays[place]
+
+
 def checksums(code: Code) -> set[tuple[str, object]]:
     """Of all that is outside the state, arrays too, each with its name."""
     sums = {(name, _Digest(code, value).sum) for (name, _), value in values_of(code)}
     return {*sums, *((name, (at, zlib.crc32(it.tobytes()))) for (name, at), it in _samples(code).items())}
 
 
-def _samples(code: Code) -> dict[tuple[str, int], Array]:
+def _arrays(code: Code) -> dict[tuple[str, int], Array]:
     named: dict[str, list[Array]] = collections.defaultdict(list)
     for (name, _), value in values_of(code):
         named[name] += _Digest(code, value).arrays
-    arrays = {(name, number): it for name, found in named.items() for number, it in enumerate(found)}
+    return {(name, number): it for name, found in named.items() for number, it in enumerate(found)}
+
+
+def _samples(code: Code) -> dict[tuple[str, int], Array]:
+    arrays = _arrays(code)
     most = max(WATCHED_BYTES // max(len(arrays), 1), 1)
     return {
         place: np.frombuffer(found.flat[: most // found.itemsize + 1].tobytes(), f"V{found.itemsize}")
