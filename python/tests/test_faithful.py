@@ -434,3 +434,22 @@ def test_a_record_array_is_numpys_own():
         "print(kahn.Trial(Rows(), most_firings=1).run()['out'][0][0])"
     )
     assert subprocess.check_output([sys.executable, "-c", script], text=True) == "1.0\n"
+
+
+@pytest.mark.parametrize("version", ["", "iau2012"])
+def test_a_scripts_choice_of_astropys_constants_travels(version, tmp_path):
+    (tmp_path / "script.py").write_text(f"""
+import astropy, kahn
+{version!r} and astropy.astronomical_constants.set({version!r})
+import astropy.constants
+
+class Sun(kahn.Stage):
+    mass = kahn.Out(float, 1)
+
+    def fire(self, state):
+        self.mass.write(astropy.constants.M_sun.value)
+
+assert ("KAHN_ASTROPY_CONSTANTS" in kahn.process_of(Sun())["program"]["settings"]) == bool({version!r})
+assert kahn.Trial(Sun(), most_firings=1).run()["mass"][0][0] == astropy.constants.M_sun.value
+""")
+    subprocess.run([sys.executable, tmp_path / "script.py"], check=True)

@@ -25,7 +25,7 @@ import numpy as np
 
 from .. import logs
 from ..errors import StageError
-from . import environment, likeness, saving, shipping
+from . import environment, likeness, saving, settings, shipping
 from .instance import Array, Instance
 from .outside import Outside, Scratch, Traces, copy_arrays
 from .stage import Temporary
@@ -341,5 +341,6 @@ def main() -> None:
     signal.signal(signal.SIGTERM, _note_sigterm)
     signal.siginterrupt(signal.SIGTERM, False)
     os.register_at_fork(after_in_child=_end_at_sigterm)
+    settings.adopt_variables()
     with open(link, "rb") as requests, open(link, "wb", closefd=False) as replies:
         serve(Host(mmap.mmap(shared, 0)), requests, replies)

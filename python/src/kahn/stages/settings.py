@@ -6,6 +6,7 @@ import contextvars
 import decimal
 import dis
 import importlib
+import os
 import re
 import sys
 from collections.abc import Callable
@@ -23,6 +24,8 @@ ASTROPY_DEFAULTS = {
     "astropy.cosmology:default_cosmology": "Planck18",
     "astropy.coordinates:solar_system_ephemeris": "builtin",
 }
+ASTROPY_CONSTANTS = ["physical_constants", "astronomical_constants"]
+CONSTANTS_VARIABLE = "KAHN_ASTROPY_CONSTANTS"
 LONGEST_FORMAT = 256
 TEXT_MAKERS = re.compile(
     r"\A(_*(str|repr|ascii|v?format)_*|format_map|p?print|pformat|array2string|array_str|array_repr|"
@@ -52,6 +55,23 @@ def changed(modules: set[str], makes_text: bool) -> Settings:
     if "astropy" in modules and (states := _of_astropy()):
         settings["astropy"] = states
     return settings if any(settings.values()) else {}
+
+
+def variables(modules: set[str]) -> dict[str, str]:
+    """Astropy takes its constants once, as it is imported. So they go in the environment of a Python of their own."""
+    if "astropy" not in modules or "astropy" not in sys.modules:
+        return {}
+    states = [_state(f"astropy:{name}") for name in ASTROPY_CONSTANTS]
+    # The newest is the default, and has the highest name.
+    if all(state.get() == max(state._versions.values()) for state in states):
+        return {}
+    return {CONSTANTS_VARIABLE: " ".join(state.get() for state in states)}
+
+
+def adopt_variables() -> None:
+    """Before any stage is unpacked."""
+    for name, value in zip(ASTROPY_CONSTANTS, os.environ.get(CONSTANTS_VARIABLE, "").split(), strict=False):
+        _state(f"astropy:{name}").set(value)
 
 
 def printing() -> Settings:

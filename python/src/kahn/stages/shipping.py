@@ -74,7 +74,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
         "table_bytes": stage.table_bytes,
         "cost": stage.cost,
         "needs": needs,
-        "settings": variables,
+        "settings": variables | settings.variables(modules | instance.imports),
     }
     later = {
         "log_levels": log_levels,

@@ -11,7 +11,7 @@ from typing import Any
 import cloudpickle
 
 from ..errors import StageError
-from . import relay
+from . import relay, settings
 from .instance import Instance, Written
 
 
@@ -59,6 +59,7 @@ def _failure(error: BaseException) -> bytes:
 def main(request: Path, answer: Path, pipe: int) -> None:
     relay.send_to(pipe)
     faulthandler.enable()
+    settings.adopt_variables()
     try:
         answer.write_bytes(pickle.dumps((_firings(*pickle.loads(request.read_bytes())), None, "")))
     except BaseException as error:  # noqa: BLE001
