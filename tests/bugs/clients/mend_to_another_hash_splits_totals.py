@@ -63,7 +63,8 @@ with Site() as site:
             wrong += [f"other {name} is refused"] * (name == "counters")
         if name == "before":
             wrong += ["an earlier stage is mended unasked"] * (mend.returncode == 0)
-            assert (mend := submit(name, "--mend", "--keep-state", "count_*", before=value)).returncode == 0, mend.said
+            mend = submit(name, "--mend", "--keep-state", "count_*", before=value)
+            assert mend.returncode == 0, mend.said
         site.must("feed", name, "in", input=KEYS * 2)
         site.must("wait", name)
         counts = np.frombuffer(b"".join(site.must("cat", name, f"out_{n}") for n in range(2)), "<u8").tolist()
