@@ -1,8 +1,10 @@
 """What a stage leaves outside its state fails it before a save, and scratch space and tables do not."""
 
+import contextlib
 import mmap
 import runpy
 
+import numpy as np
 import pytest
 
 import kahn

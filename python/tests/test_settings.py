@@ -234,7 +234,8 @@ def test_a_mend_is_free_of_the_values_that_a_stage_has_left_behind(empty, start_
             self.y.write([0, self.factor])
 
     start_worker("--allow-programs")
-    assert answer(job := empty.submit(fed(Scale(2)))) == [2, 2]
+    job = empty.submit(fed(Scale(2)))
+    assert answer(job) == [2, 2]
     job.set("stage", gain=50)
     assert answer(job) == [4, 50]
     with pytest.raises(kahn.BadInput, match="no longer fits"):
@@ -255,7 +256,8 @@ def test_a_long_whole_number_is_never_rounded(empty, start_worker):
             self.y.write([0, self.seed % 16])
 
     start_worker("--allow-programs")
-    assert answer(job := empty.submit(fed(Seeded(1)))) == [0, 7]
+    job = empty.submit(fed(Seeded(1)))
+    assert answer(job) == [0, 7]
     with pytest.raises(kahn.BadInput, match="64 bits"):
         job.set("stage", seed=(1 << 100) + 8)
     job.set("stage", seed=3)
