@@ -14,9 +14,6 @@ from kahn.stages.shipping import pack
 STAGE = """
 import collections, dataclasses, enum, functools, itertools, logging, random, warnings
 import kahn
-import contextlib
-import mmap
-
 import numpy as np
 
 seen, table, count, ids = set(), None, 0, itertools.count()
