@@ -126,10 +126,15 @@ impl Schedule {
             let state = process.save()?;
             // The old one lets go of its tables and files first.
             *process = make(params)?;
-            process.open()?;
-            process.restore(&state)?;
-            process.start(start)
+            Self::resume(&mut **process, &state, start)
         };
         change().context("its settings cannot be changed")
+    }
+
+    /// Has a new instance go on from a state.
+    pub fn resume(process: &mut dyn Process, state: &[u8], start: Start) -> Result<()> {
+        process.open()?;
+        process.restore(state)?;
+        process.start(start)
     }
 }

@@ -101,6 +101,26 @@ impl Shard {
         }
     }
 
+    /// Keeps a doomed process from a change of settings that would fail, as from such a firing.
+    #[cold]
+    pub(crate) fn stops_before_setting(&mut self, index: ProcessIndex) -> bool {
+        let (process, queues) = (&self.processes[index], self.channels.queues());
+        let doom = self.pausing.as_ref().and_then(|pausing| pausing.doomed.get(&index));
+        let stops = match doom.filter(|_| process.has_change_due(queues)) {
+            Some(&STOPPED) => true,
+            Some(&Doom::FailsAt(at)) if at <= progress(process, queues) => match process.is_own_sink {
+                true => self.written_to_replay(index) == 0,
+                false => self.processes.try_change(index, queues).is_err(),
+            },
+            _ => false,
+        };
+        if stops {
+            self.pausing.get_or_insert_default().doomed.insert(index, STOPPED);
+            self.block(index, Wait::Timer);
+        }
+        stops
+    }
+
     /// Whether a process may fire. If not, this also sets what it waits for.
     #[cold]
     pub(crate) fn may_fire_while_pausing(&mut self, index: ProcessIndex) -> bool {

@@ -224,7 +224,7 @@ impl Shard {
     pub(crate) fn may_fire(&mut self, index: ProcessIndex) -> bool {
         if self.block_if_overfull(index)
             || self.processes[index].firings_before_setting(self.channels.queues()) == 0
-                && !self.pass_setting(index)
+                && (self.stops_before_setting(index) || !self.pass_setting(index))
             || self.pausing.is_some() && !self.may_fire_while_pausing(index)
             || !self.has_permit(index)
         {

@@ -79,6 +79,13 @@ impl Process {
         })
     }
 
+    /// Whether it is in the shard, and has reached a change.
+    pub fn has_change_due(&self, queues: &[Queue]) -> bool {
+        self.settable.as_ref().filter(|_| self.instance.is_some()).is_some_and(|own| {
+            own.schedule.next().is_some_and(|next| next <= own.schedule.position(&self.ports, queues).0)
+        })
+    }
+
     fn note_next_setting(&mut self) {
         let settable = self.settable.as_ref();
         self.setting_at = settable
@@ -153,6 +160,15 @@ impl Processes {
         process.note_next_setting();
     }
 
+    /// Makes the changes that are due in another instance, which is then dropped.
+    pub fn try_change(&mut self, index: ProcessIndex, queues: &[Queue]) -> Result<()> {
+        let state = self.call(index, |instance, _| instance.save())?;
+        let process = &self.all[index];
+        let Settable { maker, schedule, scope, .. } = &**process.settable.as_ref().expect("it has settings");
+        let params = schedule.clone().params_at(schedule.position(&process.ports, queues).0)?;
+        scope.enter(|| guarded(|| Schedule::resume(&mut *maker.make(params)?, &state, Start::Restored)))
+    }
+
     /// Makes the changes that a process has reached. Returns whether it may then fire, which it may not if it is held.
     pub fn change_settings(&mut self, index: ProcessIndex, queues: &[Queue]) -> Result<bool> {
         let process = &mut self.all[index];
@@ -160,10 +176,10 @@ impl Processes {
             // It is being saved, which holds it anyway.
             return Ok(true);
         }
-        let Settable { maker, schedule, scope, .. } =
-            &mut **process.settable.as_mut().expect("it has settings");
-        let (position, _) = schedule.position(&process.ports, queues);
-        if schedule.next().is_some_and(|next| next <= position) {
+        if process.has_change_due(queues) {
+            let Settable { maker, schedule, scope, .. } =
+                &mut **process.settable.as_mut().expect("it has settings");
+            let (position, _) = schedule.position(&process.ports, queues);
             let instance = process.instance.as_mut().expect("the process is open, and in the shard");
             let make = |params| maker.make(params);
             scope.enter(|| guarded(|| schedule.catch_up(instance, (position, Start::Restored), make)))?;
