@@ -1,5 +1,7 @@
 """A state that goes from one instance to another with other settings, as at a `set`."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 from conftest import wait_until
@@ -280,3 +282,31 @@ def test_a_mend_gets_past_a_value_that_open_refuses(empty, start_worker):
         job.wait(60)
     empty.mend(fed(Picky(2, offset=10))).wait(60)
     assert job.read("out", ("<f8", 2))[:, 1].tolist() == [2, 2, 2, 13]
+
+
+def test_a_set_never_has_two_sets_of_tables():
+    class Large(Keeping):
+        def open(self):
+            super().open()
+            self.table, self.model = np.ones(1 << 20), Filter(np.ones(1 << 20))
+
+    fire(old := opened(code := pack(Large())[0]))
+    tracemalloc.start()
+    try:
+        opened(code, gain=5).restore(old.save())
+        assert tracemalloc.get_traced_memory()[1] < 20 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def test_a_new_value_may_have_reads_end_the_stage():
+    class Ending(Average):
+        def reads(self, state):
+            if not self.window:
+                raise kahn.End
+            return super().reads(state)
+
+    new = after_set(Ending(), window=0)
+    assert new.reads is None
+    new.begin()
+    assert new.reads is None

@@ -167,3 +167,18 @@ def test_a_frozen_python_dies_with_its_worker_before_it_can_wake(empty, start_wo
             wait_until(is_dead)
         finally:
             anchor.kill()
+
+
+def test_a_sink_is_not_cleared_before_it_has_reached_a_set(empty, start_worker, tmp_path):
+    class Moved(Rows):
+        place = kahn.Setting("old")
+
+    start_worker("--allow-programs")
+    job = empty.submit(network := into(Moved(tmp_path), "live"))
+    with job.feed("numbers", keep_open=True) as feeder:
+        feeder.write(np.arange(3, dtype=np.uint64))
+    wait_until(lambda: job.status().json["live_sources"]["numbers"]["trimmed"] == 24)
+    job.set("rows", place="new")
+    with pytest.raises(kahn.BadInput, match="yet to reach"):
+        empty.mend(network, clear="rows")
+    assert len(table(tmp_path, "rows")) == 3

@@ -7,4 +7,4 @@
   lacks. A process that starts afresh has the values in force in `start` and in its first `reads`.
 - **What lost:** Saving all such objects by value parts a state from its sentinels. Matching by checksum alone fails the job, and cannot tell two sentinels apart. A second pickle by value would double every checkpoint.
 - **Tests:** `python/tests/test_settings.py`, which gives a new instance the new values and the old state; in `tests/bugs/connectors`, `set_is_missed_by_a_python_stages_reads` and `set_swaps_an_object_in_a_python_state`.
-- **Cost:** Such a `set` opens the stage twice. The job fails, by name, if the old value can no longer be opened and the state holds an object made from it; or if a `reads` both takes turns by changing the state and follows the setting.
+- **Cost:** Such a `set` opens the stage three times, one after the other. The job fails, by name, if the old value can no longer be opened and the state holds an object made from it; or if a `reads` both takes turns by changing the state and follows the setting.

@@ -88,7 +88,7 @@ enum Call<'a> {
         log_levels: &'a BTreeMap<String, i32>,
         values: &'a Params,
     },
-    Reads {
+    Begin {
         process: u64,
     },
     Connect {
@@ -286,9 +286,9 @@ impl Interpreter {
         Ok(reads)
     }
 
-    /// What a process's next firing reads.
-    pub fn reads(&mut self, process: u64) -> Result<NextReads> {
-        Ok(self.call(Call::Reads { process }, &[])?.0)
+    /// Makes a process's first state again, with its present settings. Returns what its first firing then reads.
+    pub fn begin(&mut self, process: u64) -> Result<NextReads> {
+        Ok(self.call(Call::Begin { process }, &[])?.0)
     }
 
     /// Has a sink open its output.

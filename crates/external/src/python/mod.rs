@@ -137,6 +137,12 @@ impl Python {
         ask(&(&file, class, parameters), |python| python.describe(&file, class, parameters))
     }
 
+    fn has_other_settings(&self, program: &Program) -> bool {
+        self.settings
+            .iter()
+            .any(|(name, value)| program.settable.get(name).is_some_and(|it| it.first != *value))
+    }
+
     fn opened(&self) -> (&Program, &Remote) {
         self.program.as_ref().zip(self.remote.as_ref()).expect("it is open")
     }
@@ -168,13 +174,6 @@ impl Kind for Python {
         let program = self.program.insert(program);
         let interpreter = Interpreter::of_this_scope(&program.settings)?;
         let process = lock(&interpreter).open(program, &self.settings)?;
-        if self
-            .settings
-            .iter()
-            .any(|(name, value)| program.settable.get(name).is_some_and(|it| it.first != *value))
-        {
-            program.first_reads = lock(&interpreter).reads(process.number)?;
-        }
         self.inherited.clear();
         self.run = Scope::current().run().number;
         self.undeclared.0 = lock(&interpreter).share_of(&process);
@@ -183,6 +182,11 @@ impl Kind for Python {
     }
 
     fn start(&mut self, state: &State, start: Start) -> Result<()> {
+        let (program, remote) = self.opened();
+        if matches!(state, State::First) && self.has_other_settings(program) {
+            let reads = lock(&remote.interpreter).begin(remote.process.number)?;
+            self.program.as_mut().expect("it is open").first_reads = reads;
+        }
         let (program, remote) = self.opened();
         if let State::Saved(_, pickle, present) = state {
             _ = present.set(lock(&remote.interpreter).restore(remote.process.number, pickle)?);
@@ -228,7 +232,12 @@ impl Kind for Python {
                 _ = interpreter.restore(remote.process.number, &pickle)?
             }
             // An audit tries the first firing twice.
-            State::First if self.has_fired => remote.process = interpreter.open(program, &self.settings)?,
+            State::First if self.has_fired => {
+                remote.process = interpreter.open(program, &self.settings)?;
+                if self.has_other_settings(program) {
+                    interpreter.begin(remote.process.number)?;
+                }
+            }
             _ => {}
         }
         let reads = interpreter.fire(remote.process.number, tokens, writes)?;

@@ -215,6 +215,7 @@ pub fn whatever_picks_a_part_needs_a_word_on_their_states() {
     for (old, new) in [
         (hashed("'by_value', parts = 2", 0), hashed("'by_value', parts = 2", 1)),
         (hashed("'deal', counts = [1, 1]", 0), hashed("'deal', counts = [2, 1]", 0)),
+        (hashed("'deal'", 0), hashed("'deal'", 0).replace("split", "dealer")),
         (filtered(0, 0), filtered(1, 0)),
         (filtered(0, 0), filtered(0, 1)),
     ] {

@@ -87,7 +87,10 @@ impl Difference<'_> {
             // Any earlier stage may have computed the hash.
             _ if self.is_users_code(self.new, router) => is_affected(router),
             "switch" => is_affected(graph.channel(process.inputs[0]).writer),
-            "deal" => self.old_process(router).is_some_and(|old| old.params != process.params),
+            "deal" => {
+                self.afresh.contains(&router)
+                    || self.old_process(router).is_none_or(|old| old.params != process.params)
+            }
             _ => self.dealt_outputs(self.new, router).iter().any(|&id| is_affected(graph.channel(id).reader)),
         }
     }

@@ -62,6 +62,16 @@ impl Difference<'_> {
             let snapshot = self.before[id as usize].and_then(|old| snapshots.get(&old));
             let position = snapshot.zip(schedule(process, self.registry, &settings));
             let position = position.map_or(0, |(snapshot, schedule)| snapshot.position_in(&schedule));
+            let is_ahead = |change: &SettingChange| {
+                change.applies_to(&process.name)
+                    && change.position(&process.name).is_none_or(|at| at > position)
+            };
+            ensure!(
+                !(self.cleared.contains(&id) && settings.iter().any(is_ahead)),
+                "sink `{}` has yet to reach a `kahn set`, so it would clear the destination that it had before; try again when \
+                 it has read more",
+                process.name
+            );
             self.check_values(process, &settings, position).with_context(|| {
                 format!(
                     "process `{}` has yet to get past an earlier `kahn set`, which no longer fits",

@@ -163,6 +163,14 @@ class Constants:
                 changed += holders[key]
         return {key: reference for key, reference in self._references.items() if key in left}
 
+    def forget_large(self, unopened: "Constants") -> None:
+        """Lets go of the objects that no state names, here and from before `open`. Then both do only for `refer_to`."""
+        small = {key for key, (checksum, _) in self._first.items() if checksum is not None}
+        for constants in (self, unopened):
+            constants._objects = {place: it for place, it in constants._objects.items() if id(it) in small}
+            constants._places = {id(it): place for place, it in constants._objects.items()}
+            constants._by_sum.clear()
+
     def refer_to(self, other: "Constants", unopened: tuple["Constants", "Constants"]) -> None:
         """Has states name the constants of an instance of the same code with other settings, and copy those that it lacks.
         `unopened` are both instances' from before `open`, which are the same objects in each whatever that did to them."""

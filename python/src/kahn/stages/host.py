@@ -239,8 +239,9 @@ class Host:
         self._opened[hosted.instance.name] += 1
         hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
 
-    def reads(self, process: int) -> object:
-        return self._processes[process].instance.reads
+    def begin(self, process: int) -> object:
+        (instance := self._processes[process].instance).begin()
+        return instance.reads
 
     def connect(self, process: int, is_fresh: bool, run: int) -> None:
         self._processes[process].instance.connect(is_fresh, run)

@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import gc
 import hashlib
 import inspect
 import io
@@ -38,11 +39,11 @@ class Instance:
     """Unpacks a stage, which gets ports of its own, and gives it its first state."""
 
     def __init__(self, code: str, values: dict[str, Any] | None = None) -> None:
-        """Its settings get these values in place of their first."""
+        """Its settings get these values when it is opened."""
         self._text, self._values = code, values or {}
         self._unpack({})
 
-    def _unpack(self, notes: script_sets.Notes | None) -> None:
+    def _unpack(self, notes: script_sets.Notes | None, values: dict[str, Any] | None = None) -> None:
         self.code = Code(self._text)
         self.code.sets.follow(notes)
         stage, self.imports = self.code.stage, self.code.imports
@@ -62,7 +63,7 @@ class Instance:
         self._allocate: Allocate | None = None
         self._constants = self._unopened = Constants()
         self._in_force = InForce({}, self.code.identity.hex())
-        self._assign({name: it for name, it in self._values.items() if it != getattr(stage, name)})
+        self._assign(values or {})
         self.state, self._longest_read = State(), 0
         if self._call(stage.start, self.state) is not None:
             raise self.mistake("`start` returned something; set attributes instead, as in `state.total = 0`")
@@ -149,6 +150,15 @@ class Instance:
         # A sink keeps its connection, and what it has yet to send, on `self`.
         self.stage._is_running = not self.is_sink
         self._constants = Constants(self.code)
+
+    def begin(self) -> None:
+        """For a process that starts afresh after a `set`, whose first state follows the values in force."""
+        try:
+            self._unpack({}, self._values)
+        except End:
+            self.reads = None
+        gc.collect()
+        self.open()
 
     def connect(self, is_fresh: bool, run_number: int) -> None:
         if isinstance(self.stage, Sink):
@@ -322,16 +332,27 @@ class Instance:
 
     def _with_own_constants(self, saved: bytes, values: dict[str, Any]) -> bytes:
         """A state that was saved under these settings, with copies of the objects that `open` now makes otherwise."""
+        constants, unopened, in_force = self._constants, self._unopened, self._in_force
+        # Only one set of tables is declared, so each instance lets go of its own before the next is opened. This one
+        # comes last, since `open` may also set up packages.
+        constants.forget_large(unopened)
+        self._unpack({})
+        gc.collect()
         earlier = Instance(self._text, values)
         try:
             earlier.open()
         except Exception:  # noqa: BLE001
             # What they named may be gone. Objects that are as they were will still do.
-            self._constants.may_have_changed = False
-            return saved
-        earlier.restore(saved)
-        earlier._constants.refer_to(self._constants, (earlier._unopened, self._unopened))
-        return earlier._save(self._in_force)
+            is_exact = False
+        else:
+            earlier.restore(saved)
+            earlier._constants.refer_to(constants, (earlier._unopened, unopened))
+            saved, is_exact = earlier._save(in_force), True
+        del earlier, constants, unopened
+        gc.collect()
+        self.open()
+        self._constants.may_have_changed = is_exact
+        return saved
 
     def _ask_again(self, saved: bytes) -> tuple[list[int] | None, bool]:
         """What `reads` says now, and whether it would change the state, which this leaves as it was saved."""
@@ -363,7 +384,7 @@ class Instance:
             before, changed_state = self.reads, changes_state
         finally:
             self._assign(self._in_force.values)
-        if changes_state and not changed_state:
+        if changes_state and not changed_state and now is not None:
             # It only notes something that follows from them.
             self.reads = self._next_reads()
         elif before == self.reads or not changed_state:
