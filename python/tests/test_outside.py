@@ -140,8 +140,8 @@ def test_an_array_that_changes_late_is_found_at_a_save(is_scratch):
                 self.baseline[0] = state.seen
 
     hosted = Hosted(mmap.mmap(-1, 4096), pack(Flatten())[0], True, {}, {})
-    hosted.is_tried = True
+    hosted.is_tried = False
     for _ in range(100):
-        hosted._fire([], 0)
+        hosted.fire([], 0)
     with contextlib.nullcontext() if is_scratch else pytest.raises(kahn.StageError, match="self.baseline"):
         hosted.save()

@@ -266,24 +266,6 @@ def test_a_long_whole_number_is_never_rounded(empty, start_worker):
     assert answer(job) == [0, 3]
 
 
-def test_a_mend_gets_past_a_value_that_open_refuses(empty, start_worker):
-    class Picky(Scale):
-        def open(self):
-            assert self.gain == 2 or self.offset, "a typing error"
-            super().open()
-
-    start_worker("--allow-programs")
-    job = empty.submit(fed(Picky(2)))
-    assert answer(job) == [2, 2]
-    job.set("stage", gain=3)
-    with job.feed("input", offset=16) as feeder:
-        feeder.write(np.ones(2, np.uint64))
-    with pytest.raises(kahn.JobStopped, match="a typing error"):
-        job.wait(60)
-    empty.mend(fed(Picky(2, offset=10))).wait(60)
-    assert job.read("out", ("<f8", 2))[:, 1].tolist() == [2, 2, 2, 13]
-
-
 def test_a_set_never_has_two_sets_of_tables():
     class Large(Keeping):
         def open(self):

@@ -76,12 +76,14 @@ class Hosted:
         began = time.monotonic()
         self.memory, self.code, self._log_levels, self._values = memory, code, log_levels, values
         self.instance = self._opened()
-        self.is_tried = may_try and not self.instance.is_sink and time.monotonic() - began < TRIED_SECONDS
+        self.is_watched = may_try and not self.instance.is_sink
+        """Whether its arrays are checked. That rests in proportion, so it may be slow."""
+        self.is_tried = self.is_watched and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = self.instance.is_sink, 0
         self._is_checked = False
         self._outside: Outside | None = None
         self._traces: Traces | None = None
-        # By input: the token of a firing that was tried.
+        # By input: the token of an early firing.
         self._examples: dict[int, bytes] = {}
         self._rests_until = 0.0
         self._lent = Lent(memory, self.instance, [])
@@ -99,11 +101,15 @@ class Hosted:
 
     def fire(self, inputs: list[Span], free: int) -> list[Span]:
         self._firings += 1
-        read = sum(size for _, _, size in inputs) if self.is_tried else 0
-        if not (self.is_tried and self._firings in TRIED_FIRINGS and self._has_room(read)):
+        if not (self.is_watched and self._firings in TRIED_FIRINGS):
+            return self._fire(inputs, free)
+        read = sum(size for _, _, size in inputs)
+        if has_room := self._has_room(read):
+            self._examples.update(tokens := self._copies(inputs))
+        if not (self.is_tried and has_room):
             return self._fire(inputs, free)
         saved = self._checked_save()
-        tokens, began = self._copies(inputs), time.monotonic()
+        began = time.monotonic()
         writes = self._fire(inputs, free)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
         written = sum(size for _, _, size in writes)
@@ -117,14 +123,13 @@ class Hosted:
             if name := scratch.carried(self.instance.code):
                 raise self.instance.left_outside(name)
             self._check_outside()
-            self._examples.update(tokens)
         return writes
 
     def save(self) -> bytes:
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
         self._is_checked = True
-        if self.is_tried and (began := time.monotonic()) >= self._rests_until and self._check_arrays(saved):
+        if self.is_watched and (began := time.monotonic()) >= self._rests_until and self._check_arrays(saved):
             self._rests_until = time.monotonic() + REST_FACTOR * (time.monotonic() - began)
         return saved
 
@@ -189,7 +194,7 @@ class Hosted:
         if self._outside is None and not self.instance.is_sink:
             # Every instance has a first firing, in which it may still build tables.
             self._outside = Outside(self.instance.code, vars(self.instance.state))
-            self._traces = Traces(self.instance.code) if self.is_tried else None
+            self._traces = Traces(self.instance.code) if self.is_watched else None
         if lent.is_kept():
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True
@@ -237,7 +242,7 @@ class Host:
             self._memory, code, kept_bytes <= TRIED_BYTES, log_levels, values
         )
         self._opened[hosted.instance.name] += 1
-        hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
+        hosted.is_watched &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
 
     def begin(self, process: int) -> object:
         (instance := self._processes[process].instance).begin()
