@@ -1,9 +1,11 @@
 """A state that goes from one instance to another with other settings, as at a `set`."""
 
+import tracemalloc
+
 import numpy as np
 import pytest
 from conftest import wait_until
-from test_changes import fed
+from test_changes import Scale, answer, fed
 
 import kahn
 from kahn.stages.instance import Instance
@@ -152,13 +154,6 @@ def test_a_state_that_does_not_tell_its_settings_is_read():
     assert new.state.filter is new.stage.filter
 
 
-def test_a_whole_number_that_json_would_round_is_refused():
-    stage = Keeping()
-    stage.gain = 1 << 64
-    with pytest.raises(kahn.StageError, match="64 bits"):
-        kahn.process_of(stage)
-
-
 def feed(job, count):
     with job.feed("input", offset=job.fed_bytes("input"), keep_open=True) as feeder:
         feeder.write(np.full(count, 100, np.uint64))
@@ -207,3 +202,93 @@ def test_a_set_whose_position_cannot_come_is_refused(empty, start_worker):
     list(job.stream("out", "<u8", 0, 4, follow=True))
     with pytest.raises(kahn.BadInput, match="nothing is changed"):
         job.set("stage", gain=7)
+
+
+def test_a_template_leaves_a_stages_own_settings_alone(empty, tmp_path):
+    class Format(kahn.Stage):
+        numbers, text, form = kahn.In(np.uint64, 1), kahn.Out(np.uint8, most=8), kahn.Setting("")
+
+        def fire(self, state, numbers):
+            self.text.write(self.form.format(int(numbers[0])).encode())
+
+    def run(form):
+        network, stage = kahn.Network("formats"), Format()
+        network.document["ranges"], stage.form = {"n": 2}, form
+        ends = [network.add("in_{n}", "count", tokens=2), network.add("format_{n}", stage)]
+        network.chain(*ends, network.add("out_{n}", "sink"))
+        network.save(tmp_path / "network.json")
+        empty.binary.call("reference", tmp_path / "network.json", tmp_path / "right")
+
+    with pytest.raises(kahn.BadInput, match="mentions a range"):
+        run("{n}")
+    run("{0:3}")
+    assert (tmp_path / "right/out_1.bin").read_text() == "  0  1"
+
+
+def test_a_mend_is_free_of_the_values_that_a_stage_has_left_behind(empty, start_worker):
+    class Bounded(Scale):
+        gain = kahn.Setting(1.0, high=10)
+
+    class Renamed(kahn.Stage):
+        x, y, factor = Scale.x, Scale.y, kahn.Setting(4.0)
+
+        def fire(self, state, x):
+            self.y.write([0, self.factor])
+
+    start_worker("--allow-programs")
+    job = empty.submit(fed(Scale(2)))
+    assert answer(job) == [2, 2]
+    job.set("stage", gain=50)
+    assert answer(job) == [4, 50]
+    with pytest.raises(kahn.BadInput, match="no longer fits"):
+        empty.mend(fed(Bounded(2)))
+    job.set("stage", gain=3)
+    with pytest.raises(kahn.BadInput, match="yet to get past"):
+        empty.mend(fed(Bounded(2)))
+    assert answer(job) == [6, 3]
+    assert answer(empty.mend(fed(Bounded(2)))) == [8, 3]
+    assert answer(empty.mend(fed(Renamed()), afresh="stage")) == [0, 4]
+
+
+def test_a_long_whole_number_is_never_rounded(empty, start_worker):
+    class Seeded(Scale):
+        seed = kahn.Setting((1 << 100) + 7, low=0)
+
+        def fire(self, state, x):
+            self.y.write([0, self.seed % 16])
+
+    start_worker("--allow-programs")
+    job = empty.submit(fed(Seeded(1)))
+    assert answer(job) == [0, 7]
+    with pytest.raises(kahn.BadInput, match="64 bits"):
+        job.set("stage", seed=(1 << 100) + 8)
+    job.set("stage", seed=3)
+    assert answer(job) == [0, 3]
+
+
+def test_a_set_never_has_two_sets_of_tables():
+    class Large(Keeping):
+        def open(self):
+            super().open()
+            self.table, self.model = np.ones(1 << 20), Filter(np.ones(1 << 20))
+
+    fire(old := opened(code := pack(Large())[0]))
+    tracemalloc.start()
+    try:
+        opened(code, gain=5).restore(old.save())
+        assert tracemalloc.get_traced_memory()[1] < 20 << 20
+    finally:
+        tracemalloc.stop()
+
+
+def test_a_new_value_may_have_reads_end_the_stage():
+    class Ending(Average):
+        def reads(self, state):
+            if not self.window:
+                raise kahn.End
+            return super().reads(state)
+
+    new = after_set(Ending(), window=0)
+    assert new.reads is None
+    new.begin()
+    assert new.reads is None

@@ -88,7 +88,7 @@ enum Call<'a> {
         log_levels: &'a BTreeMap<String, i32>,
         values: &'a Params,
     },
-    Reads {
+    Begin {
         process: u64,
     },
     Connect {
@@ -286,9 +286,9 @@ impl Interpreter {
         Ok(reads)
     }
 
-    /// What a process's next firing reads.
-    pub fn reads(&mut self, process: u64) -> Result<NextReads> {
-        Ok(self.call(Call::Reads { process }, &[])?.0)
+    /// Makes a process's first state again, with its present settings. Returns what its first firing then reads.
+    pub fn begin(&mut self, process: u64) -> Result<NextReads> {
+        Ok(self.call(Call::Begin { process }, &[])?.0)
     }
 
     /// Has a sink open its output.
@@ -307,7 +307,9 @@ impl Interpreter {
 
     /// Returns what the next firing reads, which new code may have changed.
     pub fn restore(&mut self, process: u64, state: &[u8]) -> Result<NextReads> {
-        Ok(self.call(Call::Restore { process }, state)?.0)
+        let (reads, _) = self.call(Call::Restore { process }, state)?;
+        self.child.measure();
+        Ok(reads)
     }
 
     fn limit(&self) -> u64 {

@@ -5,6 +5,7 @@ Its standard output is memory that it shares with the worker, for its last words
 """
 
 import collections
+import ctypes
 import faulthandler
 import functools
 import gc
@@ -24,9 +25,9 @@ import numpy as np
 
 from .. import logs
 from ..errors import StageError
-from . import environment, likeness, shipping
+from . import environment, likeness, saving, settings, shipping
 from .instance import Array, Instance
-from .outside import Outside, Scratch
+from .outside import Outside, Scratch, Traces, copy_arrays
 from .stage import Temporary
 
 ALIGNMENT = 64
@@ -39,6 +40,8 @@ TRIED_FIRINGS = {1, 2, 3, 8, 64}
 TRIED_PROCESSES = 2
 TRIED_BYTES = 8 << 20
 TRIED_SECONDS = 0.2
+# After so many times as long as a check of its arrays took, a process has another.
+REST_FACTOR = 20
 # Comparing two states takes up to this many times their pickle.
 COMPARING_FACTOR = 64
 # An error so soon after a SIGTERM is put down to that.
@@ -73,10 +76,16 @@ class Hosted:
         began = time.monotonic()
         self.memory, self.code, self._log_levels, self._values = memory, code, log_levels, values
         self.instance = self._opened()
-        self.is_tried = may_try and not self.instance.is_sink and time.monotonic() - began < TRIED_SECONDS
+        self.is_watched = may_try and not self.instance.is_sink
+        """Whether its arrays are checked. That rests in proportion, so it may be slow."""
+        self.is_tried = self.is_watched and time.monotonic() - began < TRIED_SECONDS
         self._keeps_inputs, self._firings = self.instance.is_sink, 0
         self._is_checked = False
         self._outside: Outside | None = None
+        self._traces: Traces | None = None
+        # By input: the token of an early firing.
+        self._examples: dict[int, bytes] = {}
+        self._rests_until = 0.0
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
         self._free = 0
@@ -92,11 +101,15 @@ class Hosted:
 
     def fire(self, inputs: list[Span], free: int) -> list[Span]:
         self._firings += 1
-        read = sum(size for _, _, size in inputs) if self.is_tried else 0
-        if not (self.is_tried and self._firings in TRIED_FIRINGS and self._has_room(read)):
+        if not (self.is_watched and self._firings in TRIED_FIRINGS):
+            return self._fire(inputs, free)
+        read = sum(size for _, _, size in inputs)
+        if has_room := self._has_room(read):
+            self._examples.update(tokens := self._copies(inputs))
+        if not (self.is_tried and has_room):
             return self._fire(inputs, free)
         saved = self._checked_save()
-        tokens, began = self._copies(inputs), time.monotonic()
+        began = time.monotonic()
         writes = self._fire(inputs, free)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
         written = sum(size for _, _, size in writes)
@@ -116,7 +129,32 @@ class Hosted:
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
         self._is_checked = True
+        if self.is_watched and (began := time.monotonic()) >= self._rests_until and self._check_arrays(saved):
+            self._rests_until = time.monotonic() + REST_FACTOR * (time.monotonic() - began)
         return saved
+
+    def _check_arrays(self, saved: bytes) -> bool:
+        """Tries a firing from the saved state, without and with what firings have left in arrays outside it. Returns whether
+        there was any. Scratch space makes no difference for any tokens, so earlier ones will do."""
+        reads, arrays = self.instance.reads, self._traces and self._traces.since()
+        if not arrays or reads is None or not self._examples.keys() >= set(reads):
+            return False
+        tokens = [(number, self._examples[number]) for number in reads]
+        held = sum(len(token) for _, token in tokens) + sum(it.nbytes for it in arrays.values())
+        if not self._has_room(4 * held + COMPARING_FACTOR * len(saved) + self.instance.stage.table_bytes):
+            return False
+        try:
+            (twin := self._opened()).restore(saved)
+            clean, state = (twin.fire_apart(tokens), twin.reads), twin.state
+            twin.restore(saved)
+            copy_arrays(arrays, twin.code)
+            is_same = (twin.fire_apart(tokens), twin.reads) == clean
+        except Exception:  # noqa: BLE001
+            # Those tokens may not suit this state.
+            return True
+        if not is_same or saving.difference(state, twin.state, twin.code):
+            raise self.instance.left_outside(" or ".join(dict.fromkeys(name for name, _ in arrays)))
+        return True
 
     def _check_outside(self) -> None:
         if self._outside and self.instance.reads is not None and (name := self._outside.changed()):
@@ -156,6 +194,7 @@ class Hosted:
         if self._outside is None and not self.instance.is_sink:
             # Every instance has a first firing, in which it may still build tables.
             self._outside = Outside(self.instance.code, vars(self.instance.state))
+            self._traces = Traces(self.instance.code) if self.is_watched else None
         if lent.is_kept():
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True
@@ -203,10 +242,11 @@ class Host:
             self._memory, code, kept_bytes <= TRIED_BYTES, log_levels, values
         )
         self._opened[hosted.instance.name] += 1
-        hosted.is_tried &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
+        hosted.is_watched &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
 
-    def reads(self, process: int) -> object:
-        return self._processes[process].instance.reads
+    def begin(self, process: int) -> object:
+        (instance := self._processes[process].instance).begin()
+        return instance.reads
 
     def connect(self, process: int, is_fresh: bool, run: int) -> None:
         self._processes[process].instance.connect(is_fresh, run)
@@ -228,6 +268,9 @@ class Host:
     def restore(self, process: int, state: bytes) -> object:
         hosted = self._processes[process]
         hosted.instance.restore(state)
+        # The unpickler's buffers lay between the state's arrays, where they would count as the stage's.
+        if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
+            trim(0)
         return hosted.instance.reads
 
 
@@ -304,5 +347,6 @@ def main() -> None:
     signal.signal(signal.SIGTERM, _note_sigterm)
     signal.siginterrupt(signal.SIGTERM, False)
     os.register_at_fork(after_in_child=_end_at_sigterm)
+    settings.adopt_variables()
     with open(link, "rb") as requests, open(link, "wb", closefd=False) as replies:
         serve(Host(mmap.mmap(shared, 0)), requests, replies)
