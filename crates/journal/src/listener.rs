@@ -1,9 +1,12 @@
 //! Cutting what a machine hears into drafts of blocks.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use crate::assembler::{Assembler, Choice, Dropped, Frame, Held, Measurement, Moment, Rate};
+use crate::assembler::{
+    Assembler, Belief, Choice, Dropped, Frame, Held, Measurement, Moment, Objection, Rate,
+};
 use crate::{Block, Content, Holder, Station, World};
 
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
@@ -33,7 +36,9 @@ pub enum Heard {
     /// Frames have come whose time it does not believe yet.
     Doubted,
     /// Frames have come for this block that disagree with the time that it believes.
-    Refused(Block),
+    Refused(Block, Objection),
+    /// Why it keeps the frames that it does.
+    Believed(Option<Belief>),
     /// An antenna says that this block is the present. Whether it is right depends on whether the machine's date is.
     Astray(Block),
 }
@@ -48,6 +53,7 @@ pub struct Listener {
     ticked_at: Duration,
     /// What all stations were last told.
     is_confirmed: Option<bool>,
+    beliefs: BTreeMap<Station, Option<Belief>>,
 }
 
 impl Listener {
@@ -59,6 +65,7 @@ impl Listener {
             rate,
             ticked_at: Duration::ZERO,
             is_confirmed: None,
+            beliefs: BTreeMap::new(),
         }
     }
 
@@ -126,12 +133,16 @@ impl Listener {
         if self.is_confirmed.replace(is_confirmed) != Some(is_confirmed) {
             self.assembler.stations().for_each(|station| tell(station, Heard::Confirmed(is_confirmed)));
         }
-        self.assembler
-            .doubted_since(since)
-            .for_each(|(station, end)| tell(station, Heard::Refused(rate.block(end))));
+        for (station, end) in self.assembler.doubted_since(since) {
+            tell(station, Heard::Refused(rate.block(end), self.assembler.evidence(station).1));
+        }
         let running = rate.block(self.assembler.running(moment.now).unwrap_or(overdue));
         for station in Vec::from_iter(self.assembler.stations()) {
             let overdue = self.assembler.overdue_of(station).unwrap_or(overdue);
+            let (belief, _) = self.assembler.evidence(station);
+            if self.beliefs.insert(station, belief) != Some(belief) {
+                tell(station, Heard::Believed(belief));
+            }
             let held = self.assembler.stream_mut(station);
             held.senders.choice().into_iter().for_each(|choice| tell(station, Heard::Chose(choice)));
             let over = draft_blocks(held, rate, overdue, |(block, content)| {
@@ -182,8 +193,6 @@ fn draft_blocks(held: &mut Held, rate: Rate, overdue: u64, mut draft: impl FnMut
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-
     use super::*;
 
     /// A frame lasts 10 ms, and a block has ten.

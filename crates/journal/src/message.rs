@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::assembler::Choice;
+use crate::assembler::{Belief, Choice, Objection};
 use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
@@ -130,6 +130,10 @@ pub struct Drafts {
     pub refused: Range<Block>,
     /// How it heard the last of those.
     pub refusal: Origin,
+    /// Why it refused that.
+    pub objection: Objection,
+    /// Why it keeps the frames that it now does.
+    pub belief: Option<Belief>,
     /// How it heard those of the `digests` that it has drafted lately.
     pub origins: BTreeMap<Block, Origin>,
     /// How it chose, if it has two senders.

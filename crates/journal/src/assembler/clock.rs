@@ -364,8 +364,10 @@ impl Clock {
         let mut leads = Vec::from_iter(timeline.voices().map(|(_, pace)| pace.quickest));
         leads.sort_unstable();
         Terms {
+            rate,
             time,
             date: self.date(),
+            voices: leads.len(),
             peers: [leads[leads.len() / 2], leads[leads.len() - 1]],
             lag: (time - self.median(timeline, |_, pace| pace.latest)).max(0),
             heard_at: timeline.heard_at,

@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use self::clock::Clock;
 pub use self::held::{Held, Run};
+pub use self::route::{Belief, Objection};
 use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
@@ -405,6 +406,11 @@ impl Assembler {
         let all = self.streams.values().filter(|_| self.clock.overdue.is_none());
         let first = all.flat_map(|it| it.strays.waiting()).filter(move |it| it.at >= since);
         self.clock.doubted_since(since).chain(first.map(|it| (it.frame.station, it.frame.end())))
+    }
+
+    /// Why it keeps a station's frames, and why it would refuse them.
+    pub(crate) fn evidence(&self, station: Station) -> (Option<Belief>, Objection) {
+        self.clock.routes.get(&station).map(|it| (it.belief(), it.objection(self.rate))).unwrap_or_default()
     }
 
     /// The position at which the antennas were first heard, once their time is known.

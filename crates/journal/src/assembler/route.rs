@@ -22,6 +22,7 @@
 //! gives the very same packets.
 
 mod delays;
+mod evidence;
 mod zero;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::evidence::{Belief, Objection};
 pub use self::zero::align;
 use super::floor::Floor;
 use super::pace::Pace;
@@ -58,12 +60,15 @@ impl Delay {
 
 /// What all routes are judged by. Numbers are bytes, or [leads](Arrival::lead).
 pub struct Terms {
+    pub rate: Rate,
     /// The lead of a frame with no delay.
     pub time: i64,
     /// That of one which comes just as the machine's date reaches its end.
     pub date: i64,
     /// The quickest leads of the middle station and of the quickest, whatever their delays.
     pub peers: [i64; 2],
+    /// How many stations have a say in that.
+    pub voices: usize,
     /// How much later than that the stations' last frames came.
     pub lag: i64,
     /// When the last of them came.
@@ -134,6 +139,8 @@ pub struct Route {
     is_recalled: bool,
     /// Its quickest lead, if it has since broken off and has yet to settle there again. A step may hide in its lag.
     unproved: Option<i64>,
+    /// With the delay that it began with.
+    belief: Option<(Belief, i64)>,
     pub floor: Floor,
     /// The lead of a frame that is not [late](super::late). It follows a slower route within the lateness.
     pub timely_lead: Option<i64>,
@@ -333,6 +340,7 @@ impl Route {
                 if let Some(first) = run.first().filter(|_| joined.is_none()) {
                     judged.sky.guess(first.frame.station, right.first.0);
                     self.await_proof(terms);
+                    self.note_belief(right, false, terms);
                 }
                 self.accept(&mut run, right, &stretches, terms, judged);
                 runs.extend(run.rest(terms).map(|it| (sender, it)));
@@ -416,6 +424,7 @@ impl Route {
         (right.first.0, run.is_refuted) = (right.first.0.max(from), run.is_refuted || from > 0);
         run.ceiling = self.ceiling(run, all, terms).max(Some(right.pace.quickest));
         self.unproved = None;
+        self.note_belief(&right, true, terms);
         self.accept(run, &right, all, terms, judged);
     }
 
@@ -498,6 +507,7 @@ impl Route {
 
     /// Follows a change of route, if it has been heard `since` then.
     pub fn review(&mut self, since: Duration, terms: &Terms) {
+        self.review_belief(terms);
         let settled = self.floor.settled(terms);
         self.unproved.take_if(|top| settled.is_some_and(|it| it.abs_diff(*top) <= terms.jitter as u64));
         if let (Some(delay), Some((pace, _))) = (&mut self.delay, &self.kept) {

@@ -142,6 +142,8 @@ impl<W: World> Holder<W> {
             choice: shelf.choice.filter(|(_, at)| at.elapsed() < DEAF_AFTER).map(|(choice, _)| choice),
             refused: shelf.refused.clone(),
             refusal: shelf.refusal(),
+            objection: shelf.objection,
+            belief: shelf.belief,
             origins: shelf.origins(&digests),
             started: match shelf.over {
                 Some(1..) => shelf.started,

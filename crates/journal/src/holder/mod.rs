@@ -251,7 +251,11 @@ impl<W: World> Holder<W> {
                 shelf.note_start(over, self.start_by(present));
                 shelf.note_over(Some(over), date);
             }
-            Heard::Refused(block) => shelf.note_refused(block),
+            Heard::Refused(block, objection) => {
+                shelf.note_refused(block);
+                shelf.objection = objection;
+            }
+            Heard::Believed(belief) => shelf.belief = belief,
             Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
             Heard::Route(block, sender, delay) => {
                 // It is noted again and again, since old entries are freed.

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::WINDOW;
-use crate::assembler::{Choice, Measurement};
+use crate::assembler::{Belief, Choice, Measurement, Objection};
 use crate::block::{FAR, common};
 use crate::message::Origin;
 use crate::planted::{Bug, planted};
@@ -90,6 +90,9 @@ pub struct Shelf {
     refused_at: Block,
     /// When that was, and whether its time was confirmed.
     refusal: Option<(Instant, bool)>,
+    /// Why it refused that frame, and why it keeps those that it does.
+    pub objection: Objection,
+    pub belief: Option<Belief>,
     /// See [`Origin::is_confirmed`].
     pub is_confirmed: bool,
     /// The last that was noted on the disk, and at which block.

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::assembler::{Belief, Objection};
 use crate::message::{Drafts, Origin};
 use crate::{BLOCK_TIME, Block};
 
@@ -27,12 +28,74 @@ impl Drafts {
     }
 }
 
-/// A side whose time is confirmed beats one whose time is not, and otherwise the larger wins.
+/// Whether a listener has heard what explains another's objection: a fringe since, or no break there.
+fn answers(belief: &Belief, objection: &Objection) -> bool {
+    match objection.broke_at {
+        _ if objection.is_refuted => false,
+        Some(block) if belief.since < block => !objection.has_seen_step,
+        Some(_) => belief.is_proved,
+        None => objection.has_delay && (belief.is_proved || belief.has_moved),
+    }
+}
+
+/// Whether a listener knows what another cannot: that the fringe has gone, or of a break before that one listened.
+fn overrules(objection: &Objection, belief: &Belief) -> bool {
+    let is_later = objection.broke_at.zip(belief.taken_on_trust).is_some_and(|(at, first)| at <= first);
+    !belief.is_proved && (objection.is_refuted || is_later)
+}
+
+/// Evidence comes first, so that a restart, a new disk or a new map changes no verdict. Failing that, a side whose time
+/// is confirmed beats one whose time is not, and otherwise the larger wins.
 pub fn is_mistimed<'a>(all: impl Iterator<Item = &'a Drafts> + Clone, block: Block) -> bool {
-    let believers = all.clone().filter(|it| it.digests.contains_key(&block)).map(|it| it.origins.get(&block));
+    let believers = all.clone().filter(|it| it.digests.contains_key(&block));
+    let mut beliefs = believers.clone().map(|it| it.belief.filter(|belief| belief.since <= block));
+    let believers = believers.map(|it| it.origins.get(&block));
     let refusers = all.filter(|it| believers.clone().any(|draft| it.has_refused(block, draft)));
+    let objections = || refusers.clone().map(|it| &it.objection);
+    if beliefs.clone().flatten().any(|belief| objections().all(|it| answers(&belief, it))) {
+        return false;
+    }
+    if beliefs.all(|belief| belief.is_some_and(|belief| objections().any(|it| overrules(it, &belief)))) {
+        return true;
+    }
     let is_refusal_confirmed = refusers.clone().any(|it| it.refusal.is_confirmed);
     // Of an old draft that is not known any more.
     let is_confirmed = |draft: Option<&Origin>| draft.map_or(is_refusal_confirmed, |it| it.is_confirmed);
     (is_refusal_confirmed, refusers.count()) > (believers.clone().any(is_confirmed), believers.count())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Content;
+
+    const BLOCK: Block = 100;
+
+    fn is_outvoted(beliefs: &[Belief], objections: &[Objection]) -> bool {
+        let digests = [(BLOCK, Content::new(vec![1; 8].into(), [].into()).digest)].into();
+        let believer = Drafts { digests, ..Drafts::default() };
+        let believers = beliefs.iter().map(|&it| Drafts { belief: Some(it), ..believer.clone() });
+        let refusers =
+            objections.iter().map(|&objection| Drafts { refused: 90..110, objection, ..Drafts::default() });
+        is_mistimed(Vec::from_iter(believers.chain(refusers)).iter(), BLOCK)
+    }
+
+    #[test]
+    fn evidence_outweighs_heads() {
+        let since = |since| Belief { since, ..Belief::default() };
+        let (unbroken, guessed) = (since(10), since(52));
+        let newcomer = Belief { taken_on_trust: Some(80), ..since(80) };
+        let restarted = Objection { has_delay: true, ..Objection::default() };
+        let broken = Objection { broke_at: Some(50), ..restarted };
+        assert!(!is_outvoted(&[unbroken], &[broken; 2]));
+        assert!(!is_outvoted(&[Belief { has_moved: true, ..unbroken }], &[restarted; 2]));
+        assert!(!is_outvoted(&[Belief { is_proved: true, ..guessed }], &[broken, restarted]));
+        assert!(is_outvoted(&[newcomer; 2], &[broken]));
+        assert!(is_outvoted(&[guessed, unbroken], &[Objection { is_refuted: true, ..broken }]));
+
+        let stepped = Objection { has_seen_step: true, ..broken };
+        for (belief, objection) in [(guessed, broken), (unbroken, stepped), (newcomer, restarted)] {
+            assert!(is_outvoted(&[belief], &[objection; 2]) && !is_outvoted(&[belief; 2], &[objection]));
+        }
+    }
 }

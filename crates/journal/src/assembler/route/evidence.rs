@@ -1,0 +1,78 @@
+//! What a listener has seen of a station's clock, by which it may outweigh others that have seen less.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Route, Terms};
+use crate::Block;
+use crate::assembler::Rate;
+use crate::assembler::run::Stretch;
+
+/// Why a listener keeps a station's frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Belief {
+    /// Where it first heard them, if it had no delay to judge them by.
+    pub taken_on_trust: Option<Block>,
+    /// From here on, no break has changed their delay.
+    pub since: Block,
+    /// Whether they had a fringe there.
+    pub is_proved: bool,
+    /// Whether their delay has changed since, with no break.
+    pub has_moved: bool,
+}
+
+/// Why a listener refuses them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Objection {
+    /// The end of the frames that it kept before. Without any, it goes by other antennas or by its last life.
+    pub broke_at: Option<Block>,
+    /// Whether it knows the delay that they should have.
+    pub has_delay: bool,
+    /// Whether it has more to go by than a change of delay, such as two frames for one time.
+    pub has_seen_step: bool,
+    /// Whether their fringe has gone.
+    pub is_refuted: bool,
+}
+
+impl Route {
+    /// Notes that a stretch is about to be kept.
+    pub(super) fn note_belief(&mut self, stretch: &Stretch, is_proved: bool, terms: &Terms) {
+        let (start, lead) = (stretch.first.0, stretch.pace.quickest);
+        let is_same = self.floor.settled(terms).is_some_and(|it| (it - lead).abs() <= terms.jitter);
+        if is_same && !is_proved && self.belief.is_some() {
+            return;
+        }
+        // An antenna that is heard alone fits any delay.
+        let is_checked = is_proved || self.is_measured() && terms.voices > 1;
+        let taken_on_trust = match self.belief {
+            Some((old, _)) => old.taken_on_trust.filter(|_| !is_proved),
+            None => (!is_checked).then_some(terms.rate.block(start)),
+        };
+        let since = terms.rate.block(self.pace().map_or(start, |it| it.last.0.max(start)));
+        self.belief =
+            Some((Belief { taken_on_trust, since, is_proved, has_moved: false }, terms.time - lead));
+    }
+
+    /// Notes a change of its delay, as against the antennas' time, which may drift.
+    pub(super) fn review_belief(&mut self, terms: &Terms) {
+        let (is_measured, pace) = (self.is_measured(), self.pace());
+        let Some(((belief, first), pace)) = self.belief.as_mut().zip(pace) else { return };
+        // The first frames may have been held up.
+        *first = if is_measured { *first } else { terms.time - pace.quickest };
+        belief.has_moved |=
+            self.timely_lead.is_some_and(|it| is_measured && (terms.time - it - *first).abs() > terms.jitter);
+    }
+
+    pub fn belief(&self) -> Option<Belief> {
+        self.belief.map(|(belief, _)| belief)
+    }
+
+    pub fn objection(&self, rate: Rate) -> Objection {
+        let run = self.sender().and_then(|it| self.runs.get(&it));
+        Objection {
+            broke_at: run.and(self.pace()).map(|it| rate.block(it.last.0)),
+            has_delay: self.is_measured(),
+            has_seen_step: run.is_some_and(|it| it.has_stepped) || self.unproved.is_some(),
+            is_refuted: run.is_some_and(|it| it.is_refuted),
+        }
+    }
+}
