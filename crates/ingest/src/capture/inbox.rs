@@ -109,7 +109,8 @@ impl Receiver {
             &mut self.room,
         );
         let Some(frame) = frame.transpose() else { return };
-        match self.overruns.vet(frame, sender, now).map(|frame| inbox.lock().hear(frame, sender, now)) {
+        let frame = self.overruns.vet(frame, sender, now, Rate(sample_rate));
+        match frame.map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),
             Ok(Err(why @ Dropped::Doubted { station, .. })) => self.lose(format!(

@@ -3,6 +3,7 @@
 mod bundles;
 mod frame;
 mod overruns;
+mod shortfalls;
 mod socket;
 
 use std::sync::LazyLock;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_journal::Station;
-use kahn_journal::assembler::Frame;
+use kahn_journal::assembler::{Frame, Rate};
+
+use super::shortfalls::Shortfalls;
 
 /// Such an antenna overruns each of its seconds, and a packet may be lost.
 const MEMORY: Duration = Duration::from_millis(2500);
@@ -27,12 +29,19 @@ pub struct TooFast(Station);
 
 /// The last overrun of each sender's station, when it came, and whether another had come shortly before.
 #[derive(Default)]
-pub struct Overruns(BTreeMap<(Station, SocketAddr), (Overrun, Duration, bool)>);
+pub struct Overruns(BTreeMap<(Station, SocketAddr), (Overrun, Duration, bool)>, Shortfalls);
 
 impl Overruns {
     /// Refuses all frames of a sender while it overruns, since none of them is of the time that its number would mean.
-    /// One such frame may just be damaged.
-    pub fn vet(&mut self, parsed: Result<Frame>, sender: SocketAddr, now: Duration) -> Result<Frame> {
+    /// One such frame may just be damaged. The same goes for a sender that [falls short](Shortfalls).
+    pub fn vet(
+        &mut self,
+        parsed: Result<Frame>,
+        sender: SocketAddr,
+        now: Duration,
+        rate: Rate,
+    ) -> Result<Frame> {
+        parsed.iter().try_for_each(|frame| self.1.vet(frame, sender, now, rate))?;
         let overrun = parsed.as_ref().err().and_then(|why| why.downcast_ref::<Overrun>()).copied();
         let Some(station) = overrun.map(|it| it.station).or(parsed.as_ref().ok().map(|it| it.station)) else {
             return parsed;
@@ -63,7 +72,7 @@ mod tests {
             let frame = Frame { station: 7, position: 0, samples: Default::default() };
             let parsed =
                 overrun.map_or(Ok(frame), |number| Err(Overrun { station: 7, second, number }.into()));
-            overruns.vet(parsed, senders[sender], Duration::from_secs(second.into())).is_ok()
+            overruns.vet(parsed, senders[sender], Duration::from_secs(second.into()), Rate(64)).is_ok()
         };
         assert!(!takes(Some(625), 0, 0) && !takes(Some(625), 0, 0) && takes(None, 0, 0));
         assert!(!takes(Some(625), 0, 1) && !takes(None, 0, 1) && takes(None, 1, 1));

@@ -260,8 +260,12 @@ impl Tuning {
         let is_listed = |frame: &Result<_, _>| {
             frame.is_ok() || packets::station_of(packet).is_some_and(|it| is_sender(&it))
         };
-        let frame = if is_listed(&frame) { self.overruns.vet(frame, sender, moment.now) } else { frame }
-            .map_err(|why| (packets::station_of(packet).filter(is_sender), why))?;
+        let frame = if is_listed(&frame) {
+            self.overruns.vet(frame, sender, moment.now, expected.rate)
+        } else {
+            frame
+        }
+        .map_err(|why| (packets::station_of(packet).filter(is_sender), why))?;
         let station = frame.station;
         *taken += frame.samples.len() as u64;
         match self.senders.get(&station) {
