@@ -290,6 +290,25 @@ mod tests {
     }
 
     #[test]
+    fn the_shortest_frames_have_room_behind_a_hole() {
+        let (rate, lateness) = (Rate(6400), span(200));
+        let mut listener = Listener::new(rate, lateness, rate.bytes(lateness + span(300)));
+        listener.listen_to(&[0], |_, _| {});
+        for now in (0..1000u64).filter(|&it| it != 400) {
+            let frame = Frame {
+                station: 0,
+                position: (DUSK + now) * 128,
+                samples: now.to_le_bytes().repeat(16).into(),
+            };
+            assert_eq!(listener.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now + 1)), Ok(()));
+            assert_eq!(
+                listener.tick(Moment { now: span(now + 1), date: span(DUSK + now + 1) }, |_, _| {}),
+                []
+            );
+        }
+    }
+
+    #[test]
     fn a_sender_that_stalls_is_waited_for_as_a_silence() {
         let stalled = |number| if (400..550).contains(&number) { 550 - number } else { 0 };
         assert_eq!(listen(|number| Some(stalled(number))).0, []);

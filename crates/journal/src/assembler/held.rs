@@ -13,6 +13,9 @@ use super::sheets::Sheets;
 use super::strays::Strays;
 use super::{Arrival, Dropped, FRAME_OVERHEAD, Rate};
 
+/// Shorter ones have been joined.
+const SHORTEST_FRAME: u64 = 128;
+
 /// Consecutive positions: frames' samples, or a gap if there are none.
 #[derive(Debug, PartialEq)]
 pub struct Run {
@@ -197,10 +200,12 @@ impl Held {
         }
         self.bytes += frame.cost();
         self.frames.insert(position, frame);
-        let fits = self.bytes <= self.capacity && room_ends.is_none();
+        // Sheets bound the samples, and have room for them however short the frames are.
+        let overhead = self.sheets.as_ref().map_or(0, |_| self.capacity / SHORTEST_FRAME * FRAME_OVERHEAD);
+        let capacity = self.capacity.saturating_add(overhead);
+        let fits = self.bytes <= capacity && room_ends.is_none();
         while let Some(last) = self.frames.last_entry()
-            && (self.bytes > self.capacity
-                || room_ends.is_some_and(|end| last.key() + last.get().length > end))
+            && (self.bytes > capacity || room_ends.is_some_and(|end| last.key() + last.get().length > end))
         {
             self.bytes -= last.remove().cost();
         }
