@@ -72,6 +72,8 @@ pub struct Run {
     pub is_latest: bool,
     /// Whether it has gone back over earlier frames.
     pub has_stepped: bool,
+    /// Whether it goes on from the kept frames, only later. A step back looks so if as much is lost with it.
+    pub is_unbroken: bool,
     /// Whether some of its frames have lacked the fringe that its station had.
     pub is_refuted: bool,
     /// Whether its first frames waited for the sky's verdict when it was last looked at.
@@ -102,6 +104,7 @@ impl Run {
             last: arrival.frame.position,
             is_latest: true,
             has_stepped: false,
+            is_unbroken: false,
             is_refuted: false,
             is_on_trial: false,
             is_open: true,
@@ -150,17 +153,24 @@ impl Run {
         !self.has_stepped && !self.is_refuted && self.doubted.is_none()
     }
 
-    /// The sky's verdict on each of its stretches.
-    pub fn try_by(&mut self, sky: &mut Sky, stretches: &[Stretch]) -> Vec<Verdict> {
+    /// The sky's verdict on each of its stretches. `is_usual` says whether a lead is just what the route had before.
+    pub fn try_by(
+        &mut self,
+        sky: &mut Sky,
+        stretches: &[Stretch],
+        is_usual: impl Fn(i64) -> bool,
+    ) -> Vec<Verdict> {
         let Some(station) = self.first().map(|it| it.frame.station) else { return Vec::new() };
         let mut old = std::mem::take(&mut self.trials);
-        let judge = |&Stretch { first: (start, _), pace: Pace { last: (end, _), .. }, .. }: &Stretch| {
-            let known = old.iter().position(|it| (start..=end).contains(&it.reached));
-            let mut trial = known.map_or_else(|| Trial::new(start), |at| old.swap_remove(at));
-            let verdict = sky.judge(station, &mut trial, &self.waiting, end);
-            self.trials.push(trial);
-            verdict
-        };
+        let judge =
+            |&Stretch { first: (start, _), pace: Pace { last: (end, _), quickest, .. }, .. }: &Stretch| {
+                let known = old.iter().position(|it| (start..=end).contains(&it.reached));
+                let mut trial = known.map_or_else(|| Trial::new(start), |at| old.swap_remove(at));
+                trial.is_plausible = self.is_unbroken || !self.has_stepped && is_usual(quickest);
+                let verdict = sky.judge(station, &mut trial, &self.waiting, end);
+                self.trials.push(trial);
+                verdict
+            };
         stretches.iter().map(judge).collect()
     }
 

@@ -76,6 +76,8 @@ pub struct Trial {
     control: Cross,
     /// How many sums have shown nothing. Each time other partners get their turn.
     turns: usize,
+    /// Whether nothing but the sky could speak against it. One partner then cannot, since the signal may have gone.
+    pub is_plausible: bool,
     /// It stays when the sums begin again.
     verdict: Verdict,
 }
@@ -83,7 +85,7 @@ pub struct Trial {
 impl Trial {
     pub fn new(from: u64) -> Self {
         let (sums, control) = Default::default();
-        Self { reached: from, from, sums, control, turns: 0, verdict: Verdict::Open }
+        Self { reached: from, from, sums, control, turns: 0, is_plausible: false, verdict: Verdict::Open }
     }
 
     fn begin(&mut self, partners: &[Station]) {
@@ -201,6 +203,14 @@ impl Sky {
         Some(all)
     }
 
+    /// Whether a step of a station's clock would show, or that is not known yet.
+    pub fn can_refute(&mut self, station: Station) -> bool {
+        let partners = self.antennas.contains_key(&station).then(|| self.choose_partners(station, 0));
+        partners.is_some_and(|it| {
+            it.is_none_or(|all| all.len() == PARTNERS && self.needed(station, all[0]).is_some())
+        })
+    }
+
     /// Goes on with the trial of a station's unbroken frames, which end at `end`. They are those of `waiting` from
     /// where the trial has reached.
     pub fn judge(
@@ -220,7 +230,8 @@ impl Sky {
         let Some(known) = trial.sums.iter().map(|it| self.antennas[&it.0].kept.end).min() else {
             return trial.or(Verdict::Unknown);
         };
-        let had_one = trial.sums.iter().any(|it| self.needed(station, it.0).is_some());
+        let had_one = trial.sums.iter().any(|it| self.needed(station, it.0).is_some())
+            && (trial.sums.len() == PARTNERS || !trial.is_plausible);
         let (grid, mut share) = (self.grid, self.share.min(self.credit));
         let (oldest, newest) =
             (known.saturating_sub(grid.within(self.patience + ECHO)), known + grid.within(self.patience));
@@ -262,7 +273,7 @@ impl Sky {
             trial.verdict = Verdict::Right(if trial.verdict == Verdict::Wrong { trial.from } else { 0 });
         } else if is_enough && looks.iter().all(|it| it.0.height < FAINT) {
             // What gave the fringe may have gone for all antennas.
-            if others.len() < PARTNERS || trial.control.height() >= FAINT {
+            if others.len() < PARTNERS && !trial.is_plausible || trial.control.height() >= FAINT {
                 trial.verdict = Verdict::Wrong;
                 trial.sums.clear();
             }

@@ -82,12 +82,16 @@ impl Route {
             && self.floor.settled(terms).is_some_and(|it| lead <= it + terms.jitter)
     }
 
+    pub(super) fn is_settled_at(&self, lead: i64, terms: &Terms) -> bool {
+        self.floor.settled(terms).is_some_and(|it| (it - lead).abs() <= terms.jitter)
+    }
+
     /// Whether its kept frames had settled at this lead, though its delay may not have followed yet.
     pub(super) fn was_steady_at(&self, lead: i64, run: &Run, terms: &Terms) -> bool {
         // The last few may have had the stepped clock.
         let last = self.pace().zip(self.timely_lead).filter(|_| !run.has_stepped);
         let is_near = |it: i64| (it - lead).abs() <= terms.jitter;
-        self.floor.settled(terms).is_some_and(is_near)
+        self.is_settled_at(lead, terms)
             || last.is_some_and(|(pace, timely)| is_near(pace.typical) && is_near(timely))
     }
 

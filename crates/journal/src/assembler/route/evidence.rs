@@ -37,8 +37,7 @@ impl Route {
     /// Notes that a stretch is about to be kept.
     pub(super) fn note_belief(&mut self, stretch: &Stretch, is_proved: bool, terms: &Terms) {
         let (start, lead) = (stretch.first.0, stretch.pace.quickest);
-        let is_same = self.floor.settled(terms).is_some_and(|it| (it - lead).abs() <= terms.jitter);
-        if is_same && !is_proved && self.belief.is_some() {
+        if self.is_settled_at(lead, terms) && !is_proved && self.belief.is_some() {
             return;
         }
         // An antenna that is heard alone fits any delay.

@@ -145,8 +145,9 @@ fn wandering(sent: i64) -> i64 {
 }
 
 /// Delays before a hole, its length, the delays after it, and the step that explains them too.
-const TWINS: [(&str, Delays, i64, Delays, i64); 4] = [
+const TWINS: [(&str, Delays, i64, Delays, i64); 5] = [
     ("a route returns slower", |_| 0, 10, |_| 6, -6),
+    ("a route gets slower", |_| 0, 0, |_| 10, -10),
     ("a lag is dropped whole", |_| 20, 20, |_| 0, 20),
     (
         "a wandering lag drops packets",
@@ -159,7 +160,8 @@ const TWINS: [(&str, Delays, i64, Delays, i64); 4] = [
 ];
 
 fn check_twins(array: &Array, stations: Station) {
-    for (case, before, hole, after, step) in TWINS {
+    // Unbroken timestamps outweigh one partner.
+    for (case, before, hole, after, step) in TWINS.into_iter().filter(|it| it.2 > 0 || array.stations > 2) {
         array.assert_flawless(stations, case, across_a_hole(before, hole, after, 0));
         array.assert_flawless(
             stations,
@@ -232,7 +234,10 @@ fn a_signal_that_repeats_does_not_vouch_for_a_step() {
 
 #[test]
 fn a_sky_that_sets_at_a_loss_costs_nothing() {
-    Array { sets_at: FIRST, ..BRIGHT }.assert_flawless(1, "a loss", across_a_hole(|_| 0, 10, |_| 0, 0));
+    for array in [2, 4].map(|stations| Array { stations, sets_at: FIRST, ..BRIGHT }) {
+        array.assert_flawless(1, "a loss", across_a_hole(|_| 0, 10, |_| 0, 0));
+        array.assert_flawless(1, "a slower route", across_a_hole(|_| 0, 0, |_| 10, 0));
+    }
 }
 
 /// A sender whose lag wanders and drops runs of packets from the first or later, and whose clock may step and be set
