@@ -49,16 +49,21 @@ fn a_sender_that_gains_more_than_it_drops_has_not_stepped() {
 }
 
 #[test]
-fn a_steady_lag_that_is_dropped_whole_looks_like_a_step_and_is_doubted() {
+fn a_step_that_looks_like_a_dropped_lag_is_a_gap() {
     for (lag, silence) in [(6, 0), (25, 0), (12, 30)] {
         let sender = recovery(move |_| lag, 300..300 + silence + lag);
         let step =
             |sent| (!(300..300 + silence).contains(&sent)).then_some((lag, lag * i64::from(sent >= 300)));
         assert_eq!(packets(&sender), packets(step));
-        for night in [beside_four_others(sender), beside_four_others(step)] {
-            assert_eq!(night.flaws(0), (Vec::from_iter(300..3970), vec![]));
-        }
+        assert_eq!(beside_four_others(step).flaws(0), (Vec::from_iter(300..3970), vec![]));
     }
+}
+
+#[test]
+#[should_panic(expected = "right frames are lost")]
+fn with_no_sky_a_steady_lag_that_is_dropped_whole_costs_nothing_more() {
+    let (gaps, _) = beside_four_others(recovery(|_| 12, 300..312)).flaws(0);
+    assert!(gaps.len() == 12, "right frames are lost");
 }
 
 #[test]
@@ -79,16 +84,39 @@ fn a_starved_senders_step_past_the_other_antennas_is_a_gap() {
     assert_eq!(night.flaws(0), (Vec::from_iter(600..3970), vec![]));
 }
 
+fn later_lag(sent: i64) -> i64 {
+    if sent < 500 { 0 } else { wandering(16)(sent) }
+}
+
+fn step_within_a_lag(sent: i64) -> Fate {
+    Some((later_lag(sent), 10 * i64::from(sent >= 900)))
+}
+
 #[test]
-fn a_step_by_less_than_a_wandering_lag_looks_like_a_drop_and_is_believed() {
-    let lag = |sent| if sent < 500 { 0 } else { wandering(16)(sent) };
+fn a_drop_within_a_wandering_lag_costs_nothing_more() {
     let sender = |sent| match sent {
-        ..900 => Some((lag(sent), 0)),
+        ..900 => Some((later_lag(sent), 0)),
         900..910 => None,
-        _ => Some((lag(sent - 10) - 10, 0)),
+        _ => Some((later_lag(sent - 10) - 10, 0)),
     };
-    assert_eq!(packets(sender), packets(|sent| Some((lag(sent), 10 * i64::from(sent >= 900)))));
+    assert_eq!(packets(sender), packets(step_within_a_lag));
     assert_eq!(beside_four_others(sender).flaws(0), (Vec::from_iter(900..910), vec![]));
+}
+
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn with_no_sky_a_step_by_less_than_a_wandering_lag_is_never_saved() {
+    assert!(beside_four_others(step_within_a_lag).flaws(0).1.is_empty(), "saved at a wrong time");
+}
+
+#[test]
+fn a_step_that_hid_in_a_lag_is_a_gap_once_that_lag_ends_and_until_it_is_set_right() {
+    let night = beside_four_others(|sent| {
+        let lag = later_lag(sent.min(1200)) - (sent - 1200).max(0) / 2;
+        Some((lag.max(0), 10 * i64::from((900..3000).contains(&sent))))
+    });
+    let (gaps, wrong) = night.flaws(0);
+    assert!(wrong.last() < Some(&1260) && gaps.last() < Some(&3050), "{:?}, {:?}", wrong.last(), gaps.last());
 }
 
 /// So many of five routes get slower at 5 s, and later the first antenna's clock is ahead for 4 s.

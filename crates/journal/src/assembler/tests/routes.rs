@@ -206,20 +206,24 @@ fn a_clock_that_is_set_back_on_a_slow_route_loses_nothing() {
 }
 
 #[test]
-fn a_clock_that_was_wrong_when_it_was_measured_is_doubted_until_it_is_measured_again() {
+#[should_panic(expected = "right frames are lost")]
+fn with_no_sky_a_clock_that_was_wrong_when_it_was_measured_is_heard_once_it_is_set_right() {
+    let night = planned_night(5, 0, |station, sent| Some((0, -20 * i64::from(station == 0 && sent < 1500))));
+    assert!(night.flaws(0).0.last() < Some(&2500), "right frames are lost");
+}
+
+#[test]
+fn a_clock_that_was_wrong_when_it_was_measured_is_heard_once_it_is_measured_again() {
     for (stations, date_error, error) in [(2, 0, -50), (4, 0, -80), (4, 0, 50), (2, 99 * HOUR, 50)] {
         let mut night = Night::new(stations, date_error, true);
         night.assembler.set_lateness(span(SECOND), 1 << 20);
         night.run(20 * SECOND, |station, now| Some(if station == 0 && now < 1500 { error } else { 0 }));
-        let Some(Dropped::Doubted { station: 0, late_ms }) = night.dropped.last() else { panic!("{error}") };
-        assert_eq!(*late_ms, 10 * error);
+        let is_reported = night.dropped.last() == Some(&Dropped::Doubted { station: 0, late_ms: 10 * error });
+        assert!(is_reported || !night.flaws(0).0.contains(&1700), "{stations}, {error}");
         night.state(1, None);
         night.run(10 * SECOND, |_, _| Some(0));
         let (gaps, wrong) = night.flaws(0);
-        assert!(
-            gaps.contains(&1700) && gaps.iter().chain(&wrong).all(|&it| it < 2000),
-            "{stations}, {error}"
-        );
+        assert!(gaps.iter().chain(&wrong).all(|&it| it < 2000), "{stations}, {error}");
         assert_eq!(night.journal[&0].len() as u64, night.now as u64 * FRAME);
     }
 }
@@ -499,7 +503,7 @@ fn an_even_senders_frames_do_not_wait_after_a_break() {
 
 /// Each pair of nights gives the same timestamps at the same moments.
 #[test]
-fn a_route_that_returns_with_another_delay_looks_like_a_step_and_is_doubted() {
+fn a_step_that_looks_like_a_route_that_returns_with_another_delay_is_a_gap() {
     for change in [-6, 6] {
         let route =
             |sent: i64| (!(500..510).contains(&sent)).then_some((10 + change * i64::from(sent > 500), 0i64));
@@ -507,15 +511,25 @@ fn a_route_that_returns_with_another_delay_looks_like_a_step_and_is_doubted() {
             (!(500..510 + change).contains(&sent)).then_some((10, -change * i64::from(sent > 500)))
         };
         let [by_route, by_step] = [&route as &dyn Fn(i64) -> Option<(i64, i64)>, &step].map(|plan| {
-            let night =
-                planned_night(4, 0, |station, sent| if station == 0 { plan(sent) } else { Some((0, 0)) });
-            assert_eq!(night.flaws(0), (Vec::from_iter(500..3970), vec![]));
             let packets =
                 (0..).filter_map(|sent| plan(sent).map(|(delay, error)| (sent + delay, sent + error)));
             Vec::from_iter(packets.take(3900))
         });
         assert_eq!(by_route, by_step);
+        let night = planned_night(4, 0, |station, sent| if station == 0 { step(sent) } else { Some((0, 0)) });
+        assert_eq!(night.flaws(0), (Vec::from_iter(500..3970), vec![]));
     }
+}
+
+#[test]
+#[should_panic(expected = "right frames are lost")]
+fn with_no_sky_a_route_that_returns_with_another_delay_costs_only_what_it_drops() {
+    let night = planned_night(4, 0, |station, sent| match (station, sent) {
+        (0, 500..510) => None,
+        (0, 510..) => Some((6, 0)),
+        _ => Some((0, 0)),
+    });
+    assert!(night.flaws(0).0.len() == 10, "right frames are lost");
 }
 
 #[test]

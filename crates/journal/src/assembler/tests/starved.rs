@@ -81,8 +81,9 @@ impl Plan {
     }
 }
 
-/// The share of nights in which an antenna is still doubted a second after its sender has recovered.
-fn lasting_losses(starved_from: i64) -> f64 {
+/// The share of nights in which an antenna is still doubted a second after its sender has recovered, and all the frames
+/// that came and yet are gaps.
+fn losses(starved_from: i64) -> (f64, usize) {
     let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
     let (mut nights, mut lossy, mut lasting, mut frames) = (0, 0, 0, 0);
     // In the two later ones, the starved antennas outvote the other.
@@ -95,16 +96,28 @@ fn lasting_losses(starved_from: i64) -> f64 {
         lasting += u32::from(lost.iter().any(|&it| it > plan.starved.end + SECOND));
     }
     println!("of {nights} nights, {lossy} lost {frames} frames, and {lasting} did so to their end");
-    f64::from(lasting) / f64::from(nights)
+    (f64::from(lasting) / f64::from(nights), frames)
 }
 
 /// A few lags happen to be steady until they are dropped, which looks like a step.
 #[test]
 fn a_sender_that_is_starved_from_the_first_is_heard_once_it_has_recovered() {
-    assert!(lasting_losses(0) < 0.03);
+    assert!(losses(0).0 < 0.03);
 }
 
 #[test]
 fn a_sender_that_is_starved_later_is_heard_once_it_has_recovered() {
-    assert_eq!(lasting_losses(3 * SECOND), 0.0);
+    assert_eq!(losses(3 * SECOND).0, 0.0);
+}
+
+#[test]
+#[should_panic(expected = "right frames are lost")]
+fn with_no_sky_a_sender_that_is_starved_from_the_first_loses_no_frame_that_came() {
+    assert!(losses(0).1 == 0, "right frames are lost");
+}
+
+#[test]
+#[should_panic(expected = "right frames are lost")]
+fn with_no_sky_a_sender_that_is_starved_later_loses_no_frame_that_came() {
+    assert!(losses(3 * SECOND).1 == 0, "right frames are lost");
 }
