@@ -22,11 +22,11 @@ Leaving it to calibration lost too: beams, candidates and dumps use a mistimed a
 - **A fringe in both halves, at one delay.** In a trial, one frame that correlated seems to have vouched for 64.
 - **Each spectrum has the same power, and a Hann window.** Otherwise one pulse, or one strong tone, is a fringe at any shift.
 - **None a second earlier.** A signal that repeats has a fringe at wrong times too. One whose period does not divide a second can still vouch for a step by that period.
-- **The partners must still have theirs,** before a missing fringe counts. Otherwise a source that sets at a lost packet would cost the night. With one partner that cannot be checked.
+- **The partners must still have theirs,** before a missing fringe counts. Otherwise a source that sets at a lost packet would cost the night. With one partner that cannot be checked, so it counts only if the delay has changed too.
 - **A partner whose own break was only guessed** does not count against an antenna until they have had a fringe since.
 - **`rustfft`'s scalar transform,** which gives the same bits on every processor. kahn-dsp has only a filter bank for whole blocks.
 
 ## What it cannot do
 
-It needs a common signal, and an unbroken antenna at the same listener. It judges no clock when first heard, no step under 30 ms, and no step that leaves the timestamps unbroken.
-An antenna whose amplifier dies just at a break is a gap.
+It needs a common signal, and an unbroken antenna at the same listener. It judges no clock when first heard, no step under 30 ms, and no step that leaves both the timestamps and the delay as they were.
+An antenna whose amplifier dies just at a break, or as its delay leaps, is a gap.

@@ -10,6 +10,8 @@ From then on, every packet that the other missed was a gap, though the first hea
 **Cause.** Read, and it fits the warning. `Recorder::run` calls `release` only between commits, and `Writer::stage` repeats its put without end. So the capture never learns how far the journal has come, though it can read the log.
 `Held::keep` then drops the newest frames. A capture that cannot read the log either fills up in the same way.
 
-**Suggested fix.** Follow the log and release frames beside a commit, and give a batch up once the journal has passed it. For a capture that is cut off from etcd too, let a peer's questions say how far the journal has come.
+**Fix.** A capture follows the log beside its commit, and lets go of what the journal has.
 
-**Test.** `uses/capture_cut_off_from_s3_stops_filling_its_peers_misses`, expected to fail.
+**Left.** One that cannot read the log either still fills up.
+
+**Test.** `uses/capture_cut_off_from_s3_stops_filling_its_peers_misses`.

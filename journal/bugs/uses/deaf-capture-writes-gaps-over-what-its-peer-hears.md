@@ -12,7 +12,11 @@ That page also says that a missed packet becomes a gap if the other capture is o
 That makes it the lane's writer. `Recorder::run` relieves a writer only when a stream stands still, and the gaps keep it moving. So the capture that hears never writes again, although its frames are 3 s ahead of the gaps.
 By reading, a restart of the hearing capture that takes over 6 s does the same.
 
-**Suggested fix.** Relieve a writer as soon as it commits a gap where this capture has frames, or whenever this capture holds frames that are older than the lateness.
-Let a capture that cannot ask its peer commit a gap only after a put of its own has succeeded and the peer has had time for one too.
+**Fix.** A capture commits a gap of which it could not ask its peer only within a second of a put of its own. If that put was held up, or the peer wrote last, the peer first gets a second to write.
+And gaps alone no longer count as progress for a capture that holds frames, so it relieves their writer.
 
-**Test.** `uses/deaf_capture_writes_gaps_over_what_its_peer_hears`, expected to fail.
+**Cost.** One small put a second, while a capture without its peer makes gaps.
+
+**Left.** If the store refuses only the capture that hears, the deaf one writes gaps until it is taken again.
+
+**Test.** `uses/deaf_capture_writes_gaps_over_what_its_peer_hears`.

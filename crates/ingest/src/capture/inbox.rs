@@ -1,6 +1,7 @@
 //! Receiving packets, on a thread that waits for nothing else.
 
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -17,7 +18,14 @@ const TICK: Duration = Duration::from_millis(20);
 const SILENCE: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
-pub struct Inbox(Arc<Mutex<Assembler>>);
+pub struct Inbox(Arc<Shared>);
+
+struct Shared {
+    assembler: Mutex<Assembler>,
+    /// The assembler has been given every packet that came before this.
+    read_to: Mutex<Duration>,
+    unasked_to: AtomicU64,
+}
 
 impl Inbox {
     /// Receives until the last clone is dropped.
@@ -35,8 +43,10 @@ impl Inbox {
         if let Some(start) = capture.start {
             assembler.start_at(rate.bytes(Duration::from_secs(start)));
         }
-        let inbox = Self(Arc::new(Mutex::new(assembler)));
-        let (weak, now) = (Arc::downgrade(&inbox.0), moment().now);
+        let now = moment().now;
+        let inbox =
+            Self(Shared { assembler: assembler.into(), read_to: now.into(), unasked_to: 0.into() }.into());
+        let weak = Arc::downgrade(&inbox.0);
         let complaints = Complaints::default();
         let mut receiver = Receiver {
             capture: capture.clone(),
@@ -58,7 +68,21 @@ impl Inbox {
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Assembler> {
-        self.0.lock().expect("no holder panics")
+        self.0.assembler.lock().expect("no holder panics")
+    }
+
+    /// For how much longer than usual packets may have waited in the socket, as after a pause.
+    pub fn arrears(&self) -> Duration {
+        moment().now.saturating_sub(*self.0.read_to.lock().expect("no holder panics") + 2 * TICK)
+    }
+
+    /// The end of the last hole that was given up with no answer from the peer.
+    pub fn unasked_to(&self) -> u64 {
+        self.0.unasked_to.load(SeqCst)
+    }
+
+    pub fn note_unasked(&self, end: u64) {
+        self.0.unasked_to.fetch_max(end, SeqCst);
     }
 }
 
@@ -85,6 +109,7 @@ impl Receiver {
         self.ticked_at = moment.now;
         socket.rejoin(moment.now).into_iter().for_each(|why| self.complaints.make(format_args!("{why:#}")));
         let dropped = inbox.lock().tick(moment);
+        *inbox.0.read_to.lock().expect("no holder panics") = moment.now;
         dropped.into_iter().for_each(|why| self.lose(format!("dropped a packet: {why}")));
         if moment.now.checked_sub(self.heard_at) >= Some(SILENCE) {
             let Capture { listen, .. } = self.capture;

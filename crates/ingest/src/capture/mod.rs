@@ -83,7 +83,7 @@ impl Capture {
         };
         tokio::select! {
             outcome = answer => outcome,
-            outcome = peer::settle(&inbox, peer) => outcome,
+            outcome = peer::settle(&inbox, Rate(self.sample_rate), peer) => outcome,
             outcome = self.record(journal, folder, &inbox) => outcome,
         }
     }
@@ -129,7 +129,8 @@ impl Capture {
             streams.sort_by_key(|stream| stream.source);
             let writer = journal.troubles.persist(|| journal.writer(folder, lane)).await?;
             let (inbox, losses) = (inbox.clone(), journal.losses.clone());
-            Recorder { inbox, losses, writer, streams, origin, end, lateness: self.lateness }.run().await
+            let lateness = self.lateness;
+            Recorder { inbox, losses, writer, streams, origin, end, lateness, probed_at: None }.run().await
         };
         tokio::select! {
             outcome = try_join_all(lanes.into_iter().map(record)) => outcome.map(drop),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use kahn_journal::assembler::Rate;
 use kahn_transport::{Credentials, Listener, Stream, connect};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -26,10 +27,27 @@ struct Question {
     missing: Vec<Range<u64>>,
 }
 
-/// Frames, by position. They stop once they come to [`BYTES_PER_QUESTION`].
-type Answer = Vec<(u64, Bytes)>;
+/// By position. They stop once they come to [`BYTES_PER_QUESTION`].
+type Frames = Vec<(u64, Bytes)>;
 
-fn first_frames<'a>(frames: impl Iterator<Item = (u64, &'a Bytes)>) -> Answer {
+#[derive(Serialize, Deserialize)]
+struct Answer {
+    frames: Frames,
+    /// See [`Inbox::arrears`].
+    arrears: Duration,
+    /// The first of the frames that have come, and that it has yet to judge.
+    awaited: Option<u64>,
+}
+
+impl Answer {
+    /// The position from which the peer may have more than it gave, if frames were `overdue` so far when it was asked.
+    fn final_to(&self, overdue: u64, rate: Rate) -> u64 {
+        let unread = overdue.saturating_sub(rate.bytes(self.arrears));
+        cut_short_at(&self.frames).into_iter().chain(self.awaited).fold(unread, u64::min)
+    }
+}
+
+fn first_frames<'a>(frames: impl Iterator<Item = (u64, &'a Bytes)>) -> Frames {
     let mut bytes = 0;
     let has_room = |(_, samples): &(u64, &Bytes)| {
         let had_room = bytes < BYTES_PER_QUESTION;
@@ -40,7 +58,7 @@ fn first_frames<'a>(frames: impl Iterator<Item = (u64, &'a Bytes)>) -> Answer {
 }
 
 /// The position after which the peer may have more, if its answer is full.
-fn cut_short_at(answer: &Answer) -> Option<u64> {
+fn cut_short_at(answer: &Frames) -> Option<u64> {
     let bytes: u64 = answer.iter().map(|(_, samples)| samples.len() as u64).sum();
     let (position, samples) = answer.last().filter(|_| bytes >= BYTES_PER_QUESTION)?;
     Some(position + samples.len() as u64)
@@ -49,11 +67,12 @@ fn cut_short_at(answer: &Answer) -> Option<u64> {
 pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<()> {
     let find = move |question: Question| {
         ensure!(question.folder == folder, "it captures for another job");
-        let received = inbox.lock();
+        let (arrears, received) = (inbox.arrears(), inbox.lock());
+        let awaited = received.overdue_of(question.station).filter(|&it| Some(it) < received.overdue());
         let held = received.stream(question.station);
         let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
         let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
-        Ok(first_frames(frames))
+        Ok(Answer { frames: first_frames(frames), arrears, awaited })
     };
     wire::serve(listener, find).await
 }
@@ -100,7 +119,7 @@ impl Peer {
 }
 
 /// Moves each stream's `settled` position along behind the clock.
-pub async fn settle(inbox: &Inbox, mut peer: Option<Peer>) -> Result<()> {
+pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>) -> Result<()> {
     let stations: Vec<_> = inbox.lock().stations().collect();
     loop {
         sleep(SETTLE_EVERY).await;
@@ -121,11 +140,18 @@ pub async fn settle(inbox: &Inbox, mut peer: Option<Peer>) -> Result<()> {
                     if has_failed && !peer.is_given_up() {
                         break;
                     }
-                    positions.end =
-                        positions.end.min(answer.as_ref().and_then(cut_short_at).unwrap_or(u64::MAX));
-                    for (position, samples) in answer.into_iter().flatten() {
-                        inbox.lock().stream_mut(station).fill(position, samples);
+                    match answer {
+                        Some(answer) => {
+                            positions.end = positions.end.min(answer.final_to(overdue, rate));
+                            for (position, samples) in answer.frames {
+                                inbox.lock().stream_mut(station).fill(position, samples);
+                            }
+                        }
+                        None => inbox.note_unasked(positions.end),
                     }
+                }
+                if positions.is_empty() {
+                    break;
                 }
                 inbox.lock().stream_mut(station).settle(positions.end);
             }

@@ -2,12 +2,15 @@
 //!
 //! Both captures could commit everything, since the log takes each offset once. To spare the store, the one
 //! that committed last goes on, and the other holds its frames until it sees them in the log.
+//!
+//! A gap takes no put, so a capture that hears nothing could go on while the store holds up one that hears all. So it
+//! commits a gap of which it could not ask the other only while that one could have written too.
 
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kahn_journal::assembler::Run;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::inbox::Inbox;
 use crate::LossTally;
@@ -17,18 +20,23 @@ const COMMIT_EVERY: Duration = Duration::from_millis(50);
 const BATCH_BYTES: u64 = 32 << 20;
 /// The other capture is relieved when a stream has stood still for this much longer than a frame may be late.
 const RELIEVE_AFTER: Duration = Duration::from_millis(700);
+/// A put shows for this long that the store takes them. A capture that hears nothing makes gaps later than that.
+const PROBE_LASTS: Duration = Duration::from_secs(1);
+/// Within this, the other capture has repeated a put that failed, and committed it.
+const HEAD_START: Duration = Duration::from_secs(1);
 
 pub struct Stream {
     pub station: u16,
     name: String,
     pub source: usize,
     durable: u64,
+    gap_bytes: u64,
     moved_at: Instant,
 }
 
 impl Stream {
     pub fn new(station: u16, name: &str, source: usize) -> Self {
-        Self { station, name: name.into(), source, durable: 0, moved_at: Instant::now() }
+        Self { station, name: name.into(), source, durable: 0, gap_bytes: 0, moved_at: Instant::now() }
     }
 }
 
@@ -43,6 +51,8 @@ pub struct Recorder {
     /// The position at which the streams end.
     pub end: u64,
     pub lateness: Duration,
+    /// When the other capture was last known to have had its chance to write.
+    pub probed_at: Option<Instant>,
 }
 
 impl Recorder {
@@ -52,6 +62,7 @@ impl Recorder {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
+            let is_probed = self.probed_at.is_some_and(|at| at.elapsed() < PROBE_LASTS);
             self.writer.lane.troubles.persist(|| self.writer.lane.contents.refresh()).await?;
             self.release();
             if self.streams.is_empty() {
@@ -61,10 +72,43 @@ impl Recorder {
             let is_stuck = |stream: &Stream| stream.moved_at.elapsed() > self.lateness + RELIEVE_AFTER;
             if [0, self.writer.id].contains(&last_writer) || self.streams.iter().any(is_stuck) {
                 let pieces: Vec<_> = self.streams.iter().flat_map(|stream| self.pieces(stream)).collect();
-                if !pieces.is_empty() {
-                    self.commit(pieces).await?;
+                let unasked_to = self.inbox.unasked_to();
+                let is_unasked = |it: &Piece| {
+                    matches!(it.content, Content::Gap(_)) && self.origin + it.offset < unasked_to
+                };
+                if pieces.iter().any(is_unasked) && !is_probed {
+                    self.while_following(self.give_way(last_writer)).await?;
+                    self.probed_at = Some(Instant::now());
+                } else if !pieces.is_empty() {
+                    self.while_following(self.commit(pieces)).await?;
                 }
             }
+        }
+    }
+
+    /// Waits until the other capture would have written, if it had anything.
+    async fn give_way(&self, last_writer: u64) -> Result<()> {
+        let began = Instant::now();
+        self.writer.probe().await?;
+        if last_writer != self.writer.id || began.elapsed() > RELIEVE_AFTER {
+            sleep(HEAD_START).await;
+        }
+        Ok(())
+    }
+
+    /// While the store holds this capture up, the other may go on. Frames that the journal has must not fill the memory.
+    async fn while_following(&self, work: impl Future<Output = Result<()>>) -> Result<()> {
+        let follow = async {
+            loop {
+                sleep(RELIEVE_AFTER).await;
+                // The work reports a log that fails.
+                _ = self.writer.lane.contents.refresh().await;
+                self.streams.iter().for_each(|stream| self.release_frames(stream));
+            }
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            outcome = follow => outcome,
         }
     }
 
@@ -88,15 +132,25 @@ impl Recorder {
 
     /// Lets go of the frames that the journal has, and of the streams that have ended.
     fn release(&mut self) {
+        self.streams.iter().for_each(|stream| self.release_frames(stream));
         self.streams.retain_mut(|stream| {
             let progress = self.writer.lane.progress(stream.source);
-            if progress.durable > stream.durable {
-                (stream.durable, stream.moved_at) = (progress.durable, Instant::now());
+            let has_frames =
+                self.inbox.lock().stream_mut(stream.station).frames_in(0..u64::MAX).next().is_some();
+            // Gaps alone are no progress, while there are frames to write.
+            let gaps = if has_frames { progress.gap_bytes - stream.gap_bytes } else { 0 };
+            if progress.durable > stream.durable + gaps {
+                stream.moved_at = Instant::now();
             }
-            let journalled = if progress.ended { u64::MAX } else { self.origin + progress.durable };
-            self.inbox.lock().stream_mut(stream.station).release(journalled);
+            (stream.durable, stream.gap_bytes) = (progress.durable, progress.gap_bytes);
             !progress.ended
         });
+    }
+
+    fn release_frames(&self, stream: &Stream) {
+        let progress = self.writer.lane.progress(stream.source);
+        let journalled = if progress.ended { u64::MAX } else { self.origin + progress.durable };
+        self.inbox.lock().stream_mut(stream.station).release(journalled);
     }
 
     fn pieces(&self, stream: &Stream) -> Vec<Piece> {
