@@ -182,6 +182,7 @@ impl Clock {
     pub fn listen_to(&mut self, stations: impl Iterator<Item = Station>, memory: u64) {
         self.routes = stations.map(|it| (it, self.routes.remove(&it).unwrap_or_default())).collect();
         self.memory = memory * self.routes.len() as u64;
+        self.judged.sky.set_memory(self.memory / 4);
     }
 
     /// Adds to what is [judged](Clock::judged). If this frame is in doubt, it returns by how many bytes it is late.
@@ -436,6 +437,7 @@ impl Clock {
     /// Judges all frames that wait by a rival's time.
     fn believe(&mut self, rival: usize) {
         self.carry_over(rival);
+        self.judged.sky.forget();
         let mut frames =
             Vec::from_iter(self.rivals.iter_mut().flat_map(|it| std::mem::take(&mut it.waiting)));
         frames.extend(self.routes.values_mut().flat_map(Route::restart));
@@ -492,8 +494,11 @@ impl Clock {
                     && !rival.stations.contains_key(station)
                     && !self.stands(now)
             };
+            // A lost fringe shows that two clocks differ, but not which is right.
+            let is_contradicted =
+                loyal > 0 && (is_nearer || !has_date) && rival.stations.keys().any(is_refuted);
             return time.abs_diff(other) > rate.bytes(JITTER)
-                && !rival.stations.keys().any(is_refuted)
+                && !is_contradicted
                 && voices > loyal.max(of_date)
                 && voices >= believed.stations.iter().filter(is_against).count() + of_date
                 && (rival.proof() >= jump || outlasts);

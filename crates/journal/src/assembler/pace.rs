@@ -23,11 +23,6 @@ impl Pace {
         Self { last: (frame.end(), at), latest: lead, quickest: lead, slowest: lead, typical: lead }
     }
 
-    /// The least lead that is usual. One stall does not change it.
-    pub fn start_of_burst(&self) -> i64 {
-        self.slowest.max(2 * self.typical - self.quickest)
-    }
-
     pub fn hear(&mut self, &Arrival { ref frame, at, lead, .. }: &Arrival) {
         let length = frame.samples.len() as i64;
         self.quickest = (self.quickest - length / 64).max(lead);

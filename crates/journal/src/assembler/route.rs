@@ -210,12 +210,6 @@ impl Route {
             && self.limit(terms).is_none_or(|it| arrival.lead <= it + terms.jitter)
     }
 
-    /// Whether it comes later than the frame before, and than its sender's bursts explain.
-    fn is_sudden(&self, arrival: &Arrival, terms: &Terms) -> bool {
-        let usual = self.pace().filter(|_| self.is_measured()).map(|it| it.latest.min(it.start_of_burst()));
-        usual.is_some_and(|it| arrival.lead + terms.jitter < it)
-    }
-
     /// Gives the frame back too, if it has to wait.
     pub fn hear(&mut self, arrival: Arrival, terms: &Terms, judged: &mut Judged) -> Option<Arrival> {
         let (sender, position) = (arrival.sender, arrival.frame.position);
@@ -245,13 +239,6 @@ impl Route {
             judged.doubted.extend(run.take().into_iter().flat_map(Run::into_frames));
         }
         let (follows, is_behind) = (!steps && self.follows(&arrival, terms), self.is_behind(position));
-        let may_hide_step = follows
-            && !is_behind
-            && match &run {
-                Some(run) => run.is_unbroken,
-                None => self.is_sudden(&arrival, terms) && judged.sky.can_refute(arrival.frame.station),
-            };
-        let follows = follows && !may_hide_step;
         let offset = self.offset(arrival.lead, 0, terms);
         let is_right = match run.as_ref().filter(|it| it.has_stepped) {
             _ if is_behind => offset == 0,
@@ -290,7 +277,6 @@ impl Route {
         let mut run = run.unwrap_or_else(|| Run::new(&arrival));
         (run.last, run.is_latest) = (position, true);
         run.has_stepped |= is_behind;
-        run.is_unbroken |= may_hide_step;
         // What the clock stamped before it went back must not vouch for the run either.
         let is_old = run.has_stepped && follows && !terms.follows(&run.pace, position);
         let is_contested = (self.contested.start..self.contested.end + terms.lateness).contains(&position);
@@ -319,7 +305,8 @@ impl Route {
                 run.make_room(room, is_too_late, &mut judged.doubted);
             }
             let all = if self.is_measured() { run.stretches(u64::MAX, terms) } else { Vec::new() };
-            let verdicts = run.try_by(&mut judged.sky, &all, |lead| self.is_settled_at(lead, terms));
+            let is_usual = |lead| self.floor.steadiness > 0 && self.is_settled_at(lead, terms);
+            let verdicts = run.try_by(&mut judged.sky, &all, is_usual);
             let proved = verdicts.iter().position(|it| matches!(it, Verdict::Right(_)));
             run.is_refuted |= verdicts[..proved.unwrap_or(all.len())].contains(&Verdict::Wrong);
             if let Some(at) = proved {
@@ -339,6 +326,7 @@ impl Route {
             );
             let ceiling = self.ceiling(&run, &stretches, terms).or(run.ceiling);
             run.ceiling = ceiling.map(|it| it.min(self.limit(terms).unwrap_or(it)));
+            let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
             // Arrivals decide only what the sky cannot.
             let may_guess = |stretch: &&Stretch| match all
                 .iter()
@@ -348,8 +336,6 @@ impl Route {
                 None | Some(Verdict::Unknown) => is_due || !verdicts.contains(&Verdict::Open),
                 Some(verdict) => verdict == Verdict::Open && is_due && !run.is_refuted,
             };
-            let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
-            let joined = joined.filter(|it| !run.is_unbroken || may_guess(it));
             let guess = || self.timely(&run, &stretches, is_due, terms).filter(may_guess);
             if let Some(right) = joined.or_else(guess) {
                 if let Some(first) = run.first().filter(|_| joined.is_none()) {
@@ -460,7 +446,7 @@ impl Route {
             // A part of a burst is as late as that part always is.
             let in_burst =
                 self.pace().filter(|_| is_sound && !stretch.has_shown_its_delay(self.pace(), terms));
-            let in_burst = in_burst.map(|it| it.start_of_burst() + rise);
+            let in_burst = in_burst.map(|it| it.slowest.max(2 * it.typical - it.quickest) + rise);
             self.offset(pace.quickest, lag, terms) <= 0
                 && (!run.has_stepped || self.is_set_right(pace.quickest, terms))
                 || self.was_steady_at(pace.quickest, run, terms)
@@ -581,7 +567,8 @@ impl Route {
             let early =
                 run.ceiling.map(|it| it - run.pace.quickest).filter(|&it| it < -terms.jitter && !run.is_open);
             let offset = early.unwrap_or_else(|| self.offset(run.pace.quickest, 0, terms));
-            (offset < 0 || offset > 0 && !run.is_sound()).then_some((sender, &run.pace, offset))
+            (offset < 0 || offset > 0 && !run.is_sound() || run.is_refuted)
+                .then_some((sender, &run.pace, offset))
         })
     }
 }

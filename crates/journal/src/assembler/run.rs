@@ -72,8 +72,6 @@ pub struct Run {
     pub is_latest: bool,
     /// Whether it has gone back over earlier frames.
     pub has_stepped: bool,
-    /// Whether it goes on from the kept frames, only later. A step back looks so if as much is lost with it.
-    pub is_unbroken: bool,
     /// Whether some of its frames have lacked the fringe that its station had.
     pub is_refuted: bool,
     /// Whether its first frames waited for the sky's verdict when it was last looked at.
@@ -104,7 +102,6 @@ impl Run {
             last: arrival.frame.position,
             is_latest: true,
             has_stepped: false,
-            is_unbroken: false,
             is_refuted: false,
             is_on_trial: false,
             is_open: true,
@@ -166,7 +163,7 @@ impl Run {
             |&Stretch { first: (start, _), pace: Pace { last: (end, _), quickest, .. }, .. }: &Stretch| {
                 let known = old.iter().position(|it| (start..=end).contains(&it.reached));
                 let mut trial = known.map_or_else(|| Trial::new(start), |at| old.swap_remove(at));
-                trial.is_plausible = self.is_unbroken || !self.has_stepped && is_usual(quickest);
+                trial.is_plain_loss = self.is_sound() && is_usual(quickest);
                 let verdict = sky.judge(station, &mut trial, &self.waiting, end);
                 self.trials.push(trial);
                 verdict

@@ -4,7 +4,7 @@
 //! | the stretch shows | verdict |
 //! | --- | --- |
 //! | a fringe, and none with the partner's samples of a second earlier | right, whatever its delay |
-//! | none, though it had a clear one from as many samples before the break, and its partners still have one | wrong, whatever its delay |
+//! | none, though it had a clear one from as many samples before the break, and its partners still have one | wrong, unless it has just the steady delay that it had |
 //! | too few samples yet | open |
 //! | anything else | unknown: [arrivals](super::route) decide |
 //!
@@ -32,6 +32,8 @@ const MOST_AFTER: u64 = 8192;
 const SPECTRA_PER_SECOND: f64 = 128_000.0;
 /// What it may compute at once, while packets wait in its socket.
 const MOST_AT_ONCE: i64 = 8192;
+/// A listener of a few slow antennas may take this much, whatever their share.
+const LEAST_MEMORY: u64 = 3 << 20;
 /// A signal that repeats has a fringe at wrong times too. Most such periods, and all frames, divide a second.
 const ECHO: Duration = Duration::from_secs(1);
 
@@ -70,14 +72,14 @@ pub struct Trial {
     pub reached: u64,
     /// That at which the sums began.
     from: u64,
-    /// With each partner, and with that partner's [`ECHO`].
-    sums: Vec<(Station, Halves, Cross)>,
+    /// With each partner, and with that partner's [`ECHO`] in so many spectra.
+    sums: Vec<(Station, Halves, (Cross, u64))>,
     /// Of the partners with each other.
     control: Cross,
     /// How many sums have shown nothing. Each time other partners get their turn.
     turns: usize,
-    /// Whether nothing but the sky could speak against it. One partner then cannot, since the signal may have gone.
-    pub is_plausible: bool,
+    /// Whether its frames come just as those before did. A missing fringe then shows only that a signal has gone.
+    pub is_plain_loss: bool,
     /// It stays when the sums begin again.
     verdict: Verdict,
 }
@@ -85,11 +87,11 @@ pub struct Trial {
 impl Trial {
     pub fn new(from: u64) -> Self {
         let (sums, control) = Default::default();
-        Self { reached: from, from, sums, control, turns: 0, is_plausible: false, verdict: Verdict::Open }
+        Self { reached: from, from, sums, control, turns: 0, is_plain_loss: false, verdict: Verdict::Open }
     }
 
     fn begin(&mut self, partners: &[Station]) {
-        self.sums = partners.iter().map(|&it| (it, Halves::default(), Cross::default())).collect();
+        self.sums = partners.iter().map(|&it| (it, Halves::default(), Default::default())).collect();
         (self.from, self.control) = (self.reached, Cross::default());
     }
 
@@ -100,6 +102,8 @@ impl Trial {
 
 /// What the believed antennas have lately heard.
 pub struct Sky {
+    rate: Rate,
+    memory: u64,
     grid: Grid,
     antennas: BTreeMap<Station, Antenna>,
     /// How long frames wait for a verdict.
@@ -113,7 +117,17 @@ pub struct Sky {
 impl Sky {
     pub fn new(rate: Rate) -> Self {
         let (antennas, patience, now) = Default::default();
-        Self { grid: Grid::new(rate), antennas, patience, now, credit: 0, share: 0 }
+        Self { rate, memory: 0, grid: Grid::new(rate, ECHO, 0), antennas, patience, now, credit: 0, share: 0 }
+    }
+
+    /// Changes what all antennas' pieces should fit in.
+    pub fn set_memory(&mut self, bytes: u64) {
+        self.memory = bytes.max(LEAST_MEMORY);
+    }
+
+    /// Forgets all that was believed.
+    pub fn forget(&mut self) {
+        self.antennas.values_mut().for_each(|it| *it = Antenna::default());
     }
 
     /// Takes the time, and every station with whether it has broken off.
@@ -122,6 +136,10 @@ impl Sky {
         let antenna =
             |(it, is_broken_off)| (it, Antenna { is_broken_off, ..old.remove(&it).unwrap_or_default() });
         self.antennas = all.map(antenna).collect();
+        let grid = Grid::new(self.rate, patience + ECHO, self.memory / self.antennas.len().max(1) as u64);
+        if std::mem::replace(&mut self.grid, grid) != grid {
+            self.forget();
+        }
         let earned = SPECTRA_PER_SECOND * now.saturating_sub(self.now).as_secs_f64();
         self.credit = (self.credit + earned as i64).min(MOST_AT_ONCE);
         self.share = self.credit / self.antennas.values().filter(|it| it.is_broken_off).count().max(1) as i64;
@@ -203,14 +221,6 @@ impl Sky {
         Some(all)
     }
 
-    /// Whether a step of a station's clock would show, or that is not known yet.
-    pub fn can_refute(&mut self, station: Station) -> bool {
-        let partners = self.antennas.contains_key(&station).then(|| self.choose_partners(station, 0));
-        partners.is_some_and(|it| {
-            it.is_none_or(|all| all.len() == PARTNERS && self.needed(station, all[0]).is_some())
-        })
-    }
-
     /// Goes on with the trial of a station's unbroken frames, which end at `end`. They are those of `waiting` from
     /// where the trial has reached.
     pub fn judge(
@@ -230,8 +240,8 @@ impl Sky {
         let Some(known) = trial.sums.iter().map(|it| self.antennas[&it.0].kept.end).min() else {
             return trial.or(Verdict::Unknown);
         };
-        let had_one = trial.sums.iter().any(|it| self.needed(station, it.0).is_some())
-            && (trial.sums.len() == PARTNERS || !trial.is_plausible);
+        let had_one =
+            !trial.is_plain_loss && trial.sums.iter().any(|it| self.needed(station, it.0).is_some());
         let (grid, mut share) = (self.grid, self.share.min(self.credit));
         let (oldest, newest) =
             (known.saturating_sub(grid.within(self.patience + ECHO)), known + grid.within(self.patience));
@@ -263,17 +273,22 @@ impl Sky {
             trial.control.add(one, other);
         }
         let mut looks = Vec::new();
-        for ((partner, sum, echo), other) in trial.sums.iter_mut().zip(&others) {
+        for ((partner, sum, (echo, echoes)), other) in trial.sums.iter_mut().zip(&others) {
             let earlier = number.checked_sub(self.grid.within(ECHO)).and_then(|it| piece(*partner, it));
             earlier.into_iter().for_each(|it| echo.add(&own, &Spectrum::of(it)));
-            looks.extend(sum.add(&own, other).map(|it| (it, echo.height(), self.needed(station, *partner))));
+            *echoes += u64::from(earlier.is_some());
+            if let Some(look) = sum.add(&own, other) {
+                // Where the partner had too few samples then, an echo cannot be ruled out.
+                let has_no_echo = echo.height() < FAINT * (*echoes as f32 / look.spectra as f32).sqrt();
+                looks.push((look, has_no_echo, self.needed(station, *partner)));
+            }
         }
         let is_enough = looks.iter().any(|(look, _, needed)| needed.is_some_and(|it| it <= look.spectra));
-        if looks.iter().any(|(look, echo, _)| look.is_proof && *echo < FAINT) {
+        if looks.iter().any(|(look, has_no_echo, _)| look.is_proof && *has_no_echo) {
             trial.verdict = Verdict::Right(if trial.verdict == Verdict::Wrong { trial.from } else { 0 });
-        } else if is_enough && looks.iter().all(|it| it.0.height < FAINT) {
+        } else if is_enough && !trial.is_plain_loss && looks.iter().all(|it| it.0.height < FAINT) {
             // What gave the fringe may have gone for all antennas.
-            if others.len() < PARTNERS && !trial.is_plausible || trial.control.height() >= FAINT {
+            if others.len() < PARTNERS || trial.control.height() >= FAINT {
                 trial.verdict = Verdict::Wrong;
                 trial.sums.clear();
             }

@@ -9,7 +9,7 @@ use crate::assembler::{Frame, Rate};
 const MOST_PER_SECOND: u64 = 2048;
 
 /// Where the pieces are. They are numbered from the Unix epoch.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Grid {
     pub per_second: u64,
     second: u64,
@@ -17,9 +17,11 @@ pub struct Grid {
 }
 
 impl Grid {
-    pub fn new(rate: Rate) -> Self {
+    /// Its pieces of one `span` fit in `memory`.
+    pub fn new(rate: Rate, span: Duration, memory: u64) -> Self {
+        let affordable = (memory / size_of::<Piece>() as u64) as f64 / span.as_secs_f64();
         let second = rate.bytes(Duration::from_secs(1)).max(PIECE as u64);
-        let per_second = (second / PIECE as u64).min(MOST_PER_SECOND);
+        let per_second = (second / PIECE as u64).min(MOST_PER_SECOND).min(affordable as u64).max(1);
         Self { per_second, second, stride: (second / per_second) & !1 }
     }
 

@@ -145,9 +145,8 @@ fn wandering(sent: i64) -> i64 {
 }
 
 /// Delays before a hole, its length, the delays after it, and the step that explains them too.
-const TWINS: [(&str, Delays, i64, Delays, i64); 5] = [
+const TWINS: [(&str, Delays, i64, Delays, i64); 4] = [
     ("a route returns slower", |_| 0, 10, |_| 6, -6),
-    ("a route gets slower", |_| 0, 0, |_| 10, -10),
     ("a lag is dropped whole", |_| 20, 20, |_| 0, 20),
     (
         "a wandering lag drops packets",
@@ -160,8 +159,7 @@ const TWINS: [(&str, Delays, i64, Delays, i64); 5] = [
 ];
 
 fn check_twins(array: &Array, stations: Station) {
-    // Unbroken timestamps outweigh one partner.
-    for (case, before, hole, after, step) in TWINS.into_iter().filter(|it| it.2 > 0 || array.stations > 2) {
+    for (case, before, hole, after, step) in TWINS {
         array.assert_flawless(stations, case, across_a_hole(before, hole, after, 0));
         array.assert_flawless(
             stations,
@@ -236,8 +234,23 @@ fn a_signal_that_repeats_does_not_vouch_for_a_step() {
 fn a_sky_that_sets_at_a_loss_costs_nothing() {
     for array in [2, 4].map(|stations| Array { stations, sets_at: FIRST, ..BRIGHT }) {
         array.assert_flawless(1, "a loss", across_a_hole(|_| 0, 10, |_| 0, 0));
-        array.assert_flawless(1, "a slower route", across_a_hole(|_| 0, 0, |_| 10, 0));
     }
+}
+
+#[test]
+fn an_array_whose_clocks_are_set_right_together_is_heard_again() {
+    let plan = |station, sent| Some((15 * i64::from(station >= 2), 20 * i64::from(sent < FIRST)));
+    let [lost, _] = Array { stations: 5, ..BRIGHT }.flaws(plan);
+    assert!(lost.iter().all(|it| it.1 < FIRST + SECOND), "{:?}", lost.last());
+}
+
+#[test]
+fn a_signal_that_repeats_does_not_vouch_for_a_step_just_after_an_outage() {
+    let [_, wrong] = Array { repeats: true, ..BRIGHT }.flaws(|station, sent| match (station, sent) {
+        (_, 200..320) | (0, 350..380) => None,
+        _ => Some((0, -20 * i64::from(station == 0 && sent >= 350))),
+    });
+    assert_eq!(wrong, []);
 }
 
 /// A sender whose lag wanders and drops runs of packets from the first or later, and whose clock may step and be set
