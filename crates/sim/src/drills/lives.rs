@@ -238,9 +238,8 @@ fn a_death_restarts_the_job_from_fresh_floors() {
     });
 }
 
-/// A known issue: floors are of no use until they have passed the end of a branch.
+/// Floors are of no use until they have passed the end of a branch, so they rise as soon as they may.
 #[test]
-#[should_panic(expected = "not all had fresh floors")]
 fn a_death_just_after_a_branch_has_ended_restarts_the_job_from_floors() {
     assert_restarts_from_fresh_floors(one_death);
 }
