@@ -9,6 +9,7 @@
 mod delays;
 mod detection;
 mod domains;
+mod endings;
 mod growth;
 mod input;
 mod known;
@@ -23,6 +24,7 @@ mod own_sinks;
 #[cfg(debug_assertions)]
 mod planted;
 mod recovery;
+mod replays;
 mod rescues;
 mod spreads;
 mod standing;

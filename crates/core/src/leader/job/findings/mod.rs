@@ -21,8 +21,7 @@ use kahn_protocol::time::Time;
 
 use self::backlogs::Backlogs;
 pub(super) use self::describe::Describer;
-use self::exhaustion::Exhaustion;
-pub(super) use self::exhaustion::memory_to_try;
+pub(super) use self::exhaustion::{Exhaustion, memory_to_try};
 use self::predictions::Predictor;
 use self::pruning::Pruning;
 use self::stalls::{OpenStalls, Stalls};
@@ -71,6 +70,11 @@ impl Findings {
         self.pruning.note_over(now, processes);
         self.exhaustion.note_over(now, processes);
         processes.iter().for_each(|&process| self.open_stalls.end(process));
+    }
+
+    /// Whether any process is over.
+    pub fn has_endings(&self) -> bool {
+        self.pruning.has_endings()
     }
 
     /// These processes start again from their floors.
