@@ -11,3 +11,5 @@ Found by testers (models), and listed as K2 to K7 and K26. A route that returned
 **Cost.** 1.9 MB of memory for each antenna at 2.5 MS/s. After a break, frames wait for 64 spectra or more, which is 31 ms, and at most for the lateness and 0.5 s.
 
 **Left.** With no common signal the twins cannot be told apart, and their scripts remain expected failures.
+On a machine so loaded that it took 100 to 180 s in place of 45, `sky_tells_a_step_from_a_delay` failed three times in six, with up to 1,011 right frames lost and 618 saved wrong.
+That was not traced. In one run, an antenna that had been doubted for 8 s was believed for 0.4 s. A likely cause is that its partners broke off too, which ends their say, so that arrivals decided.
