@@ -150,17 +150,24 @@ impl Run {
         !self.has_stepped && !self.is_refuted && self.doubted.is_none()
     }
 
-    /// The sky's verdict on each of its stretches.
-    pub fn try_by(&mut self, sky: &mut Sky, stretches: &[Stretch]) -> Vec<Verdict> {
+    /// The sky's verdict on each of its stretches. `is_usual` says whether a lead is just what the route had before.
+    pub fn try_by(
+        &mut self,
+        sky: &mut Sky,
+        stretches: &[Stretch],
+        is_usual: impl Fn(i64) -> bool,
+    ) -> Vec<Verdict> {
         let Some(station) = self.first().map(|it| it.frame.station) else { return Vec::new() };
         let mut old = std::mem::take(&mut self.trials);
-        let judge = |&Stretch { first: (start, _), pace: Pace { last: (end, _), .. }, .. }: &Stretch| {
-            let known = old.iter().position(|it| (start..=end).contains(&it.reached));
-            let mut trial = known.map_or_else(|| Trial::new(start), |at| old.swap_remove(at));
-            let verdict = sky.judge(station, &mut trial, &self.waiting, end);
-            self.trials.push(trial);
-            verdict
-        };
+        let judge =
+            |&Stretch { first: (start, _), pace: Pace { last: (end, _), quickest, .. }, .. }: &Stretch| {
+                let known = old.iter().position(|it| (start..=end).contains(&it.reached));
+                let mut trial = known.map_or_else(|| Trial::new(start), |at| old.swap_remove(at));
+                trial.is_plain_loss = self.is_sound() && is_usual(quickest);
+                let verdict = sky.judge(station, &mut trial, &self.waiting, end);
+                self.trials.push(trial);
+                verdict
+            };
         stretches.iter().map(judge).collect()
     }
 

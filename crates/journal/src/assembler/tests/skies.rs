@@ -232,7 +232,25 @@ fn a_signal_that_repeats_does_not_vouch_for_a_step() {
 
 #[test]
 fn a_sky_that_sets_at_a_loss_costs_nothing() {
-    Array { sets_at: FIRST, ..BRIGHT }.assert_flawless(1, "a loss", across_a_hole(|_| 0, 10, |_| 0, 0));
+    for array in [2, 4].map(|stations| Array { stations, sets_at: FIRST, ..BRIGHT }) {
+        array.assert_flawless(1, "a loss", across_a_hole(|_| 0, 10, |_| 0, 0));
+    }
+}
+
+#[test]
+fn an_array_whose_clocks_are_set_right_together_is_heard_again() {
+    let plan = |station, sent| Some((15 * i64::from(station >= 2), 20 * i64::from(sent < FIRST)));
+    let [lost, _] = Array { stations: 5, ..BRIGHT }.flaws(plan);
+    assert!(lost.iter().all(|it| it.1 < FIRST + SECOND), "{:?}", lost.last());
+}
+
+#[test]
+fn a_signal_that_repeats_does_not_vouch_for_a_step_just_after_an_outage() {
+    let [_, wrong] = Array { repeats: true, ..BRIGHT }.flaws(|station, sent| match (station, sent) {
+        (_, 200..320) | (0, 350..380) => None,
+        _ => Some((0, -20 * i64::from(station == 0 && sent >= 350))),
+    });
+    assert_eq!(wrong, []);
 }
 
 /// A sender whose lag wanders and drops runs of packets from the first or later, and whose clock may step and be set
