@@ -25,7 +25,7 @@ impl Reach {
             SeatCrash | KeeperCrash | CrashWithKeeper | Unkept | Estranged | DomainCrash | DomainPowerCut => {
                 Self::Log
             }
-            LogCutOff | FlakyStore | ClockJump | Cancel | Stop | Set | Mend => Self::Log,
+            LogCutOff | FlakyStore | ClockJump | Cancel | Stop | Set | SetFilters | Mend => Self::Log,
             BadDisk | FullDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => {
                 Self::Queues
             }

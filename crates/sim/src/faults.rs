@@ -111,6 +111,9 @@ pub enum Fault {
     Cancel,
     /// A user changes a process's settings.
     Set,
+    /// A user changes which tokens the filters pass, and so how many.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only drills have it"))]
+    SetFilters,
     /// A user gives a process other parameters.
     Mend,
     /// A user ends the job's sources.
@@ -233,7 +236,7 @@ impl Fault {
     pub fn is_harmless(self) -> bool {
         matches!(
             self,
-            Self::SlowMachine | Self::SlowPaths | Self::SlowKeys | Self::ClockJump | Self::Stop | Self::Set
+            Self::SlowMachine | Self::SlowPaths | Self::SlowKeys | Self::ClockJump | Self::Stop | Self::Set | Self::SetFilters
         )
     }
 
@@ -264,7 +267,7 @@ impl Fault {
             Self::BadDisk | Self::FullDisk => "faults: a disk fails",
             Self::ClockJump => "faults: clock jump",
             Self::Panic => "faults: a process panics",
-            Self::Set => "faults: asked to change a setting",
+            Self::Set | Self::SetFilters => "faults: asked to change a setting",
             Self::Mend => "faults: asked to mend",
             Self::Stop => "faults: asked to stop",
             Self::Cancel => "faults: cancelled and resumed",

@@ -19,6 +19,7 @@ pub static REGISTRY: LazyLock<Arc<Registry>> = LazyLock::new(|| {
     add!(Count Random Live Map Add Zip Filter Slice Repeat Sink Tail Fork Deal Switch Gather Select Merge);
     let fork = *registry.get("fork").expect("it has just been added");
     registry.add_entry(kahn_process::KindEntry { name: "users_fork", runs_other_code: true, ..fork });
+    registry.add::<Timed<Trailer>>();
     registry.add::<Timed<Churn>>().add::<Timed<LiveFork>>().mark_built_in().add::<Outside>().trust_all();
     Arc::new(registry)
 });
@@ -306,6 +307,46 @@ impl Kind for LiveFork {
 
     fn fire(&mut self, (): &mut (), token: Token, writes: &mut Writes) -> Result<()> {
         (0..writes.output_count()).for_each(|port| writes.write(Self::OUT.nth(port), token.clone()));
+        Ok(())
+    }
+}
+
+/// Writes the numbers of its first `take` tokens. If its input ends with fewer than `whole`, it then writes how many there were.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Trailer {
+    take: u64,
+    whole: u64,
+}
+
+impl Trailer {
+    const IN: In = In::new(0, "in");
+    const OUT: Out = Out::new(0, "out");
+}
+
+impl Kind for Trailer {
+    const NAME: &str = "trailer";
+    /// The tokens that it has read, and whether it has seen their end.
+    type State = (u64, bool);
+    type Input = Option<Token>;
+
+    fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.input(Self::IN);
+        declare.output(Self::OUT, Size::AtMost(8));
+        Ok(())
+    }
+
+    fn read(&self, &(_, has_ended): &(u64, bool), reads: &mut Reads) -> Read<Option<Token>> {
+        if has_ended { reads.end() } else { reads.read_or_none(Self::IN) }
+    }
+
+    fn fire(&mut self, state: &mut (u64, bool), token: Option<Token>, writes: &mut Writes) -> Result<()> {
+        let (count, has_ended) = state;
+        if *count < if token.is_some() { self.take } else { self.whole } {
+            let mut written = Token::zeroed(8);
+            written.make_mut().copy_from_slice(&count.to_le_bytes());
+            writes.write(Self::OUT, written);
+        }
+        (*count, *has_ended) = (*count + 1, token.is_none());
         Ok(())
     }
 }

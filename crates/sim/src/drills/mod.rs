@@ -9,6 +9,7 @@
 mod delays;
 mod detection;
 mod domains;
+mod endings;
 mod growth;
 mod input;
 mod known;

@@ -102,6 +102,17 @@ impl World<'_> {
         self.change_job(job, JobChange::AskToSet(changes));
     }
 
+    pub(super) fn ask_to_set_filters(&mut self, job: usize) {
+        let (graph, random) = (&self.scenario.workloads[job].graph, &mut self.random);
+        let change = |process: &kahn_network::GraphProcess| {
+            let modulus = process.params.get("modulus")?.as_u64()?;
+            let values = [("high".into(), random.u64(1..=modulus).into())].into_iter().collect();
+            Some(SettingChange::new(process.name.clone(), values, None))
+        };
+        let changes = graph.processes.iter().filter_map(change).collect();
+        self.change_job(job, JobChange::AskToSet(changes));
+    }
+
     pub(super) fn resubmit(&mut self, job: usize) {
         let options = self.scenario.workloads[job].options;
         let archive =

@@ -128,7 +128,7 @@ impl World<'_> {
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
         let healed_at = match fault {
-            Fault::Reset | Fault::ClockJump | Fault::Stop | Fault::Set => self.now,
+            Fault::Reset | Fault::ClockJump | Fault::Stop | Fault::Set | Fault::SetFilters => self.now,
             Fault::SlowPaths => until + SLOWEST_OPENING,
             Fault::SlowMessages => until + SECOND,
             _ => until,
@@ -227,6 +227,7 @@ impl World<'_> {
                 self.change_job(job, JobChange::Cancel);
                 self.schedule(if coin { until } else { self.now }, Event::Resubmit { job });
             }
+            Fault::SetFilters => self.ask_to_set_filters(other % self.checkers.len()),
             Fault::Stop | Fault::Set | Fault::Mend => {
                 // Half of the stops come just before another fault, and a quarter just after a crash.
                 let trap = Trap::draw(random);

@@ -8,6 +8,9 @@
 //! Floors rise with no survey. So a run that has gone back to some, in one seat or in all, may have readers that are
 //! ahead of anything that a survey finds. It commits nothing here until a survey has found no writer behind its reader.
 //!
+//! No floor holds an ending that a survey has not covered: see `History` in the shard's `floors`. So whatever has been seen
+//! is either in the log, or known to a reader that is ahead. A stop, a `set` and a mend all wait for [`Frontier::is_behind`].
+//!
 //! A floor can also hold a process that was stopped in a true deadlock, while the sources that led it there go back. So in a
 //! run with floors a deadlock's members stop only after a survey too. They cannot wait for a replay, which may need them to.
 //!

@@ -16,7 +16,7 @@
 //!   twice what they leave, or a queue or another job needs it. It tries again after 12 s.
 //! - A floor does not fit on the worker that fetches it.
 //! - A backlog has held a writer's floor behind the checkpoint for 12 s. That lasts until the backlog is read.
-//! - A process has just ended, and its writers' floors have yet to pass that.
+//! - A sink behind a fork has just ended, or a reader of live input has, and the log or the floors have yet to pass that.
 //! - `kahn give-up` has made zeros of a stretch that a source's floor has yet to reach.
 //! - The job has been mended, and its next run has no floors yet.
 //!
