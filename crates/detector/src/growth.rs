@@ -92,21 +92,28 @@ impl Growth {
     }
 }
 
-/// The tries to make, the first last. A queue begins to spill only if none has memory, and the memory that spilling
-/// needs is given up only if no disk has room.
+impl Medium {
+    /// In order. A queue begins to spill only if it has no memory, and the memory that spilling needs is given up only if
+    /// the disk has no room.
+    pub fn to_try(disk: DiskUse) -> &'static [Self] {
+        match disk {
+            DiskUse::None | DiskUse::Full | DiskUse::Failing => &[Self::Memory],
+            DiskUse::Possible => &[Self::SpareMemory, Self::Disk, Self::Memory],
+            DiskUse::Spilling => &[Self::Disk, Self::Memory],
+        }
+    }
+}
+
+/// The tries to make, the first last. Each queue has its first before any begins to spill, or takes the memory for that.
 fn with_media(candidates: Vec<Candidate>) -> Vec<(Candidate, Medium)> {
-    let again = |medium, is_wanted: fn(DiskUse) -> bool| {
-        let wanted = candidates.iter().filter(move |candidate| is_wanted(candidate.side.disk));
+    let media = |candidate: &Candidate| Medium::to_try(candidate.side.disk);
+    let again = |medium| {
+        let wanted = candidates.iter().filter(move |candidate| media(candidate)[1..].contains(&medium));
         wanted.map(move |candidate| (candidate.clone(), medium))
     };
-    let last = again(Medium::Memory, |disk| matches!(disk, DiskUse::Possible | DiskUse::Spilling));
-    let mut tries = Vec::from_iter(last.chain(again(Medium::Disk, |disk| disk == DiskUse::Possible)));
+    let mut tries = Vec::from_iter(again(Medium::Memory).chain(again(Medium::Disk)));
     tries.extend(candidates.into_iter().map(|candidate| {
-        let medium = match candidate.side.disk {
-            DiskUse::None | DiskUse::Full | DiskUse::Failing => Medium::Memory,
-            DiskUse::Possible => Medium::SpareMemory,
-            DiskUse::Spilling => Medium::Disk,
-        };
+        let medium = media(&candidate)[0];
         (candidate, medium)
     }));
     tries

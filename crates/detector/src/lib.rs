@@ -109,6 +109,7 @@ pub use self::allowance::Work;
 use self::context::{Context, Marks, Post};
 use self::growth::Unreported;
 use self::inquiries::Inquiries;
+pub use self::limits::MOST_HOPS;
 pub use self::message::Message;
 use self::message::{Asker, Body, Inquiry, Mode, Probe, Purpose, Requester, Summary, Trace};
 use self::predictions::Predictions;

@@ -10,7 +10,8 @@ use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::Ending;
 use kahn_protocol::budget::Claim;
 use kahn_protocol::directive::Notice;
-use kahn_protocol::finding::{Activity, DiskUse, Evidence};
+use kahn_protocol::finding::{Activity, DiskUse, Evidence, Finding, Grew};
+use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::planted::Planted;
@@ -19,6 +20,7 @@ use kahn_protocol::time::{Clock, MILLISECOND, Time};
 use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
+use crate::message::{Chase, FullEnd};
 use crate::processes::{Process, Processes, Wait};
 use crate::snapshots::{Older, Snapshots};
 use crate::spill::Spills;
@@ -102,7 +104,11 @@ impl Shard {
         self.detection.nanoseconds += self.now - began;
     }
 
-    fn attend_detector(&mut self) {
+    /// Returns the call's result, the queues that it has grown, and those that it wants flushed.
+    fn with_view<T>(
+        &mut self,
+        call: impl FnOnce(&mut Detector, &mut View) -> T,
+    ) -> (T, Vec<QueueIndex>, Vec<QueueIndex>) {
         let Self {
             now,
             phase,
@@ -116,8 +122,6 @@ impl Shard {
             detection,
             ..
         } = self;
-        let firing_time = processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
-        let work = Work { firing_time, token_bytes: channels.token_bytes() };
         let mut view = View {
             now: *now,
             is_running: matches!(phase, Phase::Running { .. }),
@@ -133,8 +137,45 @@ impl Shard {
             grown: vec![],
             to_flush: vec![],
         };
-        let output = detection.detector.attend(*now, work, &mut view);
-        let View { grown, to_flush, .. } = view;
+        (call(&mut detection.detector, &mut view), view.grown, view.to_flush)
+    }
+
+    /// Grows the full queue of a chase that has ended at a source, if it is still full.
+    pub(crate) fn grow_for_replay(&mut self, Chase { chain, waited, full }: Chase) {
+        let FullEnd { queue, far_share, .. } = full.expect("it has passed a full queue");
+        let index = QueueIndex::from_raw(queue);
+        let (end, weight) = (&self.channels[index], self.channels.queue(index).weight());
+        let (channel, heaviest) = (end.channel, end.footprint.sizes.heaviest());
+        let is_full = !end.closed && weight + heaviest > end.share && !self.spills.is_busy(index);
+        if !is_full || !self.detection.is_enabled || !matches!(self.phase, Phase::Running { .. }) {
+            return;
+        }
+        let (grew, ..) = self.with_view(|_, view| {
+            let QueueState { share, fill, disk, .. } = view.queue(channel);
+            let (least, spared, cycle) = (fill.max(share) + heaviest, &[channel], chain[0]);
+            let need = |medium| Need { least, backlog: fill, claim: Claim::Spare, medium, spared, cycle };
+            let grow = |&medium: &Medium| Some((view.grow(channel, need(medium))?, medium));
+            let (to, medium) = Medium::to_try(disk).iter().find_map(grow)?;
+            Some(Grew {
+                channel,
+                from: far_share + share,
+                to: far_share + to,
+                reason: GrowthReason::Starvation,
+                has_spilled: medium == Medium::Disk && disk != DiskUse::Spilling,
+                stalled: waited.unwrap_or(0),
+                cycle: chain,
+            })
+        });
+        if let Some(grew) = grew {
+            self.note_room(index);
+            self.outbox.notify(Notice::Finding(Finding::Grew(vec![grew])));
+        }
+    }
+
+    fn attend_detector(&mut self) {
+        let firing_time = self.processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
+        let work = Work { firing_time, token_bytes: self.channels.token_bytes() };
+        let (output, grown, to_flush) = self.with_view(|detector, view| detector.attend(view.now, work, view));
 
         if !grown.is_empty() {
             self.lend();

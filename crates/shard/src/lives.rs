@@ -4,11 +4,9 @@
 
 use kahn_protocol::lives::Lives;
 use kahn_protocol::planted::Planted;
-use kahn_protocol::time::SECOND;
 
 use crate::channels::Far;
 use crate::message::{ChannelMessage, Letter, Message};
-use crate::processes::Wait;
 use crate::{Phase, Shard};
 
 #[derive(Default)]
@@ -62,21 +60,5 @@ impl Shard {
             self.older.meet_again(queue, &self.channels, &mut self.outbox);
         }
         std::mem::take(&mut self.neighbours.early).into_iter().for_each(|letter| self.open_letter(letter));
-    }
-
-    /// A writer that is behind one reader once had the room to get that far, maybe in a window that this run lacks.
-    /// Stops and checkpoints wait for it, so a full queue that is no longer read widens.
-    pub(crate) fn make_room_to_catch_up(&mut self) {
-        for index in self.processes.indexes() {
-            let process = &self.processes[index];
-            if let Wait::Write(full) = process.wait
-                && self.channels[full].reader.is_some()
-                && self.channels[full].moved_at + SECOND <= self.now
-                && process.outputs().any(|queue| self.channels.is_being_checked(queue))
-                && self.capacity.widen_if_full(&mut self.channels, full)
-            {
-                self.note_room(full);
-            }
-        }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
 use kahn_protocol::budget::Staged;
@@ -12,6 +13,7 @@ use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::SinkPosition;
 use kahn_protocol::lives::{Epoch, Seat};
+use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +124,37 @@ pub enum ChannelMessage {
     Rewind(Rewind),
     /// In a run that only repeats: to the writer, the tokens below this index are needed; to the reader, with none, room is.
     Want(Option<u64>),
+    /// To either end: a replay waits for the process there.
+    Chase {
+        /// What it has found so far.
+        chase: Box<Chase>,
+        /// To the reader: the weight for which the writer lacks credit.
+        unsent: u64,
+        /// That of the end that sends this.
+        share: u64,
+    },
+    /// To the reader, from any shard: this chase has ended at a source, and began to wait for room here.
+    Grow(Box<Chase>),
+}
+
+/// The waits of a process that has something to repeat.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Chase {
+    /// The processes, each waiting on the next. A long chain is cut, but keeps the writer of `full`.
+    pub(crate) chain: Vec<ProcessId>,
+    /// The shortest of their waits.
+    pub(crate) waited: Option<Time>,
+    /// The first full queue on the way.
+    pub(crate) full: Option<FullEnd>,
+}
+
+/// The reader's end of a full queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct FullEnd {
+    pub slot: Slot,
+    pub queue: u32,
+    /// The share of the writer's end, if that is in another shard.
+    pub far_share: u64,
 }
 
 /// The position at or before which a writer should put its markers, or `u64::MAX` for any: for a backlog that is large, and

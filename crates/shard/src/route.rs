@@ -59,6 +59,8 @@ impl Shard {
                 self.note_credit(queue);
             }
             ChannelMessage::Want(tokens) => self.take_want(queue, tokens),
+            ChannelMessage::Chase { chase, unsent, share } => self.take_chase(queue, *chase, unsent, share),
+            ChannelMessage::Grow(chase) => self.grow_for_replay(*chase),
             ChannelMessage::Close => {
                 self.channels.take_close(queue);
                 if Planted::CloseReleases.is_on() {

@@ -19,8 +19,12 @@ impl Shard {
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
                 let left = self.processes.indexes().map(|index| self.left_to_replay(index));
+                // No checkpoint can save a backlog that is partly in kept tokens.
+                let unsent = self.channels.indexes().map(|queue| {
+                    self.channels.weigh_sent_again(queue) + u64::from(self.channels.awaits_reader(queue))
+                });
                 SettingAnswer::Replaying {
-                    left: left.fold(0, u64::saturating_add),
+                    left: left.chain(unsent).fold(0, u64::saturating_add),
                     left_at_doom: self
                         .processes
                         .indexes()

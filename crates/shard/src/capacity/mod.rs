@@ -17,7 +17,8 @@
 //!   start smaller, and get the rest when a deadlock or a starved sink needs it, with no `grow` event. With
 //!   `--no-detection` nothing could grow them, so placement counts them in full, and a job is refused if they do not
 //!   fit.
-//! - Slack: Only from the discretionary part, while half of the budget is free.
+//! - Slack: Only from the discretionary part, while half of the budget is free. A [replay](crate::catching_up) that
+//!   needs more is treated as a starved queue.
 //! - A loan: Slack until three eighths of the budget are left, and predicted growth as for a deadlock that a sink waits
 //!   on.
 //! - Output that waits for a slow store, beyond the fortieth: Up to half of the discretionary part.
@@ -44,7 +45,8 @@
 //!   also drain to 64 KiB, unless they have not been read since they grew. Starting capacities return once half of the
 //!   budget is free.
 //! - A grown queue has stayed under a quarter full for 10 s: All but twice its highest fill, unless it has a loan.
-//! - A grown queue is read, but its writer keeps it full: Half of it, every 10 s, unless it is of use as slack.
+//! - A grown queue is read, but its writer keeps it full: Half of it, or what is read in 2 s if that is less, every
+//!   10 s, unless it is of use as slack.
 //! - A queue's reader has ended: Its grant, and its reservation once the writer has ended too.
 //!
 //! A queue remembers what it had, and one deadlock brings that back, up to half of the free memory. It then waits twice
@@ -81,6 +83,8 @@ const KEPT_SHARE: u64 = 64 << 10;
 /// A queue whose tokens wait for a [permit](crate::permits) widens by this factor, up to this share.
 const FACTOR_FOR_LOG: u64 = 4;
 const LARGEST_FOR_LOG: u64 = 16 << 20;
+/// A queue that holds a replay up gains at least what it may have had for going between threads.
+const LEAST_FOR_REPLAY: u64 = 512 << 10;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
 /// While cycles take turns, a share above this part of the budget needs the turn, which lasts so long after a growth,
 /// and after each write to the grown queue until that is read.
@@ -110,6 +114,8 @@ struct Grant {
     reviewed_at: Time,
     peak: u64,
     was_tight: bool,
+    /// The weight that had left it by the last review.
+    consumed: u64,
     regrowths: u32,
     contest: Contest,
     /// The position at which it last lacked the memory to grow, and since when.
@@ -486,6 +492,31 @@ impl Capacity {
         !self.is_stated(index) && self.raise_slack(channels, index, more, Claim::Spare)
     }
 
+    /// Gives slack to a full queue that holds a replay up, for at least so much more weight if there is room. Returns whether
+    /// it now has room for a token.
+    pub fn widen_for_replay(
+        &mut self,
+        now: Time,
+        channels: &mut Channels,
+        index: QueueIndex,
+        unsent: u64,
+    ) -> bool {
+        let (end, held, budget) = (&channels[index], channels.queue(index).weight(), self.budget());
+        let (footprint, share) = (end.footprint, end.share);
+        let wish = held + unsent.max(3 * held).max(footprint.sizes.heaviest()).max(LEAST_FOR_REPLAY);
+        let room = Rank::Branch.room(budget.room_for(Claim::Unclaimed), discretionary(budget.limit()));
+        let wider = footprint.affordable(wish, footprint.grant(self.grants[index].granted) + room);
+        let is_wider = wider >= held.max(share) + footprint.sizes.heaviest()
+            && !self.is_stated(index)
+            && self.grants[index].pinned == 0
+            && !budget.is_short()
+            && self.raise_slack(channels, index, wider - share, Claim::Unclaimed);
+        if is_wider {
+            self.grants[index].watch_from(now);
+        }
+        is_wider
+    }
+
     /// Widens a queue with no stated capacity, if tokens fill it. Returns whether it has.
     pub fn widen_if_full(&mut self, channels: &mut Channels, index: QueueIndex) -> bool {
         let (end, budget) = (&channels[index], self.budget());
@@ -536,7 +567,8 @@ impl Capacity {
     /// faster. If the capacity was needed after all, a deadlock brings it back in one step.
     fn decay(&mut self, now: Time, channels: &mut Channels, index: QueueIndex) {
         let (grant, end) = (&mut self.grants[index], &channels[index]);
-        let mut share = end.share;
+        let (mut share, consumed) = (end.share, channels.queue(index).consumed_weight());
+        let read_lately = consumed.saturating_sub(std::mem::replace(&mut grant.consumed, consumed));
         if now >= grant.reviewed_at + (DECAY_PERIOD << grant.regrowths.min(10)) {
             let is_moving = matches!(end.far, Far::Reader(_)) || end.moved_at + SECOND > now;
             let is_useful =
@@ -544,7 +576,8 @@ impl Capacity {
             if grant.peak <= share / 4 && !grant.has_loan {
                 share = grant.base.max(2 * grant.peak);
             } else if is_moving && !is_useful && grant.peak + end.footprint.sizes.heaviest() > share {
-                share = grant.base.max(share / 2);
+                // Its writer waits until the difference is read, and so may a sink on another branch.
+                share = grant.base.max(share / 2).max(share.saturating_sub(2 * read_lately));
             }
             grant.watch_from(now);
         }

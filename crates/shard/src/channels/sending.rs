@@ -121,6 +121,12 @@ impl Channels {
         matches!(self.ends[index].far, Far::Reader(Outbound { again: Some(_), .. }))
     }
 
+    /// Whether a writer's end has a reader with a new life, which has yet to take what the last one had, or to end as that did.
+    pub fn has_reader_behind(&self, index: QueueIndex) -> bool {
+        self.sends_again(index)
+            || matches!(self.ends[index].far, Far::Reader(Outbound { awaits_close: true, .. }))
+    }
+
     /// Lets more weight be in flight. The writer's worker must have the memory for it. The reader is told when
     /// credit is next issued.
     pub fn raise_window(&mut self, index: QueueIndex, window: u64) {

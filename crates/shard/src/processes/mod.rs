@@ -98,7 +98,7 @@ pub(crate) struct Process {
 impl Process {
     /// Whether it waits for the clock or for live input.
     #[inline]
-    fn is_quiet(&self) -> bool {
+    pub fn is_quiet(&self) -> bool {
         self.wait == Wait::Timer || self.is_live && matches!(self.wait, Wait::Read(_))
     }
 

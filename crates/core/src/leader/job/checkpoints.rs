@@ -81,6 +81,9 @@ pub(super) struct Checkpoints {
     has_output: bool,
     /// A new life has cost it one since the last was committed.
     is_overdue: bool,
+    /// Since then, a shard has given one up, as one does that sends kept tokens again.
+    was_spoiled: bool,
+    is_behind: bool,
     refusal: Option<Refusal>,
 }
 
@@ -114,6 +117,8 @@ impl Checkpoints {
             urged_at: None,
             has_output: false,
             is_overdue: false,
+            was_spoiled: false,
+            is_behind: false,
             refusal: None,
         }
     }
@@ -123,13 +128,14 @@ impl Checkpoints {
         self.committed_at = now;
     }
 
-    /// Says so, if a backlog has long kept the run from committing one.
+    /// Says so, if a backlog or a replay has long kept the run from committing one.
     pub fn obstacle(&self, has_spilled: bool) -> Option<String> {
         let seconds =
             self.seen_at.checked_sub(self.committed_at).filter(|&age| age >= LONG_WITHOUT)? / SECOND;
         let cause = match (&self.refusal, &self.state) {
             (Some(_), _) => "its workers lack the memory or the disks to restore its backlog",
             (None, State::Gathering(_)) if has_spilled => "a backlog on disk has yet to be read or saved",
+            _ if self.awaits_replay() => "a replay waits for a slow process, or lacks the memory for its backlog",
             _ => return None,
         };
         Some(format!("no checkpoint for {seconds} s, since {cause}"))
@@ -166,6 +172,16 @@ impl Checkpoints {
         self.number
     }
 
+    /// None can be ordered now, since some process has yet to do again what its neighbour has seen.
+    pub fn note_replay(&mut self, now: Time) {
+        (self.seen_at, self.is_behind) = (now, true);
+    }
+
+    /// Whether a replay is what keeps it from committing one.
+    pub fn awaits_replay(&self) -> bool {
+        self.is_behind || self.was_spoiled
+    }
+
     pub fn note_output(&mut self) {
         self.has_output = true;
     }
@@ -177,7 +193,7 @@ impl Checkpoints {
         job: &Job,
         backlogs: impl Iterator<Item = u64> + Clone,
     ) -> Option<Directive> {
-        self.seen_at = now;
+        (self.seen_at, self.is_behind) = (now, false);
         if let (State::Resting(_), Some(refusal)) = (&self.state, &mut self.refusal) {
             let backlog: u64 = backlogs.clone().sum();
             let has_fallen = backlog < *refusal.backlog.get_or_insert(backlog) / 8 * 7;
@@ -238,7 +254,7 @@ impl Checkpoints {
             panic!("only a complete checkpoint is committed")
         };
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
-        (self.committed_at, self.is_overdue) = (now, false);
+        (self.committed_at, self.is_overdue, self.was_spoiled) = (now, false, false);
         // A store is slow if it was so twice running. Once may be an outage, which leaves this checkpoint stale.
         let store_time = std::mem::replace(&mut self.store_time, store_time).min(store_time);
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
@@ -275,7 +291,7 @@ impl Checkpoints {
     pub fn abandon(&mut self, now: Time, number: u64) -> bool {
         let was_under_way = number == self.number && matches!(self.state, State::Gathering(_));
         if was_under_way {
-            self.state = State::Resting(now + self.least_rest);
+            (self.state, self.was_spoiled) = (State::Resting(now + self.least_rest), true);
         }
         was_under_way
     }

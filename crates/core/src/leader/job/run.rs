@@ -384,6 +384,9 @@ impl Run {
                     .get(link)
                     .map_or(0, |usage| usage.kinds.values().map(|kind| kind.queued_bytes).sum())
             };
+            if self.frontier.is_behind() {
+                self.checkpoints.note_replay(now);
+            }
             while !self.frontier.is_behind()
                 && let Some(directive) =
                     self.checkpoints.due(now, scope.jobs, scope.job, self.roster.links.keys().map(backlog))
@@ -454,7 +457,8 @@ impl Run {
         let worker = self.roster.leaver(scope)?;
         let has_spilled = self.usage.values().any(|usage| usage.spilled_bytes > 0);
         let obstacle = match self.hangs.is_empty() {
-            true => has_spilled.then_some("a backlog on disk")?,
+            true if has_spilled => "a backlog on disk",
+            true => self.checkpoints.awaits_replay().then_some("a replay")?,
             false => "a process that doesn't return",
         };
         Some((

@@ -1,0 +1,127 @@
+//! Giving a replay the room that the first run had, so that it never waits for a clock or for new input.
+//!
+//! Slack, windows and late growths are in no snapshot, yet saved output comes to rest on them. So once a second, each process
+//! that has something to repeat sends a *chase* along its waits. The first full queue that can have slack gets more, whether
+//! or not it is being read.
+//!
+//! A stated capacity has no slack. But a source waits only once it is beyond all that an earlier run had of it. So a chase that
+//! ends at one has shown that the earlier run had more room on the way, and its first full queue grows, as for a starved sink.
+//!
+//! The design is explained in `journal/decisions/room-for-a-replay.md`.
+
+use std::collections::BTreeSet;
+
+use kahn_detector::MOST_HOPS;
+
+use crate::index::{ProcessIndex, QueueIndex};
+use crate::message::{ChannelMessage, Chase, FullEnd, Message};
+use crate::processes::Wait;
+use crate::{Phase, Shard};
+
+/// The processes that chases have passed in this second, each with the queue that it would grow. No other need pass them.
+pub(crate) type Chased = BTreeSet<(ProcessIndex, Option<FullEnd>)>;
+
+impl Shard {
+    pub(crate) fn make_room_to_catch_up(&mut self) {
+        self.chased.clear();
+        for index in self.processes.indexes() {
+            if self.repeats_earlier_run(index) {
+                self.chase(index, Chase::default());
+            }
+        }
+        // A new life does not know that it has yet to take kept tokens, or to end.
+        for queue in self.channels.indexes() {
+            if self.channels.has_reader_behind(queue) {
+                let unsent = self.channels.weigh_sent_again(queue);
+                let chain = vec![self.processes[self.channels[queue].owner()].id];
+                self.pass_chase_on(queue, unsent, Chase { chain, ..Chase::default() });
+            }
+        }
+    }
+
+    fn repeats_earlier_run(&self, index: ProcessIndex) -> bool {
+        let outputs = || self.processes[index].outputs();
+        !outputs().any(|queue| self.channels.awaits_reader(queue))
+            && (self.written_to_replay(index) > 0
+                || outputs().any(|queue| self.channels.permitted_to_replay(queue) > 0))
+    }
+
+    fn pass_chase_on(&mut self, queue: QueueIndex, unsent: u64, chase: Chase) {
+        let (share, chase) = (self.channels[queue].share, chase.into());
+        self.channels.tell(queue, ChannelMessage::Chase { chase, unsent, share }, &mut self.outbox);
+    }
+
+    /// See [`ChannelMessage::Chase`].
+    pub(crate) fn take_chase(&mut self, queue: QueueIndex, mut chase: Chase, unsent: u64, far_share: u64) {
+        let index = self.channels[queue].owner();
+        let is_in_flight = [Wait::Read(queue), Wait::Write(queue)].contains(&self.processes[index].wait);
+        if is_in_flight || self.channels[queue].closed || !matches!(self.phase, Phase::Running { .. }) {
+            return;
+        } else if unsent > 0 {
+            if self.widen_for_replay(queue, unsent) {
+                return;
+            }
+            chase.full.get_or_insert(FullEnd { slot: self.slot, queue: queue.raw(), far_share });
+        }
+        self.chase(index, chase);
+    }
+
+    fn chase(&mut self, mut index: ProcessIndex, mut chase: Chase) {
+        while self.chased.insert((index, chase.full)) {
+            let process = &self.processes[index];
+            if chase.chain.len() == MOST_HOPS && chase.full.is_none() {
+                chase.chain.drain(1..MOST_HOPS / 2);
+            }
+            chase.chain.extend((chase.chain.len() < MOST_HOPS).then_some(process.id));
+            let waited = self.now.saturating_sub(process.blocked_since);
+            chase.waited = Some(chase.waited.map_or(waited, |least| least.min(waited)));
+            match process.wait {
+                _ if process.is_quiet() && self.is_source(index) => return self.end_chase(index, chase),
+                Wait::Read(queue) => match self.channels[queue].writer {
+                    Some(writer) => index = writer,
+                    None => return self.pass_chase_on(queue, 0, chase),
+                },
+                Wait::Write(queue) if self.lacks_room(queue) => {
+                    if self.widen_for_replay(queue, 0) {
+                        return;
+                    }
+                    let Some(reader) = self.channels[queue].reader else {
+                        return self.pass_chase_on(queue, self.channels.queue(queue).weight(), chase);
+                    };
+                    chase.full.get_or_insert(FullEnd { slot: self.slot, queue: queue.raw(), far_share: 0 });
+                    index = reader;
+                }
+                _ => return,
+            }
+        }
+    }
+
+    /// Whether a queue's writer waits for its reader, and not for the store, the disk or a connection.
+    fn lacks_room(&self, queue: QueueIndex) -> bool {
+        self.channels[queue].is_channel()
+            && !self.channels.awaits_reader(queue)
+            && !self.spills.is_busy(queue)
+            && !self.snapshots.holds_tokens(queue, self.channels.queue(queue))
+    }
+
+    fn widen_for_replay(&mut self, queue: QueueIndex, unsent: u64) -> bool {
+        let is_wider = self.capacity.widen_for_replay(self.now, &mut self.channels, queue, unsent);
+        if is_wider {
+            self.note_room(queue);
+        }
+        is_wider
+    }
+
+    /// A source that the leader holds may be short of where an earlier run was.
+    fn end_chase(&mut self, source: ProcessIndex, chase: Chase) {
+        let (process, queues) = (&self.processes[source], self.channels.queues());
+        let is_held = process.is_at_hold(queues) || process.firings_allowed(queues) == 0;
+        match chase.full.filter(|_| !is_held) {
+            Some(full) if full.slot == self.slot => self.grow_for_replay(chase),
+            Some(FullEnd { slot, queue, .. }) => {
+                self.outbox.held.send(slot, Message::Channel(queue, ChannelMessage::Grow(chase.into())))
+            }
+            None => {}
+        }
+    }
+}
