@@ -6,12 +6,15 @@
 //!
 //! Nothing can tell whether a join that ignores its input will ever use it, so that one join is given up on in the end. Only
 //! tokens that the generators have really made and lost count towards that, and never a wait for a clock, a link or a stage.
-//! A join is also given up on if it is stuck: its chain of waits, for input and for room, ends in a cycle, or at a full
-//! queue of one that is given up on, and no queue has grown to free it. Only joins are waited for, since the rest lose nothing.
+//! Only joins are waited for, since the rest lose nothing.
+//!
+//! A chain of waits that stands still proves nothing, since a cut link or an outage of the store looks the same. So a join that
+//! is stuck is given up on in just two cases: the detector has proven a cycle on its chain that no memory can break, or all
+//! that it writes goes to joins that are given up on.
 //!
 //! A loop's entry has passed the end only once the loop has drained. It is given up on likewise, unless its backlog shrinks.
 //!
-//! A generator ends anyway, with a `stall` event, after 5 s with no progress, or 21 s behind a cycle or a full queue.
+//! Each of these must last 5 s, and is told in a `stall` event.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +22,6 @@ use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::Standing;
 use kahn_protocol::ledger::Job;
-use kahn_protocol::limits::{PATH_TIMEOUT, STALL};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::laps::{Laps, Standings, holds_none};
@@ -27,8 +29,6 @@ use crate::leader::scope::Scope;
 
 /// A wait of this length is logged. Joins that pass their live input over for so long may want a generator to end first.
 const PATIENCE: Time = 5 * SECOND;
-/// By then a cut link has healed or ended the run, and a queue has grown if it can.
-const LONGEST_STUCK: Time = PATH_TIMEOUT + STALL;
 /// What a survey finds counts for no longer than this, however late it comes.
 const LONGEST_GAP: Time = SECOND / 2;
 
@@ -50,8 +50,6 @@ pub(super) struct Joins {
     surveyed_at: Time,
     /// For how long each has passed its input over.
     passed_over: BTreeMap<ProcessId, Time>,
-    /// For how long each has been stuck without a break.
-    stuck: BTreeMap<ProcessId, Time>,
     /// When the wait is to be logged, unless it has been.
     tell_at: Option<Time>,
 }
@@ -142,7 +140,7 @@ impl Joins {
         let joins = if job.submission.lockstep { BTreeSet::new() } else { joins_with_generators(graph) };
         let way = graph.upstream_of(joins.iter().copied());
         let order = on_the_way(graph, &way);
-        let (last, arrived, marks, least, passed_over, stuck) = Default::default();
+        let (last, arrived, marks, least, passed_over) = Default::default();
         Self {
             joins,
             loops: Laps::find(graph, &order),
@@ -154,7 +152,6 @@ impl Joins {
             least,
             surveyed_at: now,
             passed_over,
-            stuck,
             tell_at: Some(now + PATIENCE),
         }
     }
@@ -163,12 +160,14 @@ impl Joins {
         self.watched.clone()
     }
 
-    /// Takes a survey's answers, and returns whether the generators must go on.
+    /// Takes a survey's answers, and returns whether the generators must go on. `parked` are the members of proven cycles that
+    /// cannot grow.
     pub fn await_input(
         &mut self,
         scope: &mut Scope,
         graph: &Graph,
         found: Vec<(ProcessId, Standing)>,
+        parked: &BTreeSet<ProcessId>,
     ) -> bool {
         // It may be a survey that was ordered before the stop.
         if found.len() < self.watched.len() {
@@ -181,16 +180,17 @@ impl Joins {
         }
         let course = self.follow(graph, &found, is_first);
         let gap = LONGEST_GAP.min(now - std::mem::replace(&mut self.surveyed_at, now));
-        let stuck = course.short.iter().filter(|&&id| self.is_stuck(graph, &found, id));
-        self.stuck = stuck.map(|&id| (id, self.stuck.get(&id).unwrap_or(&0) + gap)).collect();
+        let stuck = course.short.iter().filter_map(|&id| Some((id, self.stuck_at(graph, &found, id)?)));
+        let stuck = BTreeMap::from_iter(stuck);
         // Their input cannot come until they ask for it.
-        let behind_stuck = graph.downstream_of(self.stuck.keys().copied());
+        let behind_stuck = graph.downstream_of(stuck.keys().copied());
+        let wanted = if stuck.is_empty() { BTreeSet::new() } else { self.wanted(scope.job, graph, &found) };
         for &id in &course.short {
-            if self.joins.contains(&id) && self.stuck.get(&id) >= Some(&LONGEST_STUCK) {
-                self.passed_over.insert(id, PATIENCE);
-            } else if (course.unused.contains_key(&id)
-                || behind_stuck.contains(&id) && self.joins.contains(&id))
-                && self.passes_over(graph, &found, &course, id)
+            let is_join = self.joins.contains(&id);
+            let is_lost = stuck.get(&id).is_some_and(|end| parked.contains(end) || !wanted.contains(&id));
+            if is_join && is_lost
+                || (course.unused.contains_key(&id) || is_join && behind_stuck.contains(&id))
+                    && self.passes_over(graph, &found, &course, id)
             {
                 *self.passed_over.entry(id).or_default() += gap;
             }
@@ -252,26 +252,34 @@ impl Joins {
         true
     }
 
-    /// Whether a chain of waits in which nothing has moved comes round, or ends at a full queue of one that is given up on.
-    fn is_stuck(&self, graph: &Graph, found: &Standings, mut id: ProcessId) -> bool {
+    /// The processes that lead to a running sink by way of none that is over or given up on.
+    fn wanted(&self, job: &Job, graph: &Graph, found: &Standings) -> BTreeSet<ProcessId> {
+        let (mut pending, mut wanted) = (Vec::from_iter(job.running_sinks()), BTreeSet::new());
+        while let Some(id) = pending.pop() {
+            if !self.is_given_up(id) && !found.get(&id).is_some_and(|own| own.is_over) && wanted.insert(id) {
+                pending.extend(graph.process(id).inputs.iter().map(|&input| graph.channel(input).writer));
+            }
+        }
+        wanted
+    }
+
+    /// Where a chain of waits in which nothing has moved comes round, or ends at a full queue of one that is given up on.
+    fn stuck_at(&self, graph: &Graph, found: &Standings, mut id: ProcessId) -> Option<ProcessId> {
         let mut seen = BTreeSet::new();
         while seen.insert(id) {
-            let (Some(own), Some(old)) = (found.get(&id), self.last.get(&id)) else { return false };
-            let process = graph.process(id);
+            let (own, old, process) = (found.get(&id)?, self.last.get(&id)?, graph.process(id));
             if own.read != old.read || own.written != old.written {
-                return false;
+                return None;
             } else if let Some(&output) = own.full_output.and_then(|port| process.outputs.get(port)) {
                 id = graph.channel(output).reader;
                 if self.is_given_up(id) {
-                    return true;
+                    break;
                 }
-            } else if let Some(channel) = unwritten_input(graph, found, id) {
-                id = graph.channel(channel).writer;
             } else {
-                return false;
+                id = graph.channel(unwritten_input(graph, found, id)?).writer;
             }
         }
-        true
+        Some(id)
     }
 
     fn follow(&mut self, graph: &Graph, found: &Standings, is_first: bool) -> Course {

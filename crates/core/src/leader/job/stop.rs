@@ -8,6 +8,7 @@ use kahn_network::{Graph, ProcessId};
 use kahn_protocol::directive::{Directive, Survey};
 use kahn_protocol::ledger::{Job, RunChange, StopPosition, Stopping};
 
+use super::findings::Exhaustion;
 use super::frontier::{Frontier, token_bytes};
 use super::joins::Joins;
 use super::loops::Loops;
@@ -70,10 +71,11 @@ impl Stop {
         }
     }
 
-    pub fn take_survey(&mut self, scope: &mut Scope, graph: &Graph, frontier: &mut Frontier, found: Survey) {
+    pub fn take_survey(&mut self, scope: &mut Scope, graph: &Graph, frontier: &mut Frontier, exhaustion: &Exhaustion, found: Survey) {
         match self {
             Self::Replaying(joins) => {
-                match found.is_replaying || joins.await_input(scope, graph, found.standings) {
+                let parked = exhaustion.parked(scope.io.now);
+                match found.is_replaying || joins.await_input(scope, graph, found.standings, &parked) {
                     true => frontier.ask_again_later(scope.io.now),
                     false => *self = Self::Replayed,
                 }

@@ -75,6 +75,14 @@ impl Exhaustion {
         self.over_at = now;
     }
 
+    /// The members of the cycles that have just been proven again, and are reported as out of memory.
+    pub fn parked(&self, now: Time) -> BTreeSet<ProcessId> {
+        let cycles = self.parked.values().filter(|(cycle, seen_at)| {
+            now < seen_at + PARKED_REPORT && self.reported.contains(&cycle.processes[0])
+        });
+        cycles.flat_map(|(cycle, _)| cycle.processes.iter().copied()).collect()
+    }
+
     /// Now and then, the cycles that have held sinks for some time.
     pub fn take_lasting(&mut self, now: Time) -> Vec<Arc<Cycle>> {
         let is_due = |held: &&Held| held.seen_at >= held.since.max(self.offered_at) + SPREAD_AFTER;

@@ -21,8 +21,7 @@ use kahn_protocol::time::Time;
 
 use self::backlogs::Backlogs;
 pub(super) use self::describe::Describer;
-use self::exhaustion::Exhaustion;
-pub(super) use self::exhaustion::memory_to_try;
+pub(super) use self::exhaustion::{Exhaustion, memory_to_try};
 use self::predictions::Predictor;
 use self::pruning::Pruning;
 use self::stalls::{OpenStalls, Stalls};
