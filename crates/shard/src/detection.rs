@@ -144,9 +144,9 @@ impl Shard {
     pub(crate) fn grow_for_replay(&mut self, Chase { chain, waited, full }: Chase) {
         let FullEnd { queue, far_share, .. } = full.expect("it has passed a full queue");
         let index = QueueIndex::from_raw(queue);
-        let (end, weight) = (&self.channels[index], self.channels.queue(index).weight());
+        let end = &self.channels[index];
         let (channel, heaviest) = (end.channel, end.footprint.sizes.heaviest());
-        let is_full = !end.closed && weight + heaviest > end.share && !self.spills.is_busy(index);
+        let is_full = !end.closed && self.channels.is_full(index) && !self.spills.is_busy(index);
         if !is_full || !self.detection.is_enabled || !matches!(self.phase, Phase::Running { .. }) {
             return;
         }

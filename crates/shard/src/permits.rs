@@ -181,6 +181,22 @@ impl Shard {
         }
     }
 
+    /// A sink that is kept from a firing cannot repeat all that earlier runs may have read. But a mend changes no token that is
+    /// written. So this returns how many of those have yet to come, as far as its queues can hold them.
+    pub(crate) fn await_permitted(&mut self, index: ProcessIndex) -> u64 {
+        let mut left = 0;
+        for (input, until) in self.channels.permitted_to_arrive(self.processes[index].output(0)) {
+            if self.channels.is_full(input) {
+                self.make_room_to_compare(input, until - self.channels.queue(input).head());
+            }
+            if !self.channels.is_full(input) {
+                left += until - self.channels.queue(input).pushed();
+                self.want(input, until);
+            }
+        }
+        left
+    }
+
     /// For a shard that is frozen, so that a mend finds each sink just where the log has it.
     pub(crate) fn surrender_permits(&mut self) {
         let read = |&index: &ProcessIndex| {

@@ -63,14 +63,7 @@ impl Shard {
             !self.channels[queue].closed
                 && self.channels.queue(queue).pushed() < repeating.queues[queue].tokens
         };
-        let lacks_room = |index: QueueIndex| {
-            let (end, queue) = (&self.channels[index], self.channels.queue(index));
-            let is_full = match end.writer {
-                Some(_) => self.channels.is_overfull(index),
-                None => !queue.is_empty() && queue.weight() + end.footprint.sizes.heaviest() > end.share,
-            };
-            repeating.queues[index].room && is_full
-        };
+        let lacks_room = |index: QueueIndex| repeating.queues[index].room && self.channels.is_full(index);
         !process.outputs().any(|queue| self.channels.awaits_reader(queue))
             && (process.outputs().any(lacks_tokens)
                 || process.inputs().any(lacks_room)
@@ -92,6 +85,18 @@ impl Shard {
         for port in 0..self.processes[index].ports.inputs.len() {
             let queue = self.processes[index].input(port);
             self.repeating().queues[queue].room = false;
+        }
+    }
+
+    /// Has an input's writer get as far as this index, if the run only repeats.
+    pub(crate) fn want(&mut self, queue: QueueIndex, tokens: u64) {
+        if self.as_repeating().is_none_or(|repeating| repeating.queues[queue].tokens >= tokens) {
+            return;
+        }
+        self.repeating().queues[queue].tokens = tokens;
+        match self.channels[queue].writer {
+            Some(writer) => self.spur(writer),
+            None => self.channels.tell(queue, ChannelMessage::Want(Some(tokens)), &mut self.outbox),
         }
     }
 

@@ -18,13 +18,15 @@ impl Shard {
                 self.repeat_trials();
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
+                let stopped = self.permits.sinks.iter().copied().filter(|&index| self.is_stopped(index));
+                let awaited = Vec::from_iter(stopped).into_iter().map(|index| self.await_permitted(index)).sum();
                 let left = self.processes.indexes().map(|index| self.left_to_replay(index));
                 // No checkpoint can save a backlog that is partly in kept tokens.
                 let unsent = self.channels.indexes().map(|queue| {
                     self.channels.weigh_sent_again(queue) + u64::from(self.channels.awaits_reader(queue))
                 });
                 SettingAnswer::Replaying {
-                    left: left.chain(unsent).fold(0, u64::saturating_add),
+                    left: left.chain(unsent).fold(awaited, u64::saturating_add),
                     left_at_doom: self
                         .processes
                         .indexes()

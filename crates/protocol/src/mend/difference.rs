@@ -291,7 +291,7 @@ impl<'a> Difference<'a> {
             let sink = sinks.entry(number).or_insert_with(|| Sink::new(name(&id)));
             sink.keep_as(self.new.submission, id);
             if self.affected.contains(&id) {
-                sink.consumed = None;
+                sink.consumed.take_if(|_| !self.keeps_its_record(id));
                 seam.sinks.insert(name(&id), sink.position.bytes);
             }
             sink_numbers.insert(id, number);

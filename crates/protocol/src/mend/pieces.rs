@@ -11,7 +11,7 @@ use kahn_process::engine::{Batch, Ending, guarded};
 use super::Difference;
 use super::streams::Origin;
 use crate::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
-use crate::ledger::Job;
+use crate::ledger::{Job, JobState};
 
 /// This checkpoint won't do, but one that is taken while the job stands still would.
 #[derive(Debug, thiserror::Error)]
@@ -121,13 +121,44 @@ impl Difference<'_> {
             }
             if sink.position != snapshot.map(|snapshot| snapshot.written).unwrap_or_default()
                 || sink.ending.is_some()
-                || consumed.any(|(port, &position)| position > read(port))
+                || consumed.clone().any(|(port, &position)| position > read(port)) && !self.is_at_its_limit(job, new)
                 || self.is_ahead_outside(job, new, snapshot)
             {
                 bail!(Unaligned(format!("sink `{}` has saved more since", sink.name)));
             }
+            let is_changed = |(port, &position): (usize, &u64)| {
+                position > read(port) && !(self.keeps_its_record(new) && self.keeps_tokens(new, port, position, snapshots))
+            };
+            if !self.afresh.contains(&new) && consumed.any(is_changed) {
+                bail!(Unaligned(format!(
+                    "sink `{}` may have written tokens that this would change; mend only that sink first, and let it get past them",
+                    sink.name
+                )));
+            }
         }
         Ok(())
+    }
+
+    /// Whether a user's sink has been taken as far as its old code can get.
+    fn is_at_its_limit(&self, job: &Job, id: ProcessId) -> bool {
+        let is_rescued = job.state == JobState::Failed
+            && job.checkpoint.as_ref().is_some_and(|last| last.run == job.last_run());
+        self.registry.is_own(&self.new.graph.process(id).kind)
+            && (is_rescued || job.pause.as_ref().is_some_and(|pause| pause.is_ready))
+    }
+
+    /// Whether a user's sink reads on in the same channels, so that the log's record of what it may have read still holds.
+    pub(super) fn keeps_its_record(&self, id: ProcessId) -> bool {
+        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
+        let origins = new.inputs.iter().map(|&input| self.origins[input as usize].same());
+        self.registry.is_own(&new.kind) && !self.afresh.contains(&id) && origins.eq(old.inputs.iter().copied().map(Some))
+    }
+
+    /// Whether such a sink's tokens below an index stay as they are, since their writer does or has already written them.
+    fn keeps_tokens(&self, id: ProcessId, port: usize, below: u64, snapshots: &Snapshots) -> bool {
+        let old = self.old_process(id).expect("it stays").inputs[port];
+        !self.affected.contains(&self.new.graph.channel(self.new.graph.process(id).inputs[port]).writer)
+            || old_ends(self.old.graph, snapshots, old)[0].position >= below
     }
 
     /// Whether a sink that stays as it is may have written more outside the store, of which the log hears only later.
@@ -140,7 +171,7 @@ impl Difference<'_> {
         }
         // A job that has never started may be unable to replay.
         self.has_gone_beyond(job, new, snapshot.map(|snapshot| &snapshot.state[..]))
-            .unwrap_or(job.started_run > 0)
+            .unwrap_or(job.started_run > 0 && !self.is_at_its_limit(job, id))
     }
 
     /// Where a new channel's writer and its reader stand.
@@ -221,13 +252,14 @@ impl Difference<'_> {
             (self.new.graph.process(id), self.before[id as usize].and_then(|id| snapshots.get(&id)));
         let mut inputs = Vec::from_iter(new.inputs.iter().map(|&input| ends[input as usize][1]));
         let mut outputs = Vec::from_iter(new.outputs.iter().map(|&output| ends[output as usize][0]));
-        match new.role {
-            Role::Sink => {
+        match (new.role, old) {
+            (Role::Sink, Some(old)) if self.keeps_its_record(id) => outputs.push(old.outputs[0]),
+            (Role::Sink, _) => {
                 // The checksum of what it reads begins again, as the log forgets the old one.
                 outputs.push(PortSnapshot { checksum: Some(0), ..old.map_or(UNUSED, |old| old.outputs[0]) })
             }
-            Role::Live { .. } => inputs.push(old.map_or(UNUSED, |old| old.inputs[0])),
-            Role::Stage => {}
+            (Role::Live { .. }, _) => inputs.push(old.map_or(UNUSED, |old| old.inputs[0])),
+            (Role::Stage, _) => {}
         }
         let Some(old) = old else {
             let is_at_start = inputs.iter().chain(&outputs).all(|port| port.position == 0);

@@ -274,6 +274,15 @@ impl Channels {
         queue.weight() > end.share && (end.reader.is_none() || queue.pushed() > always_admitted(queue))
     }
 
+    /// Whether a reader's end keeps its writer waiting.
+    pub fn is_full(&self, index: QueueIndex) -> bool {
+        let (queue, end) = (&self.queues[index], &self.ends[index]);
+        match end.writer {
+            Some(_) => self.is_overfull(index),
+            None => !queue.is_empty() && queue.weight() + end.footprint.sizes.heaviest() > end.share,
+        }
+    }
+
     /// The weight that a queue holds, and that the credit it has issued may still bring.
     pub fn occupancy(&self, index: QueueIndex) -> u64 {
         let expected = match &self.ends[index] {

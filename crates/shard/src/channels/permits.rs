@@ -152,9 +152,22 @@ impl Channels {
         if is_past { 0 } else { ports().map(|(queue, until)| until - queue.head()).sum() }
     }
 
+    /// Each input that has yet to get tokens which an earlier run was permitted, with the index below which those lie.
+    pub fn permitted_to_arrive(&self, output: QueueIndex) -> Vec<(QueueIndex, u64)> {
+        let Some((input, Permitted { earlier: Some(earlier), .. })) = self.permitted(output) else {
+            return vec![];
+        };
+        let ports = input.inputs.iter().zip(earlier).map(|(&(index, _), &until)| (index, until));
+        let lacks = |&(index, until): &(QueueIndex, u64)| {
+            self.queues[index].pushed() < until && self.queues[index].ending().is_none()
+        };
+        ports.filter(lacks).collect()
+    }
+
     /// What a sink that will fire no more in this run has really read, which takes back the rest of its permit.
+    /// One that is short of where an earlier run may have been gives nothing back.
     pub fn surrender_permit(&self, output: QueueIndex) -> Option<Consumed> {
         let (input, _) = self.permitted(output).filter(|_| self.queues[output].ending().is_none())?;
-        Some(input.consumed(self.queues()))
+        (self.permitted_to_replay(output) == 0).then(|| input.consumed(self.queues()))
     }
 }
