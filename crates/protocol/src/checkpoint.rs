@@ -100,7 +100,7 @@ impl Piece {
                     snapshot.inputs.iter().chain(&snapshot.outputs).map(|port| port.checksum).collect();
                 let stored = if snapshot.is_first {
                     Stored::<_, &Batch>::FirstSnapshot(snapshot, checksums)
-                } else if snapshot.inputs.iter().any(|port| port.position == u64::MAX) {
+                } else if snapshot.inputs.iter().any(|port| port.position == u64::MAX || port.closed_at > 0) {
                     let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
                     Stored::ClosedSnapshot(snapshot, checksums, closed_at)
                 } else {
