@@ -69,6 +69,8 @@ pub enum Directive {
     OnlyRepeat,
     /// These share tokens with other branches, so none may end unchecked ahead of its writer.
     GuardEndings(Vec<ProcessId>),
+    /// This checkpoint is in the log, so floors may hold the endings from before it was ordered.
+    Committed(u64),
 }
 
 /// How a process is stopped in time. The numbers are as in [`Notice::FailsAt`].

@@ -236,7 +236,13 @@ impl Fault {
     pub fn is_harmless(self) -> bool {
         matches!(
             self,
-            Self::SlowMachine | Self::SlowPaths | Self::SlowKeys | Self::ClockJump | Self::Stop | Self::Set | Self::SetFilters
+            Self::SlowMachine
+                | Self::SlowPaths
+                | Self::SlowKeys
+                | Self::ClockJump
+                | Self::Stop
+                | Self::Set
+                | Self::SetFilters
         )
     }
 

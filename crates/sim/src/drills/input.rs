@@ -50,7 +50,7 @@ fn input_is_kept_if_a_thread_hangs_at_the_jobs_end() {
 }
 
 /// A checkpoint has the source's end, and only a floor has its reader's.
-pub(super) fn mend_and_restart_as_input_ends() -> Tally {
+fn mend_and_restart_as_input_ends() -> Tally {
     repeat(|_| {
         let mut draft = draft(Some(4096));
         let live = draft.add("live", json!({ "size": 8 }), &[]);
@@ -71,4 +71,6 @@ fn a_mended_job_that_restarts_as_its_live_input_ends_frees_that() {
     let tally = mend_and_restart_as_input_ends();
     assert!(tally.count("restores of floors") > 0, "{tally}");
     assert_eq!(tally.count("live sources that keep used input"), 0);
+    // Only a stream that is freed as ended lets a job's antennas go.
+    assert_eq!(tally.count("live sources that are freed short of their end"), 0, "it is not freed as ended");
 }

@@ -57,11 +57,3 @@ fn an_unpaced_job_with_full_queues_is_drained_within_half_a_second() {
     let quarters = tally.count("quarters of a second in which a worker drains");
     assert!(quarters <= 2 * seeds, "the drain is slow: {} ms", 250 * quarters / seeds);
 }
-
-/// Only a stream that is freed as ended lets a job's antennas go.
-#[test]
-#[should_panic(expected = "is not freed as ended")]
-fn a_mended_job_lets_go_of_input_that_it_has_used_up() {
-    let tally = super::input::mend_and_restart_as_input_ends();
-    assert_eq!(tally.count("live sources that are freed short of their end"), 0, "it is not freed as ended");
-}

@@ -101,6 +101,9 @@ impl Job {
                 // A restart loses least now.
                 run.checkpoints.urged_at = None;
                 run.seats.note_checkpoint();
+                if run.keepers.is_some() && run.findings.has_endings() {
+                    run.roster.direct(scope.io, &Directive::Committed(run.checkpoints.last()));
+                }
                 run.balance.as_mut().expect("the run has started").note_cycle(scope.io.now);
                 let began = run.checkpoints.began;
                 let planned = run.move_after(scope, placement, pieces, began);

@@ -72,6 +72,11 @@ impl Findings {
         processes.iter().for_each(|&process| self.open_stalls.end(process));
     }
 
+    /// Whether any process is over.
+    pub fn has_endings(&self) -> bool {
+        self.pruning.has_endings()
+    }
+
     /// These processes start again from their floors.
     pub fn forget(&mut self, now: Time, processes: &[ProcessId]) {
         self.note_over(now, processes);

@@ -24,6 +24,10 @@ impl Pruning {
         self.due = self.due.min(now + DELAY);
     }
 
+    pub fn has_endings(&self) -> bool {
+        self.is_over.contains(&true)
+    }
+
     pub fn revive(&mut self, processes: &[ProcessId]) {
         processes.iter().for_each(|&process| self.is_over[process as usize] = false);
     }
