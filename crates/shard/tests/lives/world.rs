@@ -29,6 +29,8 @@ enum Event {
     Replace(Seat),
     Start(Name),
     Checkpoint,
+    /// Floors pass an ending only after a checkpoint, so the leader commits one now and then.
+    Routine,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,6 +84,7 @@ pub struct World {
     /// The lives that have not been told to go.
     waiting: BTreeSet<Name>,
     checkpoint: u64,
+    checkpointed_at: Time,
     /// Encoded pieces, by seat and process.
     floors: BTreeMap<Seat, BTreeMap<u32, Vec<bytes::Bytes>>>,
     saved: BTreeMap<u32, Saved>,
@@ -110,6 +113,7 @@ impl World {
             known,
             waiting,
             checkpoint,
+            checkpointed_at: 0,
             floors,
             saved,
             salted,
@@ -120,6 +124,7 @@ impl World {
     pub fn run(&mut self) -> Outcome {
         let (seats, length) = (self.network.seats, self.network.milliseconds * MILLISECOND + SECOND);
         (0..seats).for_each(|seat| self.schedule(0, Event::Start((seat, 0))));
+        self.schedule(SECOND, Event::Routine);
         let mut last_fault = 2 * SECOND;
         for _ in 0..if self.trouble == Trouble::Salted { 1 } else { self.random.u32(1..=8) } {
             let longest = [50 * MILLISECOND, SECOND, length / 2][self.random.usize(..3)];
@@ -195,8 +200,15 @@ impl World {
             }
             Event::Floor(name, rise) if self.current().contains(&name) => self.keep(name, rise),
             Event::Start(name) if self.current().contains(&name) => self.start(name)?,
+            Event::Routine => {
+                self.schedule(self.clock.now() + SECOND / 4, Event::Routine);
+                if self.waiting.is_empty() && self.clock.now() >= self.checkpointed_at + SECOND {
+                    self.direct(self.current(), &Directive::Committed(self.checkpoint));
+                    self.schedule(self.clock.now(), Event::Checkpoint);
+                }
+            }
             Event::Checkpoint if self.waiting.is_empty() => {
-                self.checkpoint += 1;
+                (self.checkpoint, self.checkpointed_at) = (self.checkpoint + 1, self.clock.now());
                 let (number, committed, spread, is_overdue) = (self.checkpoint, 0, 1, true);
                 self.direct(self.current(), &Directive::Checkpoint { number, committed, spread, is_overdue });
             }
