@@ -1,7 +1,7 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
 use anyhow::{Result, ensure};
-use kahn_network::{ChannelId, Graph, GraphChannel};
+use kahn_network::{ChannelId, Graph, GraphChannel, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::floors::FloorId;
@@ -25,6 +25,10 @@ impl Checker<'_> {
     /// The shard that finds it knows of these `lives`.
     pub fn judge(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, lives: &Lives, finding: &Finding) {
         trace!(self.trace, now, "run {run} FINDS {finding:?}");
+        let regained = match finding {
+            Finding::Grew(growths) => Vec::from_iter(growths.iter().map(|grew| self.regains_room(run, grew))),
+            _ => vec![],
+        };
         let picture = self.runs.get_mut(&run).expect("the run has started");
         let is_watched = picture.seats.is_watched(id);
         let pasts = self.pasts.of(id, lives.epoch());
@@ -34,7 +38,10 @@ impl Checker<'_> {
                 for (index, grew) in growths.iter().enumerate() {
                     self.tally.add("spills", u64::from(grew.has_spilled));
                     // It uses up its cause in every picture that has one.
-                    let verdicts = pictures.iter_mut().map(|it| judge_growth(it, grew, &growths[..index]));
+                    let is_regained = regained[index];
+                    self.grown.insert(self.graphs[&run].channel_name(grew.channel));
+                    let verdicts =
+                        pictures.iter_mut().map(|it| judge_growth(it, grew, &growths[..index], is_regained));
                     let verdict = verdicts.reduce(Result::or).expect("every life is in some picture");
                     let sort = verdict.unwrap_or_else(|flaw| panic!("{flaw}"));
                     self.tally.add(sort, 1);
@@ -56,6 +63,30 @@ impl Checker<'_> {
             }
             _ => {}
         }
+    }
+
+    /// Whether a growth may only give back room that the job had before a recovery. Its chain must end at a source. Then either
+    /// a queue on it has had more room, or no earlier run or life had more of that source, yet one got further along the chain.
+    fn regains_room(&self, run: RunId, Grew { cycle: chain, .. }: &Grew) -> bool {
+        let (graph, present) = (self.graphs[&run], &self.runs[&run]);
+        let earlier = Vec::from_iter(self.runs.range(..run).map(|(_, it)| it).chain(self.pasts.of_run(run)));
+        let is_behind = |&id: &ProcessId| {
+            let name = &graph.process(id).name;
+            earlier
+                .iter()
+                .any(|it| it.graph.find(name).is_some_and(|old| it.progress(old) > present.progress(id)))
+        };
+        let was_larger = |pair: &[ProcessId]| {
+            graph.process(pair[0]).outputs.iter().any(|&id| {
+                let GraphChannel { reader, capacity, .. } = graph.channel(id);
+                *reader == pair[1] && (capacity.is_none() || self.grown.contains(&graph.channel_name(id)))
+            })
+        };
+        let Some(source) = chain.last().filter(|&&last| graph.process(last).inputs.is_empty()) else {
+            return false;
+        };
+        !earlier.is_empty()
+            && (chain.windows(2).any(was_larger) || !is_behind(source) && chain.iter().any(is_behind))
     }
 
     /// The job stops for lack of memory, in this run if it got as far as to start.
@@ -113,7 +144,12 @@ fn are_alike(graph: &Graph, channels: [ChannelId; 2]) -> bool {
 }
 
 /// `earlier` are the growths before it in the same report. Returns what to count it as.
-fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> Result<&'static str> {
+fn judge_growth(
+    picture: &mut Picture,
+    grew: &Grew,
+    earlier: &[Grew],
+    is_regained: bool,
+) -> Result<&'static str> {
     let Grew { channel, from, to, reason, .. } = *grew;
     picture.channels[channel as usize].unreported_since = None;
     let still_rises = &mut picture.channels[channel as usize].still_rises;
@@ -122,6 +158,7 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> Result<
     judge_headway(picture, grew);
     assert!(grew.cycle.contains(&picture.graph.channel(channel).writer) || reason == GrowthReason::Predicted);
     let cycle = from_least(grew.cycle.clone());
+    let is_for_sink = picture.graph.process(grew.cycle[0]).role == Role::Sink;
     match reason {
         GrowthReason::Deadlock => {
             // One growth can leave a fork blocked on its next output, and a shard can prove and break that
@@ -150,9 +187,10 @@ fn judge_growth(picture: &mut Picture, grew: &Grew, earlier: &[Grew]) -> Result<
             picture.proved.insert(channel);
             Ok("growths: deadlock")
         }
+        GrowthReason::Starvation if is_regained && !(was_still && is_for_sink) => Ok("growths: for a replay"),
         GrowthReason::Starvation => {
             ensure!(was_still, "channel {channel} grew as starved, but it was moving");
-            assert_eq!(picture.graph.process(grew.cycle[0]).role, Role::Sink, "no sink was starved");
+            assert!(is_for_sink, "no sink was starved");
             Ok("growths: starvation")
         }
         GrowthReason::Predicted => {

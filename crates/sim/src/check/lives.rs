@@ -14,6 +14,10 @@ use super::picture::Picture;
 pub(super) struct Pasts<'a>(Vec<(RunId, Lives, Picture<'a>)>);
 
 impl<'a> Pasts<'a> {
+    pub fn of_run(&self, run: RunId) -> impl Iterator<Item = &Picture<'a>> {
+        self.0.iter().filter(move |(own, ..)| *own == run).map(|(.., picture)| picture)
+    }
+
     /// Those that a shard is part of, if it has been told of this epoch.
     pub fn of(&mut self, id: FloorId, known: Epoch) -> impl Iterator<Item = &mut Picture<'a>> {
         self.0.iter_mut().filter_map(move |(run, lives, picture)| {

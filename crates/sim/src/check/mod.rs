@@ -30,7 +30,8 @@
 //! - True deadlocks: each one that a sink waits on is reported, and none that is false.
 //! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle, among the lives that its finder knows
 //!   of or later ones. A `starvation` growth needs a queue
-//!   that had stopped moving, and a `predicted` one three like it. No stated capacity is passed without an event. No
+//!   that had stopped moving, or else a recovery, and a chain to a source that shows the job to have had more room.
+//!   A `predicted` one needs three like it. No stated capacity is passed without an event. No
 //!   queue loses its growth unused, and grows again, over 16 times in a row.
 //! - 5 seconds: no artificial deadlock lasts 5 s and no queue starves a sink for 5 s, if there is memory to grow. A
 //!   starved queue may leave a quarter free for 35 s, or behind a quiet source, and a cycle that no sink waits on gets
@@ -113,6 +114,8 @@ pub struct Checker<'a> {
     pub is_endless: bool,
     trace: bool,
     tally: Tally,
+    /// The channels that have grown in any of the job's runs.
+    grown: BTreeSet<String>,
     /// The job's runs, by the log.
     pub begun: Vec<RunId>,
     graphs: BTreeMap<RunId, &'a kahn_network::Graph>,
@@ -163,6 +166,7 @@ impl<'a> Checker<'a> {
             right_tokens: RightTokens::new(workload, &BTreeMap::new(), &[]),
             mends: vec![],
             is_endless: false,
+            grown: BTreeSet::new(),
             begun: vec![],
             trace,
             tally,

@@ -193,6 +193,19 @@ impl<'a> Picture<'a> {
         passed.map_or(0, |(_, at)| self.audited_at - at)
     }
 
+    /// The tokens that have reached a process, and that it has written.
+    pub fn progress(&self, id: ProcessId) -> u64 {
+        let (process, end) = (self.graph.process(id), |side: usize| {
+            move |&id: &ChannelId| self.channels[id as usize].ends[side].pushed
+        });
+        process
+            .outputs
+            .iter()
+            .map(end(0))
+            .chain(process.inputs.iter().map(end(1)))
+            .fold(0, u64::saturating_add)
+    }
+
     pub fn is_running(&self) -> bool {
         self.seats.is_whole() && self.processes.iter().all(|process| process.is_going)
     }
