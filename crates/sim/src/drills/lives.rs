@@ -238,9 +238,8 @@ fn a_death_restarts_the_job_from_fresh_floors() {
     });
 }
 
-/// A known issue: floors are of no use until they have passed the end of a branch.
+/// Floors are of no use until they have passed the end of a branch, so they rise as soon as they may.
 #[test]
-#[should_panic(expected = "not all had fresh floors")]
 fn a_death_just_after_a_branch_has_ended_restarts_the_job_from_floors() {
     assert_restarts_from_fresh_floors(one_death);
 }
@@ -258,7 +257,11 @@ fn a_lost_or_drained_worker_is_replaced_from_fresh_floors_and_no_other_goes_back
 
 #[test]
 fn a_second_worker_dies_during_the_replay() {
-    both_ways(two_deaths, &["restores of floors"], &["lives while another was starting"]);
+    both_ways(two_deaths, &["restores of floors"], &["lives"]);
+    // Few seeds strike while the first spare is still starting.
+    let passed = |seed| attempt(two_deaths, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+    let tally = super::seeds(200).into_par_iter().map(passed).reduce(Tally::default, Tally::merge);
+    assert!(tally.count("lives while another was starting") > 0, "{tally}");
 }
 
 #[test]
