@@ -67,7 +67,8 @@ impl Shard {
     }
 
     fn chase(&mut self, mut index: ProcessIndex, mut chase: Chase) {
-        while self.chased.insert((index, chase.full)) {
+        // One that comes round is the detector's business, or has met waits that did not hold together.
+        while !chase.chain.contains(&self.processes[index].id) && self.chased.insert((index, chase.full)) {
             let process = &self.processes[index];
             if chase.chain.len() == MOST_HOPS && chase.full.is_none() {
                 chase.chain.drain(1..MOST_HOPS / 2);

@@ -175,7 +175,8 @@ impl Shard {
     fn attend_detector(&mut self) {
         let firing_time = self.processes.tallies().iter().map(|tally| tally.nanoseconds).sum();
         let work = Work { firing_time, token_bytes: self.channels.token_bytes() };
-        let (output, grown, to_flush) = self.with_view(|detector, view| detector.attend(view.now, work, view));
+        let (output, grown, to_flush) =
+            self.with_view(|detector, view| detector.attend(view.now, work, view));
 
         if !grown.is_empty() {
             self.lend();

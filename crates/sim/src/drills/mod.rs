@@ -24,6 +24,7 @@ mod own_sinks;
 #[cfg(debug_assertions)]
 mod planted;
 mod recovery;
+mod replays;
 mod rescues;
 mod spreads;
 mod standing;

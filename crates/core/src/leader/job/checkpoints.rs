@@ -81,7 +81,7 @@ pub(super) struct Checkpoints {
     has_output: bool,
     /// A new life has cost it one since the last was committed.
     is_overdue: bool,
-    /// Since then, a shard has given one up, as one does that sends kept tokens again.
+    /// Since then, a shard has given one up, as for a backlog on disk or in kept tokens.
     was_spoiled: bool,
     is_behind: bool,
     refusal: Option<Refusal>,
@@ -134,8 +134,12 @@ impl Checkpoints {
             self.seen_at.checked_sub(self.committed_at).filter(|&age| age >= LONG_WITHOUT)? / SECOND;
         let cause = match (&self.refusal, &self.state) {
             (Some(_), _) => "its workers lack the memory or the disks to restore its backlog",
-            (None, State::Gathering(_)) if has_spilled => "a backlog on disk has yet to be read or saved",
-            _ if self.awaits_replay() => "a replay waits for a slow process, or lacks the memory for its backlog",
+            (None, state) if has_spilled && (self.was_spoiled || matches!(state, State::Gathering(_))) => {
+                "a backlog on disk has yet to be read or saved"
+            }
+            _ if self.awaits_replay() => {
+                "a replay waits for a slow process, or lacks the memory for its backlog"
+            }
             _ => return None,
         };
         Some(format!("no checkpoint for {seconds} s, since {cause}"))

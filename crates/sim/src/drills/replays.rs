@@ -1,0 +1,63 @@
+//! A backlog stands before a slow clock when a worker is lost. The replay must not go at that clock's pace.
+
+use fastrand::Rng;
+use kahn_protocol::time::{MICROSECOND, SECOND, Time};
+use serde_json::json;
+
+use super::lives::repeat;
+use super::{after, scenario};
+use crate::backlogs::Draft;
+use crate::faults::{Fault, Trap};
+use crate::scenario::{AMPLE_MEMORY, Scenario};
+use crate::{Tally, pick};
+
+/// The clock would take so many seconds to read the backlog.
+const SLOW_SECONDS: u64 = 150;
+
+/// A fork feeds a sink, and a zip whose clock ticks once and then rests for 6 s. So the sink starves, and the zip's queue
+/// grows. The faults come once the clock reads that slowly.
+fn behind_a_slow_clock(random: &mut Rng, traps: &[Trap]) -> Scenario {
+    let groups = ["0", "0", "0", "1", "1", "1", "1", "1", "1"];
+    let mut draft = Draft::new(groups.iter().rev().map(|&group| Some(group.into())).collect());
+    draft.network.capacity = pick(random, &[None, Some(kahn_network::ByteSize(4096))]);
+    let numbers = draft.add("count", json!({ "tokens": 4 * SLOW_SECONDS, "size": 4096 }), &[]);
+    let fork = draft.add("fork", json!({}), &[numbers]);
+    draft.add("sink", json!({}), &[format!("{fork}.0")]);
+    let clock = draft.add("count", json!({ "tokens": 4 * SLOW_SECONDS, "rate": 4 }), &[]);
+    let late = draft.add("slice", json!({ "skip": 24 }), &[clock]);
+    let workload = draft.finish(&[format!("{fork}.1"), late], 1, 20 * MICROSECOND, 2);
+    let mut scenario = scenario(random.u32(2..=3), (AMPLE_MEMORY, 0), vec![workload], traps);
+    scenario.machines.iter_mut().for_each(|machine| machine.is_as_timed = false);
+    scenario
+}
+
+fn loss(random: &mut Rng) -> Trap {
+    let delay: Time = random.u64(..4 * SECOND);
+    Trap { delay, ..after(random.u64(3..12), pick(random, &[Fault::SeatCrash, Fault::Drain]), 30) }
+}
+
+fn assert_recovered(tally: &Tally) {
+    for reached in ["lives", "restarts"] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+    }
+}
+
+#[test]
+fn checkpoints_go_on_after_a_recovery_behind_a_slow_clock() {
+    let (_, tally) = repeat(|random| {
+        let traps = [loss(random)];
+        behind_a_slow_clock(random, &traps)
+    });
+    assert_recovered(&tally);
+    assert_eq!(tally.count("gaps of 10 s between checkpoints"), 0, "{tally}");
+}
+
+#[test]
+fn a_stop_is_prompt_after_a_recovery_behind_a_slow_clock() {
+    let (seeds, tally) = repeat(|random| {
+        let traps = [loss(random), after(5, Fault::Stop, 1)];
+        behind_a_slow_clock(random, &traps)
+    });
+    assert_recovered(&tally);
+    assert!(tally.count("virtual seconds") < 40 * seeds, "{tally}");
+}
