@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kahn_ingest::Journal;
+use kahn_process::Role;
 use kahn_protocol::ledger::{Change, Job, JobChange, JobState};
 
 use crate::{Client, bad_input};
@@ -75,6 +76,31 @@ impl Client {
     ///
     /// Positions are chosen by the leader. Without one, streams that need them stay open.
     pub async fn end_live_streams(&mut self, name: &str) -> Result<Shortfalls> {
+        self.end_streams(name, false).await
+    }
+
+    /// The same, for a caller that will end the short ones too. If no leader can choose positions now, the stream that
+    /// has got furthest stands for them, so that the job's next run needs nobody.
+    pub async fn end_live_streams_at_once(&mut self, name: &str) -> Result<Shortfalls> {
+        self.end_streams(name, true).await
+    }
+
+    /// The length of each live stream of a job in lockstep, if it has as many tokens as the furthest had when the stop came.
+    async fn level_lengths(&self, name: &str) -> Result<Option<BTreeMap<String, u64>>> {
+        let job = self.job(name)?;
+        let stopping = job.stopping.as_ref().filter(|_| !job.awaits_fed());
+        let Some((stopping, graph)) = stopping.zip(self.stored_graph(job).await?) else { return Ok(None) };
+        let token_bytes = |id| match graph.process(id).role {
+            Role::Live { token_bytes } => token_bytes as u64,
+            _ => 1,
+        };
+        let tokens =
+            stopping.fed.iter().map(|(&id, bytes)| bytes.div_ceil(token_bytes(id))).fold(1, u64::max);
+        let length = |(id, source): &(_, String)| (source.clone(), tokens.saturating_mul(token_bytes(*id)));
+        Ok(Some(job.submission.live_sources.iter().map(length).collect()))
+    }
+
+    async fn end_streams(&mut self, name: &str, is_at_once: bool) -> Result<Shortfalls> {
         let (journal, submission) = (Journal::new(self.store.clone()), self.job(name)?.submission.clone());
         let mut open: BTreeMap<_, _> =
             submission.live_sources.into_iter().map(|(_, name)| (name, 0)).collect();
@@ -84,7 +110,11 @@ impl Client {
                 open.iter_mut().for_each(|(source, end)| *end = positions[source].bytes.unwrap_or(0));
                 break;
             } else if job.state.has_stopped() || !self.has_leader().await? {
-                return Ok(Shortfalls::new());
+                match self.level_lengths(name).await?.filter(|_| is_at_once) {
+                    Some(lengths) => open = lengths,
+                    None => return Ok(Shortfalls::new()),
+                }
+                break;
             }
             self.poll(name).await?;
         }

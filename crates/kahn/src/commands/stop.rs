@@ -47,7 +47,10 @@ impl Stop {
                  If this lasts, `kahn events {name}` names them: bring them back, or run `kahn give-up {name}`"
             ));
         }
-        let shortfalls = client.end_live_streams(name).await?;
+        let shortfalls = match self.fill_gaps || self.end_short {
+            true => client.end_live_streams_at_once(name).await?,
+            false => client.end_live_streams(name).await?,
+        };
         self.end_silent_streams(&client, &shortfalls).await?;
         loop {
             let job = client.job(name)?;
