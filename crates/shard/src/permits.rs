@@ -22,6 +22,8 @@ const FRESH_FOR: Time = SECOND;
 const WAITS_OF_WORK: u64 = 4;
 /// How long tokens that no run has read may keep a replay from being over.
 const LONGEST_WAIT_TO_COMPARE: Time = 5 * SECOND;
+/// How long they may put off the checkpoint before a sink's failure.
+const LONGEST_WAIT_WHEN_STOPPED: Time = 3 * SECOND;
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -182,8 +184,12 @@ impl Shard {
     }
 
     /// A sink that is kept from a firing cannot repeat all that earlier runs may have read. But a mend changes no token that is
-    /// written. So this returns how many of those have yet to come, as far as its queues can hold them.
+    /// written. So this returns how many of those have yet to come, as far as its queues can hold them. They may be far
+    /// off, or behind a deadlock that no sink now waits on, and without them a mend is only refused. So it soon gives up.
     pub(crate) fn await_permitted(&mut self, index: ProcessIndex) -> u64 {
+        if self.now >= self.processes[index].blocked_since + LONGEST_WAIT_WHEN_STOPPED {
+            return 0;
+        }
         let mut left = 0;
         for (input, until) in self.channels.permitted_to_arrive(self.processes[index].output(0)) {
             if self.channels.is_full(input) {

@@ -67,7 +67,7 @@ impl Shard {
         !process.outputs().any(|queue| self.channels.awaits_reader(queue))
             && (process.outputs().any(lacks_tokens)
                 || process.inputs().any(lacks_room)
-                || self.left_to_replay(index) > 0)
+                || self.left_to_stand(index) > 0)
     }
 
     /// Whether a process may fire. If not, it waits until it is needed.

@@ -19,8 +19,9 @@ impl Shard {
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
                 let stopped = self.permits.sinks.iter().copied().filter(|&index| self.is_stopped(index));
-                let awaited = Vec::from_iter(stopped).into_iter().map(|index| self.await_permitted(index)).sum();
-                let left = self.processes.indexes().map(|index| self.left_to_replay(index));
+                let awaited =
+                    Vec::from_iter(stopped).into_iter().map(|index| self.await_permitted(index)).sum();
+                let left = self.processes.indexes().map(|index| self.left_to_stand(index));
                 // No checkpoint can save a backlog that is partly in kept tokens.
                 let unsent = self.channels.indexes().map(|queue| {
                     self.channels.weigh_sent_again(queue) + u64::from(self.channels.awaits_reader(queue))
@@ -31,7 +32,7 @@ impl Shard {
                         .processes
                         .indexes()
                         .filter(|&index| self.is_stopped(index))
-                        .map(|index| self.left_to_replay(index))
+                        .map(|index| self.left_to_stand(index))
                         .max(),
                 }
             }
@@ -77,10 +78,7 @@ impl Shard {
     /// How much a process has yet to repeat in this run, of what is saved or what its readers have had. No change may come
     /// before a firing that it depends on until this is 0, which it then stays.
     pub(crate) fn left_to_replay(&self, index: ProcessIndex) -> u64 {
-        let process = &self.processes[index];
-        // Its permit may cover the firing that it is kept from.
-        let is_stopped = self.is_stopped(index);
-        let permitted = process.outputs().filter(|&queue| self.channels.needs_permits(queue) && !is_stopped);
+        let permitted = self.processes[index].outputs().filter(|&queue| self.channels.needs_permits(queue));
         permitted
             .flat_map(|queue| {
                 [self.channels.input_to_replay(queue), self.channels.permitted_to_replay(queue)]
@@ -88,7 +86,12 @@ impl Shard {
             .fold(self.written_to_replay(index), u64::saturating_add)
     }
 
-    /// The part of that which an earlier run is known to have done, and was not only permitted to.
+    /// The part of that which a stand waits for. The permit of a sink that is kept from a firing may cover that firing.
+    pub(crate) fn left_to_stand(&self, index: ProcessIndex) -> u64 {
+        if self.is_stopped(index) { self.written_to_replay(index) } else { self.left_to_replay(index) }
+    }
+
+    /// The part of it which an earlier run is known to have done, and was not only permitted to.
     pub(crate) fn written_to_replay(&self, index: ProcessIndex) -> u64 {
         let left = |queue| {
             let unsaved = self.channels[queue].sink().map_or(0, |sink| sink.unreplayed());

@@ -121,13 +121,15 @@ impl Difference<'_> {
             }
             if sink.position != snapshot.map(|snapshot| snapshot.written).unwrap_or_default()
                 || sink.ending.is_some()
-                || consumed.clone().any(|(port, &position)| position > read(port)) && !self.is_at_its_limit(job, new)
+                || consumed.clone().any(|(port, &position)| position > read(port))
+                    && !self.is_at_its_limit(job, new)
                 || self.is_ahead_outside(job, new, snapshot)
             {
                 bail!(Unaligned(format!("sink `{}` has saved more since", sink.name)));
             }
             let is_changed = |(port, &position): (usize, &u64)| {
-                position > read(port) && !(self.keeps_its_record(new) && self.keeps_tokens(new, port, position, snapshots))
+                position > read(port)
+                    && !(self.keeps_its_record(new) && self.keeps_tokens(new, port, position, snapshots))
             };
             if !self.afresh.contains(&new) && consumed.any(is_changed) {
                 bail!(Unaligned(format!(
@@ -151,7 +153,9 @@ impl Difference<'_> {
     pub(super) fn keeps_its_record(&self, id: ProcessId) -> bool {
         let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
         let origins = new.inputs.iter().map(|&input| self.origins[input as usize].same());
-        self.registry.is_own(&new.kind) && !self.afresh.contains(&id) && origins.eq(old.inputs.iter().copied().map(Some))
+        self.registry.is_own(&new.kind)
+            && !self.afresh.contains(&id)
+            && origins.eq(old.inputs.iter().copied().map(Some))
     }
 
     /// Whether such a sink's tokens below an index stay as they are, since their writer does or has already written them.

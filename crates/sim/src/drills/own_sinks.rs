@@ -7,7 +7,8 @@ use serde_json::{Value, json};
 
 use super::{after, run};
 use crate::Tally;
-use crate::faults::{Fault, Trap};
+use crate::backlogs::Draft;
+use crate::faults::{Fault, Occasion, Trap};
 use crate::kinds::OUTSIDE;
 use crate::scenario::{AMPLE_MEMORY, Workload};
 
@@ -64,5 +65,32 @@ fn an_outage_of_the_log_gives_a_sink_no_more_room() {
         for (tokens, firing_time) in [(40, 500 * MILLISECOND), (2000, MICROSECOND)] {
             write((tokens, Some(1)), firing_time, machines, &[after(5, Fault::LogCutOff, seconds)]);
         }
+    }
+}
+
+/// The sink fails, and fails again as soon as it replays. A change is asked for in that run, or in one of the next.
+#[test]
+fn no_change_lands_before_what_a_sink_that_fails_twice_has_written() {
+    let drill = |random: &mut fastrand::Rng| {
+        let mut draft = Draft::new(["1", "0", "0", "0"].map(|group| Some(group.into())).into());
+        draft.network.capacity = Some(kahn_network::ByteSize(32));
+        let numbers = draft.add("count", json!({ "tokens": 400, "rate": 100 }), &[]);
+        let passed = draft.add("filter", json!({ "modulus": 10 }), &[numbers]);
+        let workload = draft.finish(&[passed], 1, 20 * MICROSECOND, 2);
+        let upon_start = |skips, fault| Trap { occasion: Occasion::Start, skips, ..after(0, fault, 0) };
+        let traps = [
+            Trap { delay: random.u64(..1000 * MILLISECOND), ..after(1, Fault::Panic, 0) },
+            upon_start(0, Fault::Panic),
+            upon_start(random.u64(..5), Fault::SetFilters),
+        ];
+        let mut scenario = super::scenario(2, (AMPLE_MEMORY, 0), vec![workload], &traps);
+        super::mends::replace_kind(&mut scenario, "sink", "outside");
+        scenario
+    };
+    let passed =
+        |seed| super::lives::attempt(drill, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+    let tally = super::seeds(200).map(passed).fold(Tally::default(), Tally::merge);
+    for reached in ["jobs failed by a panic", "settings that changed output"] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }
 }

@@ -71,7 +71,14 @@ impl Stop {
         }
     }
 
-    pub fn take_survey(&mut self, scope: &mut Scope, graph: &Graph, frontier: &mut Frontier, exhaustion: &Exhaustion, found: Survey) {
+    pub fn take_survey(
+        &mut self,
+        scope: &mut Scope,
+        graph: &Graph,
+        frontier: &mut Frontier,
+        exhaustion: &Exhaustion,
+        found: Survey,
+    ) {
         match self {
             Self::Replaying(joins) => {
                 let parked = exhaustion.parked(scope.io.now);
