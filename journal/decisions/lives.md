@@ -38,7 +38,7 @@ Of the simulator's first 30,000 seeds, those with a spare and a fault were run w
 
 **A writer could stay behind for good.** A fork had run 50,000 tokens ahead on one branch, since the other's window between two workers had widened.
 Restarted from floors on one worker, it had room for 4,096, and that branch waited for a slow source, which is no deadlock. So `stop` hung, as
-`operator/stop_hangs_after_a_kill_with_a_sink_of_two_inputs` showed. Such a queue now widens. A queue further upstream of the writer does not.
+`operator/stop_hangs_after_a_kill_with_a_sink_of_two_inputs` showed. Such a queue now widens. [A later rule](room-for-a-replay.md) covers every queue that holds a replay up.
 
 ## Making lives last a night
 

@@ -1,0 +1,23 @@
+# Room for a replay
+
+**The problem.** Slack and windows were meant for speed alone, but a fork runs ahead on one branch by as much as the other holds, and that gets saved. A replay with less room then waits for the slow branch's clock.
+[That hung stops, drains and checkpoints, and lost samples](../bugs/changes/changes-replay-lacks-its-room.md).
+
+| option | outcome |
+| --- | --- |
+| keep slack in snapshots | Not built. It misses what was gained after the snapshot, and a window that a new placement lacks |
+| a time limit on the replay | Not built. The next run has the same replay |
+| widen the first full queue on a replay's waits, stated or not | With no event, 16 of 3,000 seeds failed. With one, two sinks behind a fork would grow a stated capacity in every long replay, though it is only backpressure |
+| log each channel's largest capacity | Not built. A growth can be lost with its worker, and a channel between workers holds a token more than the same within one |
+| slack at once; a stated capacity only if the waits end at a source (chosen) | A source waits only once it is beyond every earlier run. So a replay that waits for one has less room than that run had |
+
+A chase goes out once a second, and a queue grows fourfold each time. Each process passes on one chase a second for each queue that might grow, so the cost is linear, and nothing without a replay.
+The event's reason is `starvation`, since the waits form a chain. A new reason would have changed the log's format and the contract.
+
+**What it does not prove.** A live source that waits for the journal looks like one that waits for input, so a stated capacity can grow in a live replay that did not need it.
+And a stated capacity that had grown just before the fault does not grow again behind a stage that is merely slow. That replay ends when the stage has read the backlog.
+
+**My wrong guess** was that a stated capacity needs to grow only if it had grown before. The simulator showed two other cases: a mend that removed a stage, and a placement that put both ends in one thread.
+Its check now accepts such a growth only if the chain ends at a source, and either a queue on it had more room, or no earlier run had more of that source and yet got further.
+
+**Kept tokens** that a new reader has yet to take don't hold the frontier back. A stop or a `set` is safe meanwhile, and would otherwise wait for memory. Only a mend waits for them.
