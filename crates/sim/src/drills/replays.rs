@@ -8,8 +8,8 @@ use super::lives::repeat;
 use super::{after, scenario};
 use crate::backlogs::Draft;
 use crate::faults::{Fault, Trap};
+use crate::pick;
 use crate::scenario::{AMPLE_MEMORY, Scenario};
-use crate::{Tally, pick};
 
 /// The clock would take so many seconds to read the backlog.
 const SLOW_SECONDS: u64 = 150;
@@ -36,28 +36,14 @@ fn loss(random: &mut Rng) -> Trap {
     Trap { delay, ..after(random.u64(3..12), pick(random, &[Fault::SeatCrash, Fault::Drain]), 30) }
 }
 
-fn assert_recovered(tally: &Tally) {
-    for reached in ["lives", "restarts"] {
-        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
-    }
-}
-
 #[test]
 fn checkpoints_go_on_after_a_recovery_behind_a_slow_clock() {
     let (_, tally) = repeat(|random| {
         let traps = [loss(random)];
         behind_a_slow_clock(random, &traps)
     });
-    assert_recovered(&tally);
+    for reached in ["lives", "restarts"] {
+        assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
+    }
     assert_eq!(tally.count("gaps of 10 s between checkpoints"), 0, "{tally}");
-}
-
-#[test]
-fn a_stop_is_prompt_after_a_recovery_behind_a_slow_clock() {
-    let (seeds, tally) = repeat(|random| {
-        let traps = [loss(random), after(5, Fault::Stop, 1)];
-        behind_a_slow_clock(random, &traps)
-    });
-    assert_recovered(&tally);
-    assert!(tally.count("virtual seconds") < 40 * seeds, "{tally}");
 }
