@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kahn_process::engine::heap::Heap;
-use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, guarded};
-use kahn_process::{Registry, Start, is_defined};
+use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, Scope, guarded};
+use kahn_process::{Registry, Start, Temporary, is_defined};
 use kahn_protocol::budget::{Budget, Excess};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::plan::ProcessPlan;
@@ -80,6 +80,7 @@ impl Firing {
 }
 
 impl Processes {
+    /// One whose settings have been changed [waits for its position](Self::open_in_place).
     pub fn open(
         &mut self,
         index: ProcessIndex,
@@ -91,13 +92,15 @@ impl Processes {
             registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
         let process = &mut self.all[index];
         process.is_own_sink = process.is_sink && registry.is_own(&plan.kind);
+        if process.is_own_sink && Scope::current().run().is_in_copy() {
+            let cause = "this job came with a copy of a store, and the original may yet write what this sink writes; if this \
+                         is to take its place, run `kahn init --restored --take-over`";
+            return Err(anyhow::anyhow!(cause).context(Temporary));
+        }
         process.instance = Some(guarded(|| {
             let (params, heap) =
                 (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
-            let mut instance = kahn_network::instantiate_checked(kind, params, heap)?;
-            process.has_own_open = is_defined(|| instance.open())?;
-            process.step = instance.step();
-            Ok(instance)
+            kahn_network::instantiate_checked(kind, params, heap)
         })?);
         self.all[index].settable = super::settings::Settable::new(kind, plan);
         self.all[index].runs_users_code = !kind.is_trusted || kind.runs_other_code;
@@ -107,7 +110,16 @@ impl Processes {
             true => kind.runs_other_code.then(|| Box::new(Excess::of_program(budget))),
             false => Some(Box::new(Excess::new(budget, plan.heap_bytes))),
         };
-        self.review_heap(index, true)
+        match self.all[index].settable.as_ref().is_some_and(|settable| settable.is_unopened) {
+            true => Ok(()),
+            false => self.open_instance(index),
+        }
+    }
+
+    pub(super) fn open_instance(&mut self, index: ProcessIndex) -> Result<()> {
+        let opened = self.call(index, |instance, _| Ok((is_defined(|| instance.open())?, instance.step())));
+        let process = &mut self.all[index];
+        opened.map(|it| (process.has_own_open, process.step) = it).inspect_err(|_| self.discard(index))
     }
 
     /// Charges a process for what it holds beyond its declaration. Memory can be touched long after it is allocated,
