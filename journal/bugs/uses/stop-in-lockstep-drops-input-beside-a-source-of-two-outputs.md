@@ -10,6 +10,9 @@ The job finished with exit 0, and had used 500. With both values on one output i
 **Cause.** Read, and it fits the logged positions, which are 1,000 for both. A source's position is the sum of the tokens on all its outputs (`Ports::source_position`), and `choose_positions` (`crates/core/src/leader/job/stop.rs`) gives all sources one.
 So the source ends after 500 firings, and the stage that joins them ends with it. By reading, a job that is not behind asks the live source for twice its stream, and `--fill-gaps` saves that as zeros.
 
-**Suggested fix.** In lockstep, count a source's position on one output, such as the one that has had most. Or refuse a source with several outputs there.
+**Fix.** In lockstep, a generator counts as having come as far as its position over the number of its outputs, and ends at the common count times that number.
+Logged positions are still sums, so a stop that an earlier release has logged means what it did.
 
-**Test.** `uses/stop_in_lockstep_drops_input_beside_a_source_of_two_outputs`, expected to fail.
+**Test.** `uses/stop_in_lockstep_drops_input_beside_a_source_of_two_outputs`.
+
+**Cost.** A generator that writes to only some of its outputs ends later than the others. It never ends too soon.

@@ -119,10 +119,17 @@ fn choose_positions(
         let fed = fed_tokens(stopping, graph, source);
         position.max(job.reached.get(&source).copied().unwrap_or(0)).max(fed.unwrap_or(0))
     };
+    // A generator's position is the sum over its outputs, and in lockstep each of them counts the time.
+    let width = |source| match fed_bytes(source) {
+        Some(_) => 1,
+        None => graph.process(source).outputs.len().max(1) as u64,
+    };
+    let steps = |held @ &(source, _): &(ProcessId, u64)| least(held).div_ceil(width(source));
     // At least one token, so that a source that only writes a header still does.
-    let common = job.submission.lockstep.then(|| held.iter().map(least).fold(1, u64::max));
+    let common = job.submission.lockstep.then(|| held.iter().map(steps).fold(1, u64::max));
     let position = |held @ &(source, _): &(ProcessId, u64)| {
-        let tokens = common.or_else(|| fed_bytes(source).is_none().then(|| least(held)))?;
+        let in_step = common.map(|steps| steps.saturating_mul(width(source)));
+        let tokens = in_step.or_else(|| fed_bytes(source).is_none().then(|| least(held)))?;
         let bytes = fed_bytes(source).map(|each| tokens.saturating_mul(each));
         Some((graph.process(source).name.clone(), StopPosition { tokens, bytes }))
     };
