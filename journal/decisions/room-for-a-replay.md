@@ -11,7 +11,8 @@
 | log each channel's largest capacity | Not built. A growth can be lost with its worker, and a channel between workers holds a token more than the same within one |
 | slack at once; a stated capacity only if the waits end at a source (chosen) | A source waits only once it is beyond every earlier run. So a replay that waits for one has less room than that run had |
 
-A chase goes out once a second, and a queue grows fourfold each time. Each process passes on one chase a second for each queue that might grow, so the cost is linear, and nothing without a replay.
+From a second into a run, a chase goes out every 50 ms, and a queue gains 16 KiB or an eighth of what it has gained so far. A stated capacity grows at most once a second, by three times that gain.
+Each process passes on one chase at a time for each queue that might grow, so the cost is linear, and nothing without a replay.
 The event's reason is `starvation`, since the waits form a chain. A new reason would have changed the log's format and the contract.
 
 **What it does not prove.** A live source that waits for the journal looks like one that waits for input, so a stated capacity can grow in a live replay that did not need it.
@@ -19,5 +20,8 @@ And a stated capacity that had grown just before the fault does not grow again b
 
 **My wrong guess** was that a stated capacity needs to grow only if it had grown before. The simulator showed two other cases: a mend that removed a stage, and a placement that put both ends in one thread.
 Its check now accepts such a growth only if the chain ends at a source, and either a queue on it had more room, or no earlier run had more of that source and yet got further.
+
+**The first form made a queue four times as large once a second.** A tester (a model) showed that its writer fills all of that, however little the replay lacks. A standing backlog went from 27,000 tokens to
+1.6 million in four restarts. Taking the rest back afterwards would come too late, so the steps are small and frequent.
 
 **Kept tokens** that a new reader has yet to take don't hold the frontier back. A stop or a `set` is safe meanwhile, and would otherwise wait for memory. Only a mend waits for them.

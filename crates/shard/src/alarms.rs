@@ -19,6 +19,8 @@ pub(crate) enum Alarm {
     Turn,
     /// Let grown queues decay, and report usage.
     Housekeeping,
+    /// A replay may need more room.
+    Chase,
 }
 
 #[derive(Default)]

@@ -1,8 +1,8 @@
 //! Giving a replay the room that the first run had, so that it never waits for a clock or for new input.
 //!
-//! Slack, windows and late growths are in no snapshot, yet saved output comes to rest on them. So once a second, each process
-//! that has something to repeat sends a *chase* along its waits. The first full queue that can have slack gets more, whether
-//! or not it is being read.
+//! Slack, windows and late growths are in no snapshot, yet saved output comes to rest on them. So from a second into a run, each process
+//! that has something to repeat sends a *chase* along its waits. The first full queue that can have slack gets a little more, whether
+//! or not it is being read, until the replay is over.
 //!
 //! A stated capacity has no slack. But a source waits only once it is beyond all that an earlier run had of it. So a chase that
 //! ends at one has shown that the earlier run had more room on the way, and its first full queue grows, as for a starved sink.
@@ -12,21 +12,34 @@
 use std::collections::BTreeSet;
 
 use kahn_detector::MOST_HOPS;
+use kahn_protocol::time::{MILLISECOND, Time};
 
+use crate::alarms::Alarm;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{ChannelMessage, Chase, FullEnd, Message};
 use crate::processes::Wait;
 use crate::{Phase, Shard};
 
-/// The processes that chases have passed in this second, each with the queue that it would grow. No other need pass them.
-pub(crate) type Chased = BTreeSet<(ProcessIndex, Option<FullEnd>)>;
+/// A queue gains little each time, so that it gets hardly more than the replay needs.
+const CHASE_GAP: Time = 50 * MILLISECOND;
+
+#[derive(Default)]
+pub(crate) struct Chases {
+    /// The processes that some have lately passed, each with the queue that it might grow. No other need pass them.
+    passed: BTreeSet<(ProcessIndex, Option<FullEnd>, bool)>,
+    passed_since: Time,
+    /// [`Alarm::Chase`] is set.
+    is_due: bool,
+}
 
 impl Shard {
-    pub(crate) fn make_room_to_catch_up(&mut self) {
-        self.chased.clear();
+    /// `may_grow` is set once a second. In between, chases only give slack.
+    pub(crate) fn make_room_to_catch_up(&mut self, may_grow: bool) {
+        let (chase, mut is_behind) = (Chase { may_grow, ..Chase::default() }, false);
         for index in self.processes.indexes() {
             if self.repeats_earlier_run(index) {
-                self.chase(index, Chase::default());
+                self.chase(index, chase.clone());
+                is_behind = true;
             }
         }
         // A new life does not know that it has yet to take kept tokens, or to end.
@@ -34,8 +47,12 @@ impl Shard {
             if self.channels.has_reader_behind(queue) {
                 let unsent = self.channels.weigh_sent_again(queue);
                 let chain = vec![self.processes[self.channels[queue].owner()].id];
-                self.pass_chase_on(queue, unsent, Chase { chain, ..Chase::default() });
+                self.pass_chase_on(queue, unsent, Chase { chain, ..chase.clone() });
             }
+        }
+        self.chases.is_due &= may_grow;
+        if is_behind && !std::mem::replace(&mut self.chases.is_due, true) {
+            self.alarms.set(self.now + CHASE_GAP, Alarm::Chase);
         }
     }
 
@@ -67,13 +84,20 @@ impl Shard {
     }
 
     fn chase(&mut self, mut index: ProcessIndex, mut chase: Chase) {
+        if self.now >= self.chases.passed_since + CHASE_GAP / 2 {
+            (self.chases.passed, self.chases.passed_since) = (BTreeSet::new(), self.now);
+        }
         // One that comes round is the detector's business, or has met waits that did not hold together.
-        while !chase.chain.contains(&self.processes[index].id) && self.chased.insert((index, chase.full)) {
+        while !chase.chain.contains(&self.processes[index].id)
+            && self.chases.passed.insert((index, chase.full, chase.may_grow))
+        {
             let process = &self.processes[index];
-            if chase.chain.len() == MOST_HOPS && chase.full.is_none() {
-                chase.chain.drain(1..MOST_HOPS / 2);
+            if chase.full.is_none() && chase.chain.len() == MOST_HOPS / 2 {
+                chase.chain.drain(1..MOST_HOPS / 4);
+            } else if chase.chain.len() == MOST_HOPS {
+                return;
             }
-            chase.chain.extend((chase.chain.len() < MOST_HOPS).then_some(process.id));
+            chase.chain.push(process.id);
             let waited = self.now.saturating_sub(process.blocked_since);
             chase.waited = Some(chase.waited.map_or(waited, |least| least.min(waited)));
             match process.wait {
@@ -117,7 +141,7 @@ impl Shard {
     fn end_chase(&mut self, source: ProcessIndex, chase: Chase) {
         let (process, queues) = (&self.processes[source], self.channels.queues());
         let is_held = process.is_at_hold(queues) || process.firings_allowed(queues) == 0;
-        match chase.full.filter(|_| !is_held) {
+        match chase.full.filter(|_| chase.may_grow && !is_held) {
             Some(full) if full.slot == self.slot => self.grow_for_replay(chase),
             Some(FullEnd { slot, queue, .. }) => {
                 self.outbox.held.send(slot, Message::Channel(queue, ChannelMessage::Grow(chase.into())))

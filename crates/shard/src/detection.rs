@@ -141,7 +141,7 @@ impl Shard {
     }
 
     /// Grows the full queue of a chase that has ended at a source, if it is still full.
-    pub(crate) fn grow_for_replay(&mut self, Chase { chain, waited, full }: Chase) {
+    pub(crate) fn grow_for_replay(&mut self, Chase { chain, waited, full, .. }: Chase) {
         let FullEnd { queue, far_share, .. } = full.expect("it has passed a full queue");
         let index = QueueIndex::from_raw(queue);
         let end = &self.channels[index];
@@ -152,10 +152,13 @@ impl Shard {
         }
         let (grew, ..) = self.with_view(|_, view| {
             let QueueState { share, fill, disk, .. } = view.queue(channel);
+            // What it held before the replay says nothing of how much that needs.
+            let backlog = view.capacity.regain(index, heaviest).min(fill);
             let (least, spared, cycle) = (fill.max(share) + heaviest, &[channel], chain[0]);
-            let need = |medium| Need { least, backlog: fill, claim: Claim::Spare, medium, spared, cycle };
+            let need = |medium| Need { least, backlog, claim: Claim::Spare, medium, spared, cycle };
             let grow = |&medium: &Medium| Some((view.grow(channel, need(medium))?, medium));
             let (to, medium) = Medium::to_try(disk).iter().find_map(grow)?;
+            view.capacity.regain(index, to.saturating_sub(least));
             Some(Grew {
                 channel,
                 from: far_share + share,

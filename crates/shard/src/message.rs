@@ -146,6 +146,8 @@ pub struct Chase {
     pub(crate) waited: Option<Time>,
     /// The first full queue on the way.
     pub(crate) full: Option<FullEnd>,
+    /// Whether that grows, if the chase ends at a source.
+    pub(crate) may_grow: bool,
 }
 
 /// The reader's end of a full queue.

@@ -16,3 +16,10 @@ Found by testers (models), and known in part before. The scripts are in `tests/b
   The status names a replay that prevents checkpoints, and a drain gives up waiting for one after 15 s.
 - **Tests:** Those scripts, and the simulator's `drills/replays.rs`.
 - **Cost:** A replay that lasts over a second may fill up to the discretionary part of memory with slack. A slow reader's backlog shrinks more slowly.
+
+## What a tester (a model) found in that fix
+
+| how it showed | cause | fix | script |
+| --- | --- | --- | --- |
+| Each restart quadrupled a standing backlog. This was never released | A queue gained three times what it held, and its writer filled that | It gains little at a time, by what this replay has gained so far | `faults/each_restart_quadruples_a_backlog` |
+| After a kill, a sink saved no new input for 20 minutes | The checkpoint had the whole backlog, so nothing was to replay, and the queue came back with 1.5 MiB in 32 KiB | A restored queue with no stated capacity gets slack for what it holds | `faults/sink_stands_still_after_a_restart_with_nothing_to_replay` |

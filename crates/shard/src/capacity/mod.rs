@@ -83,8 +83,10 @@ const KEPT_SHARE: u64 = 64 << 10;
 /// A queue whose tokens wait for a [permit](crate::permits) widens by this factor, up to this share.
 const FACTOR_FOR_LOG: u64 = 4;
 const LARGEST_FOR_LOG: u64 = 16 << 20;
-/// A queue that holds a replay up gains at least what it may have had for going between threads.
-const LEAST_FOR_REPLAY: u64 = 512 << 10;
+/// A queue that holds a replay up gains this much at a time, or this part of what it has gained so far. Its writer fills
+/// whatever it gets, so what the replay did not need stays as a backlog.
+const LEAST_FOR_REPLAY: u64 = 16 << 10;
+const PART_FOR_REPLAY: u64 = 8;
 const RECLAIM_GAP: Time = 10 * MILLISECOND;
 /// While cycles take turns, a share above this part of the budget needs the turn, which lasts so long after a growth,
 /// and after each write to the grown queue until that is read.
@@ -116,6 +118,8 @@ struct Grant {
     was_tight: bool,
     /// The weight that had left it by the last review.
     consumed: u64,
+    /// The room that a replay has lately given it, beyond what it held.
+    regained: u64,
     regrowths: u32,
     contest: Contest,
     /// The position at which it last lacked the memory to grow, and since when.
@@ -228,6 +232,22 @@ impl Capacity {
         }
         for index in channels.indexes().filter(|index| !spilled.contains_key(index)) {
             self.grant_first_share(channels, index, if self.is_retrying { 0 } else { grown_share(index) });
+        }
+        for index in channels.indexes().filter(|index| !spilled.contains_key(index)) {
+            self.restore_slack(channels, index);
+        }
+    }
+
+    /// Tokens that overfill a restored queue lay in slack. Without that, its writer would wait until they are all read.
+    fn restore_slack(&mut self, channels: &mut Channels, index: QueueIndex) {
+        let (end, held) = (&channels[index], channels.queue(index).weight());
+        let has_room = !self.is_retrying && !self.budget().is_short();
+        if has_room
+            && end.is_channel()
+            && !self.is_stated(index)
+            && held > end.share + end.footprint.write_weight()
+        {
+            self.raise_slack(channels, index, held - end.share, Claim::Spare);
         }
     }
 
@@ -503,7 +523,8 @@ impl Capacity {
     ) -> bool {
         let (end, held, budget) = (&channels[index], channels.queue(index).weight(), self.budget());
         let (footprint, share) = (end.footprint, end.share);
-        let wish = held + unsent.max(3 * held).max(footprint.sizes.heaviest()).max(LEAST_FOR_REPLAY);
+        let step = (self.grants[index].regained / PART_FOR_REPLAY).max(LEAST_FOR_REPLAY);
+        let wish = held + unsent.max(step).max(footprint.sizes.heaviest());
         let room = Rank::Branch.room(budget.room_for(Claim::Unclaimed), discretionary(budget.limit()));
         let wider = footprint.affordable(wish, footprint.grant(self.grants[index].granted) + room);
         let is_wider = wider >= held.max(share) + footprint.sizes.heaviest()
@@ -513,8 +534,15 @@ impl Capacity {
             && self.raise_slack(channels, index, wider - share, Claim::Unclaimed);
         if is_wider {
             self.grants[index].watch_from(now);
+            self.regain(index, wider - held.max(share));
         }
         is_wider
+    }
+
+    /// Notes that a replay has given a queue so much more room, and returns all that it has given lately.
+    pub fn regain(&mut self, index: QueueIndex, more: u64) -> u64 {
+        self.grants[index].regained += more;
+        self.grants[index].regained
     }
 
     /// Widens a queue with no stated capacity, if tokens fill it. Returns whether it has.
@@ -580,6 +608,7 @@ impl Capacity {
                 share = grant.base.max(share / 2).max(share.saturating_sub(2 * read_lately));
             }
             grant.watch_from(now);
+            grant.regained = 0;
         }
         if grant.granted > grant.base {
             self.shrink(channels, index, share);
