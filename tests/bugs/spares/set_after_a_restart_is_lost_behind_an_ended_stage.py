@@ -42,7 +42,10 @@ def attempt(tokens):
         if CONTROL:
             until(lambda: any(it["event"] == "recovery" for it in site.events("job")), 20, "a recovery")
             time.sleep(1)
-        print(site.call("set", "job", "pick", "high=1000").stdout.decode().strip())
+        change = site.call("set", "job", "pick", "high=1000", check=False)
+        print(change.stdout.decode().strip(), change.said)
+        # It may come too late, and then says so. The reference has whatever the log has.
+        assert change.returncode == 0 or change.returncode == 2 and "`pick` has ended" in change.said
         status = site.await_end("job", 30)
         site.show("job")
         (site.dir / "status.json").write_bytes(site.call("status", "job", "--json").stdout)
