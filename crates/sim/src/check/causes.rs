@@ -65,8 +65,8 @@ impl Checker<'_> {
         }
     }
 
-    /// Whether a growth may only give back room that the job had before a recovery. Its chain must end at a source. Then either
-    /// a queue on it has had more room, or no earlier run or life had more of that source, yet one got further along the chain.
+    /// Whether a growth may only give back room that the job had before a recovery. Its chain must end at a source, and an
+    /// earlier run or life must have got further along it: with no more of that source, or past a queue that had more room.
     fn regains_room(&self, run: RunId, Grew { cycle: chain, .. }: &Grew) -> bool {
         let (graph, present) = (self.graphs[&run], &self.runs[&run]);
         let earlier = Vec::from_iter(self.runs.range(..run).map(|(_, it)| it).chain(self.pasts.of_run(run)));
@@ -85,8 +85,7 @@ impl Checker<'_> {
         let Some(source) = chain.last().filter(|&&last| graph.process(last).inputs.is_empty()) else {
             return false;
         };
-        !earlier.is_empty()
-            && (chain.windows(2).any(was_larger) || !is_behind(source) && chain.iter().any(is_behind))
+        chain.iter().any(is_behind) && (!is_behind(source) || chain.windows(2).any(was_larger))
     }
 
     /// The job stops for lack of memory, in this run if it got as far as to start.
