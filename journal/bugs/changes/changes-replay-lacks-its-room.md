@@ -22,4 +22,4 @@ Found by testers (models), and known in part before. The scripts are in `tests/b
 | how it showed | cause | fix | script |
 | --- | --- | --- | --- |
 | Each restart quadrupled a standing backlog. This was never released | A queue gained three times what it held, and its writer filled that | It gains little at a time, by what this replay has gained so far | `faults/each_restart_quadruples_a_backlog` |
-| After a kill, a sink saved no new input for 20 minutes | The checkpoint had the whole backlog, so nothing was to replay, and the queue came back with 1.5 MiB in 32 KiB | A restored queue with no stated capacity gets slack for what it holds | `faults/sink_stands_still_after_a_restart_with_nothing_to_replay` |
+| After a kill, a sink saved no new input for 20 minutes | The checkpoint had the whole backlog, so nothing was to replay, and the queue came back with 1.5 MiB in 32 KiB | A restored queue with no stated capacity gets slack for what it holds. Its first review had also taken it for empty, and cut even a grown share | `faults/sink_stands_still_after_a_restart_with_nothing_to_replay` |

@@ -478,7 +478,8 @@ impl Capacity {
             }
             let (peak, grant) = (channels.take_peak(index), &mut self.grants[index]);
             grant.meter.read(channels.queue(index).written_weight(), elapsed);
-            grant.peak = grant.peak.max(peak);
+            // Restored tokens were never written, so the queue has noted no peak for them.
+            grant.peak = grant.peak.max(peak).max(channels.queue(index).weight());
             if let Some((rank, wish)) = slack::wish(index, channels, processes, grant.meter, grant.slack)
                 && grant.stated == 0
                 && slack::is_underused(idle, elapsed)
