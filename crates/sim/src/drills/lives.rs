@@ -257,7 +257,11 @@ fn a_lost_or_drained_worker_is_replaced_from_fresh_floors_and_no_other_goes_back
 
 #[test]
 fn a_second_worker_dies_during_the_replay() {
-    both_ways(two_deaths, &["restores of floors"], &["lives while another was starting"]);
+    both_ways(two_deaths, &["restores of floors"], &["lives"]);
+    // Few seeds strike while the first spare is still starting.
+    let passed = |seed| attempt(two_deaths, seed).unwrap_or_else(|error| panic!("seed {seed} {error:#}"));
+    let tally = super::seeds(200).into_par_iter().map(passed).reduce(Tally::default, Tally::merge);
+    assert!(tally.count("lives while another was starting") > 0, "{tally}");
 }
 
 #[test]
