@@ -31,6 +31,16 @@ impl Kept {
         self.0.iter().map(|claim| claim.blocks.start).min().unwrap_or(Block::MAX)
     }
 
+    /// Whether any job keeps a block.
+    pub fn contains(&self, block: Block) -> bool {
+        self.within(block..block + 1).next().is_some()
+    }
+
+    /// The first block after this one at which a claim begins.
+    pub(crate) fn next_start(&self, after: Block) -> Option<Block> {
+        self.0.iter().map(|claim| claim.blocks.start).filter(|&start| start > after).min()
+    }
+
     /// The claims on any of these blocks.
     pub(crate) fn within(&self, Range { start, end }: Range<Block>) -> impl Iterator<Item = &Claim> {
         self.0.iter().filter(move |claim| claim.blocks.start < end && start < claim.blocks.end)

@@ -66,9 +66,6 @@ pub trait World: Cluster {
     /// The last sign of life that a machine at an address has left.
     fn last_sign(&self, of: SocketAddr) -> impl Future<Output = Result<Sign>> + Send;
 
-    /// Whether an address does, which needs only the machine's kernel to run. The call may never return.
-    fn takes_connections(&self, at: SocketAddr) -> impl Future<Output = bool> + Send;
-
     /// Appends to the disk, and syncs. Only one call is made at a time.
     fn write(&self, entries: Vec<(Label, Bytes)>) -> impl Future<Output = Result<Vec<Place>>> + Send;
 

@@ -97,7 +97,7 @@ impl<W: World> Holder<W> {
             Some(End::Unknown { over_at, .. }) if dropped.is_none() => Some(over_at),
             _ => None,
         };
-        let epoch = begin(&mut next, &hearing, over_at, date);
+        let epoch = begin(&mut next, &hearing, over_at, self.later_start(&hearing), date);
         if epoch.first_sealed == 0 {
             // Some listener has yet to learn the time.
             sleep(LEARNING_TIME).await;
@@ -318,8 +318,14 @@ impl<W: World> Holder<W> {
 }
 
 /// Says where the last of these epochs begins to seal, and what the blocks before that are. With `over_at`, the one
-/// before it may have released blocks until then.
-fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, date: Block) -> Epoch {
+/// before it may have released blocks until then. A job with a `later_start` must not wait for what lies before that.
+fn begin(
+    history: &mut [Epoch],
+    hearing: &Hearing,
+    over_at: Option<Instant>,
+    later_start: Option<Block>,
+    date: Block,
+) -> Epoch {
     let (last, start, present) = (history.len() - 1, hearing.from, hearing.present().unwrap_or(date));
     (history[last].began, history[last].absent) = (present, hearing.absent.clone());
     let is_awaited = hearing.lacks_some(start) && hearing.awaited(history, start).is_some();
@@ -333,7 +339,9 @@ fn begin(history: &mut [Epoch], hearing: &Hearing, over_at: Option<Instant>, dat
         None if is_awaited => {
             hearing.resumes_after(start).map_or((start, None), |it| (it, Some(Doubt::Frames)))
         }
-        None if hearing.expected(history, start).is_some() => (start, None),
+        None if hearing.expected(history, start).is_some() => {
+            later_start.map_or((start, None), |it| (it, Some(Doubt::Frames)))
+        }
         None => (hearing.silent_until(), None),
     };
     let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };

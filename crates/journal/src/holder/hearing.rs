@@ -7,8 +7,8 @@ use std::ops::Range;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
+use super::Holder;
 use super::vote::is_mistimed;
-use super::{Holder, WINDOW};
 use crate::assembler::Choice;
 use crate::block::{FAR, blocks, common};
 use crate::message::Drafts;
@@ -16,7 +16,7 @@ use crate::planted::{Bug, planted};
 use crate::{BLOCK_TIME, Block, Digest, Doubt, Epoch, LINGER, Reply, Request, Station, World};
 
 /// A hole of fewer blocks is loss on the way, and no silence.
-pub const BRIEF: u64 = 10;
+const BRIEF: u64 = 10;
 
 /// One machine's answer.
 pub struct Voice {
@@ -34,7 +34,7 @@ pub struct Hearing {
     /// Those of them, and the former listeners that did not answer, that are not lost.
     alive: Vec<SocketAddr>,
     /// The blocks of which each of those that did not answer can have nothing.
-    alibis: BTreeMap<SocketAddr, Vec<Range<Block>>>,
+    alibis: BTreeMap<SocketAddr, Range<Block>>,
     /// Whether the absent are most of the listeners.
     pub is_outnumbered: bool,
     /// How far other antennas have come, which counts only if no listener knows the time.
@@ -128,9 +128,8 @@ impl Hearing {
     /// The end of the blocks of which nobody who answered has or will have anything, or of an alibi before that.
     pub fn silent_until(&self) -> Block {
         let listed = self.drafted().chain((self.outvoted > 0).then_some(self.outvoted));
-        let end =
-            |all: &Vec<Range<Block>>| all.iter().filter(|it| it.contains(&self.from)).map(|it| it.end).max();
-        listed.chain(self.alibis.values().filter_map(end)).fold(self.over(), Block::min).max(self.from)
+        let alibis = self.alibis.values().filter(|it| it.contains(&self.from));
+        listed.chain(alibis.map(|it| it.end)).fold(self.over(), Block::min).max(self.from)
     }
 
     /// The first block after this one of which something was heard.
@@ -140,7 +139,7 @@ impl Hearing {
     }
 
     fn may_have(&self, listener: &SocketAddr, block: Block) -> bool {
-        !self.alibis.get(listener).into_iter().flatten().any(|alibi| alibi.contains(&block))
+        !self.alibis.get(listener).is_some_and(|alibi| alibi.contains(&block))
     }
 
     /// A listener that is out of reach but not lost, and without which a block of the last of these epochs gets no gap.
@@ -159,8 +158,8 @@ impl Hearing {
     /// A listener without which a block must not get a gap, even if it is lost. The block is of the last epoch in
     /// `history`.
     ///
-    /// One that is cut off from the log too looks like a dead one, so a hole in what the others go on hearing waits
-    /// for neither. A silence does wait, if it began as that listener was lost, if no other was running, or if most
+    /// A hole in what the others go on hearing does not wait for one whose process has ended.
+    /// A silence does wait, if it began as that listener was lost, if no other was running, or if most
     /// listeners are out of reach.
     pub fn awaited(&self, history: &[Epoch], block: Block) -> Option<SocketAddr> {
         let ends = self.drafted().filter(|&it| it <= block).map(|it| it + 1);
@@ -211,7 +210,7 @@ impl Hearing {
 }
 
 /// The last epochs, if they were all begun without a listener.
-pub fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
+fn absence<'a>(history: &'a [Epoch], listener: &SocketAddr) -> &'a [Epoch] {
     let last_with = history.iter().rposition(|epoch| !epoch.absent.contains(listener));
     &history[last_with.map_or(0, |index| index + 1)..]
 }
@@ -226,6 +225,11 @@ impl<W: World> Holder<W> {
             listeners.extend(epoch.absent.iter().filter(|listener| is_early || former.contains(listener)));
         }
         listeners
+    }
+
+    /// Where a job begins that needs none of the blocks that are being heard about, if that time is over.
+    pub(super) fn later_start(&self, hearing: &Hearing) -> Option<Block> {
+        self.lock().plan.kept.next_start(hearing.from).filter(|&start| start <= hearing.over())
     }
 
     /// Those that a map has dropped, and that may have heard this block.
@@ -273,11 +277,7 @@ impl<W: World> Holder<W> {
         hearing.borrowed_time = self.lock().borrowed_time;
         hearing.absent = missed.iter().copied().filter(|it| listeners.contains(it)).collect();
         missed.retain(|it| listeners.contains(it) || former.contains(it));
-        if (from..hearing.over().min(from + WINDOW)).any(|block| hearing.lacks_some(block)) {
-            let alibis =
-                join_all(missed.iter().map(|&it| self.alibis((station, it), history, hearing))).await;
-            hearing.alibis = missed.iter().copied().zip(alibis).collect();
-        }
+        hearing.alibis = missed.iter().filter_map(|&it| Some((it, self.alibi(station, it)?))).collect();
         missed.retain(|&it| !self.is_lost(it));
         hearing.alive = missed;
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();

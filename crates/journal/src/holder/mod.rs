@@ -28,15 +28,12 @@
 //!
 //! 5. **Every listener is asked before a gap is sealed**, whether or not it is a holder. So are the holders
 //!    that were just replaced, and the listeners that a new map has dropped since.
-//! 6. **A listener that is out of reach is waited for while it shows life.** One that is cut off from its
-//!    owner leaves signs in the store, and the machine of one that is paused or starting takes connections.
-//!    After 4 s of neither it is lost, and done without, unless the antenna may have been lost with it: a
-//!    silence is in doubt if it began within a second or so of that listener's loss, if no other listener was
-//!    running, or if most listeners are out of reach. Nothing waits for it where it can have no frame:
-//!    - in a silence that it had itself reported for a second, as of a dead antenna. Its signs carry that
-//!      report on, and the antenna's return ends it;
-//!    - after its process has ended, for as long as its address refuses every connection. So a firewall
-//!      between workers must drop packets, and not reset connections.
+//! 6. **A listener that is out of reach is waited for,** since it may be paused or cut off, until the disks are
+//!    about to fill or the operator gives it up. It is not awaited in a silence that its own signs in the store
+//!    report, as of a dead antenna. Once its address has refused connections for 4 s, and it has left no sign, it
+//!    is lost. It is then done without, unless the antenna may have been lost with it: a silence is in doubt if it
+//!    began within a second or so of that listener's loss, if no other listener was running, or if most listeners
+//!    are out of reach. A job that starts after the awaited blocks does not wait: they are left in doubt.
 //! 7. **A silence that ends over 5 s after the workers' date is in doubt**, until that date comes. If the
 //!    antennas return to the workers' date first, the epochs of the wrong time are dropped.
 //!
@@ -53,7 +50,6 @@
 //! | a holder's disk is full, and another worker's has room | the same. A listener comes back once it has room |
 //! | a listener comes back | it is a holder again |
 
-mod alibi;
 mod answers;
 mod aside;
 mod borrowing;
@@ -126,7 +122,6 @@ struct State {
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
-    vacancies: BTreeMap<SocketAddr, alibi::Vacancy>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
     /// When its listener last said [`Heard::Astray`], and by how many blocks that antenna was ahead of the date.
@@ -183,7 +178,6 @@ impl<W: World> Holder<W> {
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
-            vacancies: BTreeMap::new(),
             borrowed_time: None,
             astray: None,
             date_checked: None,
@@ -328,12 +322,7 @@ impl<W: World> Holder<W> {
             self.keep_writing(),
             serve,
             self.watch_for_hold_ups(),
-            futures_util::future::join4(
-                self.probe_the_silent(),
-                self.watch_vacancies(),
-                self.keep_vigil(),
-                self.show_life(),
-            ),
+            futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
             futures_util::future::join(self.borrow_time(), self.check_date()),
         )
         .await

@@ -120,7 +120,7 @@ impl<W: World> Owner<'_, W> {
                         true if since.elapsed() < LOST_WITHIN => {
                             "if it is dead, the others go on in a moment"
                         }
-                        true => "it is paused or cut off, so repair it, end it, or run `kahn give-up`",
+                        true => "repair it or end it, or if its machine is gone for good, run `kahn give-up`",
                         false => "if it is gone for good, run `kahn give-up`",
                     };
                     format!("only {listener} may have heard it, and that is out of reach; {advice}")
@@ -196,7 +196,10 @@ impl<W: World> Owner<'_, W> {
             let (awaited, expected) = (hearing.awaited(history, from), expected(from));
             let listener = awaited.or(expected).filter(|_| from < hearing.over());
             // Each lost packet would otherwise need an epoch of its own.
-            let resumes = awaited.is_some() && hearing.resumes_after(from).is_some();
+            let resumes = match awaited {
+                Some(_) => hearing.resumes_after(from).is_some(),
+                None => self.holder.later_start(&hearing).is_some_and(|start| self.is_awaited(start)),
+            };
             let is_sure = expected.is_none() && (hearing.over() > 0 || hearing.drafted().next().is_none());
             let awaits = |listener| Round::Awaits { listener, resumes, may_pass: awaited.is_none() };
             let latest = hearing.resumes_after(from).and(hearing.latest());

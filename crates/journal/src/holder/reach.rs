@@ -11,7 +11,6 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Holder;
-use super::alibi::is_refusal;
 use crate::message::{Hello, Room};
 use crate::world::{PATIENCE, announce, ask};
 use crate::{BLOCK_TIME, Epoch, Reply, Request, Station, World};
@@ -77,8 +76,6 @@ impl<W: World> Holder<W> {
         }
         if reply.is_err() && asked.elapsed() >= 2 * PATIENCE {
             self.lock().silent.insert(to, Instant::now());
-        } else if is_refusal(&reply) {
-            self.note_refusal(to);
         }
         reply
     }

@@ -406,14 +406,6 @@ impl World for Node {
         Ok(sign)
     }
 
-    async fn takes_connections(&self, at: SocketAddr) -> bool {
-        let to = machine_at(at);
-        if self.sim.lock().machines[to].paused_until < Some(Instant::now()) {
-            self.sim.travel(self.index, to).await;
-        }
-        self.sim.lock().machines[to].life.is_some()
-    }
-
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
         let began = Instant::now();
         let (done_at, places) = {

@@ -101,10 +101,6 @@ impl World for Machine {
         Ok(Sign { count, silences })
     }
 
-    async fn takes_connections(&self, at: SocketAddr) -> bool {
-        tokio::net::TcpStream::connect(at).await.is_ok()
-    }
-
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
         let entry = |(label, bytes): (Label, _)| Entry {
             checksum: label.checksum(),
