@@ -50,6 +50,12 @@ impl Drill {
         machines.iter().for_each(|&machine| self.sim.stop(machine));
     }
 
+    /// Calls to a machine that is `destroyed` get no answer, and otherwise a refusal.
+    fn kill(&self, machines: &[usize], is_destroyed: bool) {
+        self.stop(machines);
+        machines.iter().for_each(|&it| self.sim.lock().machines[it].is_silent = is_destroyed);
+    }
+
     fn start(&self, machines: &[usize]) {
         machines.iter().for_each(|&machine| self.sim.start(machine));
     }
@@ -97,7 +103,6 @@ impl Drill {
     fn pause(&self, machine: usize, second: u64) {
         self.cut(&[machine], second, false);
         self.cut_from_the_log(machine, second);
-        self.sim.lock().machines[machine].paused_until = Some(self.dusk + Duration::from_secs(second));
     }
 
     /// The other listeners miss a third of the frames from now on, and this one none.
@@ -280,7 +285,7 @@ async fn a_dead_listener_holds_up_neither_a_dead_antenna_nor_lost_packets() {
     drill.sim.lock().ahead[1] = None;
     drill.at(5).await;
     drill.sim.lock().machines.iter_mut().for_each(|machine| machine.loss = 0.3);
-    drill.stop(&[0]);
+    drill.kill(&[0], false);
     drill.at(20).await;
     assert!(drill.job.lag() < Duration::from_secs(2));
     drill.sim.lock().ahead[0] = None;
@@ -403,14 +408,18 @@ async fn frames_that_only_a_restarting_listener_has_wait_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_listener_that_dies_behind_a_cut_is_not_waited_for() {
+async fn a_listener_that_dies_behind_a_cut_is_waited_for_until_it_is_given_up() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.cut(&[2], 999, false);
     drill.at(30).await;
     drill.stop(&[2]);
+    drill.at(60).await;
+    assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 70);
+    drill.job.give_up().await;
     drill.job.catch_up().await.unwrap();
+    drill.job.compare_listed_gaps().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -462,16 +471,14 @@ async fn holders_that_restart_still_wait_for_a_paused_listener_that_was_dropped(
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_only_a_listener_that_shows_no_life_has_heard_is_a_listed_gap() {
+async fn what_only_a_listener_that_shows_no_life_has_heard_waits_for_it() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.cut(&[2], 20, false);
     drill.cut_from_the_log(2, 20);
-    drill.at(20).await;
-    assert!(drill.job.lag() < Duration::from_secs(2) && drill.job.flaws(0, 5..18) > 0);
     drill.at(30).await;
-    drill.assert_whole(22..30).await;
+    drill.assert_whole(0..30).await;
     drill.assert_flaws_are_listed_gaps().await;
 }
 
@@ -721,7 +728,7 @@ async fn a_plain_kill_is_no_reason_to_give_up() {
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.at(6).await;
-    drill.stop(&[2]);
+    drill.kill(&[2], false);
     drill.at(20).await;
     let stalls = drill.sim.lock().stalls.clone();
     assert!(!stalls.is_empty() && !stalls.iter().any(|why| why.contains("give-up")), "{stalls:?}");

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::RATE;
 use super::world::{State, address, machine_at};
 use crate::epoch::epoch_of;
 use crate::{Block, Epoch, Member, Request, Station};
 
-/// A listener is waited for until it has shown no life for 4 s. Its signs are up to half a second apart.
+/// A listener is waited for until it has been down for 4 s. It is looked at every half second.
 const LOST_BLOCKS: u64 = 35;
 /// A disk with less room takes no samples: two windows of both stations, and what waits to be written.
 const BRIM: i64 = 7000;
@@ -72,7 +73,7 @@ impl State {
             && self.given_up.iter().any(was_due)
     }
 
-    /// Whether a machine showed no life for [`LOST_BLOCKS`] on end, in a spell that touches these blocks.
+    /// Whether a machine was down for [`LOST_BLOCKS`] on end, in a spell that touches these blocks.
     pub fn was_lost(&self, machine: usize, blocks: Range<Block>) -> bool {
         let lifeless = &self.machines[machine].lifeless;
         let ends_spell =
@@ -81,7 +82,7 @@ impl State {
     }
 
     /// Whether a block may wait for a destroyed machine: as one that may have a missing disk of an epoch that left no
-    /// witness, or as a listener with which the antenna may have been lost.
+    /// witness, as a listener with which the antenna may have been lost, or as a silent one beside a frame that the others lack.
     pub fn needs_the_operator(&self, station: Station, block: Block) -> bool {
         let (history, listeners) = (&self.logs[&station], &self.listeners[&station]);
         let machine = |holder: &Member| &self.machines[machine_at(holder.address)];
@@ -99,7 +100,13 @@ impl State {
                 drafts.iter().any(|it| left.contains(&it.machine) && it.was_left(then))
             })
         };
-        has_no_witness(ended.unwrap_or(&history[index]))
+        let left_lack_some = (0..RATE.positions(0).end as u32).step_by(8).any(|offset| {
+            let mut drafts = self.drafted.get(&(station, block)).into_iter().flatten();
+            !drafts.any(|it| left.contains(&it.machine) && it.had(offset, Instant::now()))
+        });
+        let may_live = |it: &usize| !left.contains(it) && self.machines[*it].is_silent;
+        left_lack_some && listeners.iter().any(may_live)
+            || has_no_witness(ended.unwrap_or(&history[index]))
             || left.len() < listeners.len()
                 && (2 * left.len() < listeners.len()
                     || left.iter().all(has_restarted)

@@ -330,7 +330,7 @@ impl Job {
             let key = station as Station;
             for (index, (block, samples)) in (FIRST_BLOCK..).zip(blocks).enumerate() {
                 let decided_at = state.decided_at(key, block).expect("it was read");
-                // A listener that shows no life cannot be told from a dead one. So it is done without if another
+                // A listener that is down is done without if another
                 // went on hearing the antenna, or if that was silent for all when it was lost.
                 let is_done_without = |machine: usize| {
                     let silence = &state.silence;

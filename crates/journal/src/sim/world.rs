@@ -71,14 +71,14 @@ pub struct Machine {
     /// Until when no packet reaches it.
     pub deaf_until: Option<Instant>,
     pub dropped_draft: bool,
-    /// Until when it takes connections, though it is cut off from all. That is how a paused one looks.
-    pub paused_until: Option<Instant>,
     /// Whether it can open no connection to other machines, though they can to it.
     pub cannot_call: bool,
+    /// Whether a firewall refuses all connections between it and other machines. It still reaches the log.
+    pub is_walled_off: bool,
     /// Whether it learns nothing of what jobs keep.
     pub has_old_plan: bool,
     pub sign: Sign,
-    /// The blocks in whose time it was down, or cut off from the log.
+    /// The blocks in whose time it was down.
     pub lifeless: BTreeSet<Block>,
 }
 
@@ -166,10 +166,9 @@ impl State {
     }
 
     pub fn note_the_lifeless(&mut self) {
-        let (date, now) = (self.date(), Some(Instant::now()));
-        for (index, machine) in self.machines.iter_mut().enumerate() {
-            let is_cut_off = self.cuts.get(&(index, APART)).copied() > now && machine.paused_until < now;
-            machine.lifeless.extend((machine.life.is_none() || is_cut_off).then_some(date));
+        let date = self.date();
+        for machine in &mut self.machines {
+            machine.lifeless.extend(machine.life.is_none().then_some(date));
         }
     }
 
@@ -288,6 +287,10 @@ impl Sim {
         if matches!(request, Request::Seal { purpose: Purpose::Tail, .. }) && self.lock().trigger.is_some() {
             let delay = self.lock().random.choice([0, 0, 1500, 6000]).unwrap();
             sleep(milliseconds(delay)).await;
+        }
+        let is_walled_off = |end| self.lock().machines.get(end).is_some_and(|it: &Machine| it.is_walled_off);
+        if from != to && (is_walled_off(from) || is_walled_off(to)) {
+            return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
         if let Request::Seal { records, .. } = &request {
             self.lock().supplied_bytes += records.iter().map(|it| u64::from(it.supply.bytes())).sum::<u64>();
@@ -439,6 +442,11 @@ impl World for Node {
             Some(stored) => Ok(stored.bytes.clone()),
             None => bail!("it was freed"),
         }
+    }
+
+    async fn close_segment(&self) {
+        let batches = &mut self.sim.lock().machines[self.index].batches;
+        *batches |= BATCHES_PER_SEGMENT - 1;
     }
 
     async fn free(&self, segment: u32) -> Result<()> {

@@ -4,12 +4,6 @@ use super::*;
 use crate::{Cluster, Reply, Request};
 
 impl Drill {
-    /// Calls to a machine that is `destroyed` get no answer, and otherwise a refusal.
-    fn kill(&self, machines: &[usize], is_destroyed: bool) {
-        self.stop(machines);
-        machines.iter().for_each(|&it| self.sim.lock().machines[it].is_silent = is_destroyed);
-    }
-
     async fn worst_lag(&self, seconds: u32) -> Duration {
         let mut lag = Duration::ZERO;
         for _ in 0..10 * seconds {
@@ -30,27 +24,89 @@ impl Drill {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_antenna_adds_nothing_to_the_cost_of_a_failure() {
-    let faults: [fn(&Drill, usize); 5] = [
-        |drill, it| drill.pause(it, 999),
-        |drill, it| drill.cut(&[it], 999, false),
-        |drill, it| drill.kill(&[it], false),
+async fn a_dead_antenna_waits_only_briefly_for_a_listener_that_signs_or_has_ended() {
+    // Signs begin after 1.5 s, and an end is believed after 4 s.
+    let faults: [(fn(&Drill, usize), u64); 2] =
+        [(|drill, it| drill.cut(&[it], 999, false), 4000), (|drill, it| drill.kill(&[it], false), 6000)];
+    for ((number, (fault, most)), listener) in faults.iter().enumerate().flat_map(|it| [(it, 0), (it, 2)]) {
+        let drill = Drill::with_a_dead_antenna(1).await;
+        fault(&drill, listener);
+        let (first, later) = (drill.worst_lag(10).await, drill.worst_lag(30).await);
+        assert!(first < milliseconds(*most), "fault {number} of {listener}: {first:?}");
+        assert!(later < milliseconds(2000), "fault {number} of {listener}: {later:?}");
+        assert_eq!(drill.job.flaws(0, 0..40), 0);
+    }
+}
+
+/// The disks have room for 320 s of both antennas' drafts.
+#[tokio::test(start_paused = true)]
+async fn a_dead_antennas_wait_for_a_silent_listener_ends_by_itself_and_loses_nothing() {
+    let faults: [fn(&Drill, usize); 3] = [
+        |drill, it| drill.pause(it, 9999),
         |drill, it| drill.kill(&[it], true),
         |drill, it| drill.kill(&[it, 1], true),
     ];
     for ((number, fault), listener) in faults.iter().enumerate().flat_map(|it| [(it, 0), (it, 2)]) {
-        let usual = {
-            let drill = Drill::new(1, 6, &[0, 1, 2]);
-            drill.at(7).await;
-            fault(&drill, listener);
-            drill.worst_lag(15).await
-        };
-        let drill = Drill::with_a_dead_antenna(1).await;
+        let drill = Drill::start_job(1, 6, &[0, 1, 2], true);
+        drill.stop(&[0, 1, 2]);
+        drill.sim.lock().machines[..3].iter_mut().for_each(|it| it.capacity = 900_000);
+        drill.start(&[0, 1, 2]);
+        drill.at(2).await;
+        drill.sim.lock().ahead[1] = None;
+        drill.at(7).await;
         fault(&drill, listener);
-        let lag = drill.worst_lag(40).await;
-        assert!(lag < usual + milliseconds(500), "fault {number} of {listener}: {lag:?}, not {usual:?}");
-        assert_eq!(drill.job.flaws(0, 0..40), 0);
+        drill.at(800).await;
+        assert!(drill.job.lag() < milliseconds(2000), "fault {number} of {listener}: {:?}", drill.job.lag());
+        assert_eq!(drill.job.flaws(0, 1..798), 0, "fault {number} of {listener}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_antenna_that_returns_to_a_paused_listener_first_loses_nothing() {
+    let drill = Drill::with_a_dead_antenna(1).await;
+    drill.pause(2, 30);
+    drill.at(12).await;
+    (0..2).for_each(|it| drill.sim.lock().machines[it].loss = 1.0);
+    drill.sim.lock().ahead[1] = Some(Duration::ZERO);
+    drill.at(16).await;
+    drill.end_losses();
+    drill.at(32).await;
+    drill.assert_whole(13..32).await;
+    drill.job.check_gaps().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listener_behind_a_firewall_that_refuses_connections_is_waited_for() {
+    for listener in 0..3 {
+        let drill = Drill::new(1, 5, &[0, 1, 2]);
+        drill.at(5).await;
+        drill.sim.lock().machines[listener].is_walled_off = true;
+        drill.at(6).await;
+        drill.leave_frames_to(listener);
+        drill.at(40).await;
+        drill.sim.lock().machines[listener].is_walled_off = false;
+        drill.end_losses();
+        drill.at(45).await;
+        drill.assert_whole(0..45).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_that_starts_later_does_not_wait_for_what_an_earlier_one_needs() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.pause(2, 90);
+    drill.leave_frames_to(2);
+    drill.at(8).await;
+    drill.end_losses();
+    drill.at(20).await;
+    let blocks = FIRST_BLOCK + 200..Block::MAX;
+    drill.sim.lock().claims.push(crate::Claim { blocks, is_expendable: false });
+    let (reader, node) = (Reader::new(0, None), Node::apart(&drill.sim));
+    while !matches!(reader.read(&node, FIRST_BLOCK + 200).await, Ok(Some(_))) {}
+    assert!(drill.dusk.elapsed().as_secs() < 35);
+    drill.at(95).await;
+    drill.assert_whole(0..95).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,15 +166,16 @@ async fn a_paused_listener_is_waited_for_again_once_the_antenna_is_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_killed_listener_is_not_awaited_for_frames_that_came_after_its_end() {
+async fn a_killed_listener_is_awaited_once_and_not_for_each_later_frame() {
     for listener in 0..3 {
         let drill = Drill::new(1, 6, &[0, 1, 2]);
         drill.at(5).await;
         drill.kill(&[listener], false);
         tokio::time::sleep(milliseconds(200)).await;
         drill.leave_frames_to(listener);
-        let lag = drill.worst_lag(10).await;
-        assert!(lag < milliseconds(1500) && drill.job.flaws(0, 5..9) > 0, "{listener}: {lag:?}");
+        let (first, later) = (drill.worst_lag(8).await, drill.worst_lag(10).await);
+        assert!(first < milliseconds(6000) && later < milliseconds(1500), "{listener}: {first:?} {later:?}");
+        assert!(drill.job.flaws(0, 5..9) > 0);
     }
 }
 
