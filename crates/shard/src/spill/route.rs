@@ -127,11 +127,13 @@ impl Shard {
 
     pub(crate) fn review_spills(&mut self) {
         self.spills.review(self.now, &mut self.channels, &mut self.capacity);
-        if self.spills.all_stored() > 0
-            && self.capacity.budget().disk.is_recalled()
-            && !matches!(self.phase, Phase::Failed)
-        {
-            self.halt(Notice::DiskLost("live input needs the room".into()));
+        if self.spills.all_stored() > 0 && self.capacity.budget().disk.is_recalled() {
+            if !matches!(self.phase, Phase::Failed) {
+                self.halt(Notice::DiskLost("live input needs the room".into()));
+            }
+            // Only the leader ends the run, and it may be out of reach for longer than samples can wait.
+            let indexes = Vec::from_iter(self.spills.queues.keys().copied());
+            indexes.into_iter().for_each(|index| self.end_spill(index));
         }
     }
 }
