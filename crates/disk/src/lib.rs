@@ -170,6 +170,11 @@ impl Disk {
         Ok(direct::read(&self.segment(segment).path, offset.into(), length as usize)?)
     }
 
+    /// Has the next entries begin a new segment.
+    pub fn close_segment(&self) {
+        self.files.lock().expect("no holder panics").open = None;
+    }
+
     /// Deletes a segment.
     pub fn free(&self, segment: u32) -> Result<()> {
         let files = &mut *self.files.lock().expect("no holder panics");

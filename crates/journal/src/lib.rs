@@ -37,7 +37,7 @@ pub use backlog::backlog;
 pub use block::{BLOCK_TIME, Block, Content, Digest, blocks};
 pub use epoch::{Doubt, Epoch, Member, decided_end, keepers};
 pub use give_up::{find_lost, find_unwitnessed, give_up_absent, give_up_lost};
-pub use holder::{Holder, Label, Plan, held_bytes};
+pub use holder::{Holder, Label, Leeway, Plan, held_bytes};
 pub use kept::{Claim, Kept};
 pub use listener::{Heard, LINGER, Listener};
 pub use message::{Drops, Gaps, HolderStatus, Reply, Request, StationStatus};

@@ -72,6 +72,9 @@ pub trait World: Cluster {
     /// Reads an entry's bytes back. They need not be checked.
     fn read(&self, place: Place) -> impl Future<Output = Result<Bytes>> + Send;
 
+    /// Has the next write begin a new segment.
+    fn close_segment(&self) -> impl Future<Output = ()> + Send;
+
     /// Deletes a segment.
     fn free(&self, segment: u32) -> impl Future<Output = Result<()>> + Send;
 

@@ -8,10 +8,10 @@ use std::net::SocketAddr;
 use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
-use super::Holder;
 use super::reach::CENSUS_AT_ONCE;
+use super::{Holder, Plan};
 use crate::world::announce;
-use crate::{BLOCK_TIME, Epoch, Notice, Reply, Request, Station, World};
+use crate::{BLOCK_TIME, Epoch, HolderStatus, Notice, Reply, Request, Station, World};
 
 /// A job that goes on frees the disks only after two checkpoints, for which it needs about so many blocks' time.
 const BLOCKS_TO_FREE: u64 = 300;
@@ -44,21 +44,38 @@ impl<W: World> Holder<W> {
         true
     }
 
-    /// How long jobs can stand still, and yet free room before some antenna has no listener that keeps it.
     async fn blocks_to_spare(&self) -> Option<u64> {
         let mut machines = self.lock().plan.machines.clone();
         machines.retain(|&it| !self.is_silent(it));
         let ask = |address| async move {
             let Ok(Reply::Status(it)) = self.ask(address, Request::Status(0..0)).await else { return None };
-            let per_block = it.bytes_per_second * BLOCK_TIME.as_millis() as u64 / 1000;
-            let (all, kept) = (it.capacity_bytes.checked_div(per_block)?, it.kept_bytes / per_block);
-            Some((address, all.saturating_sub(kept + BLOCKS_TO_FREE.min(all / 3))))
+            Some((address, it))
         };
         let answers: Vec<_> =
             stream::iter(machines).map(ask).buffer_unordered(CENSUS_AT_ONCE).collect().await;
-        let spare = BTreeMap::from_iter(answers.into_iter().flatten());
-        let longest =
-            |listeners: &Vec<SocketAddr>| listeners.iter().filter_map(|it| spare.get(it).copied()).max();
-        self.lock().plan.listeners.values().filter_map(longest).min()
+        Some(self.lock().plan.leeway(&answers.into_iter().flatten().collect())?.spare)
+    }
+}
+
+/// How near the disks are to dropping samples, in blocks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Leeway {
+    /// How long jobs can stand still, and yet free room in time.
+    pub spare: u64,
+    /// The room that is left after that.
+    pub margin: u64,
+}
+
+impl Plan {
+    /// That of the antenna which is the first to have no listener that keeps it, as far as these holders tell.
+    pub fn leeway(&self, holders: &BTreeMap<SocketAddr, HolderStatus>) -> Option<Leeway> {
+        let of = |listener: &SocketAddr| {
+            let it = holders.get(listener)?;
+            let per_block = it.bytes_per_second * BLOCK_TIME.as_millis() as u64 / 1000;
+            let (all, kept) = (it.capacity_bytes.checked_div(per_block)?, it.kept_bytes / per_block);
+            let margin = BLOCKS_TO_FREE.min(all / 3);
+            Some(Leeway { spare: all.saturating_sub(kept + margin), margin })
+        };
+        self.listeners.values().filter_map(|listeners| listeners.iter().filter_map(of).max()).min()
     }
 }

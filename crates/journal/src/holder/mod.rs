@@ -79,6 +79,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::deadline::Leeway;
 pub(crate) use self::shelf::Entry;
 pub use self::shelf::Label;
 use self::shelf::Shelf;
@@ -232,6 +233,12 @@ impl<W: World> Holder<W> {
         (route.map(|it| it.1), statement, route.and_then(|it| it.2))
     }
 
+    /// Whether its listener must leave packets in their sockets, until the disk has taken the drafts that wait.
+    pub fn is_backed_up(&self) -> bool {
+        let space = &self.lock().space;
+        space.unwritten_bytes > self.memory && !space.is_stuck()
+    }
+
     /// Takes what its listener has heard. It never blocks.
     pub fn hear(&self, station: Station, heard: Heard) {
         let mut state = self.lock();
@@ -294,7 +301,7 @@ impl<W: World> Holder<W> {
         if !state.space.has_room(self.world.capacity()) {
             state.shelf(station).dropped = block + 1;
             self.world.notice(station, Notice::DiskFull);
-        } else if state.space.unwritten_bytes > self.memory {
+        } else if state.space.unwritten_bytes > self.memory && state.space.is_stuck() {
             state.shelf(station).dropped = block + 1;
             self.world.notice(station, Notice::DiskFailing("it is too slow".into()));
         } else {

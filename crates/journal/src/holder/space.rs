@@ -15,6 +15,7 @@ use super::shelf::Entry;
 use super::{Holder, Label, State, WINDOW};
 use crate::message::Room;
 use crate::planted::{Bug, planted};
+use crate::world::SILENCE;
 use crate::{Block, Claim, Digest, Kept, Notice, Place, Station, World, blocks};
 
 /// Room is made this often while nothing is written.
@@ -27,6 +28,7 @@ const UNFIT_FOR: Duration = Duration::from_secs(10);
 pub const ENTRY_BYTES: u64 = 64;
 /// About what an entry takes in memory.
 const INDEX_BYTES: u64 = 72;
+const LEAST_SEGMENTS: u64 = 8;
 /// Two minutes of ten antennas.
 const MOST_RESERVED_BYTES: u64 = 6 << 30;
 
@@ -58,6 +60,7 @@ pub struct Space {
     failed_at: Option<Instant>,
     /// How long the last batch took.
     pub write_time: Duration,
+    writing_since: Option<Instant>,
 }
 
 impl Space {
@@ -75,6 +78,13 @@ impl Space {
         capacity.saturating_sub(self.share(capacity, self.written_bytes + self.unwritten_bytes, self.entries))
     }
 
+    /// The open segment is never freed. The disk limits it by its stated size, but the index or the file system may
+    /// hold far less.
+    fn is_segment_large(&self, capacity: u64) -> bool {
+        let last = self.segments.values().next_back();
+        last.is_some_and(|it| self.share(capacity, it.bytes, it.entries) > capacity / LEAST_SEGMENTS)
+    }
+
     pub fn push(&mut self, label: Label, bytes: Bytes) {
         self.unwritten_bytes += bytes.len() as u64;
         self.queue.push((label, bytes));
@@ -83,6 +93,11 @@ impl Space {
     /// Whether there is room without the reserve, which takes only what other holders have drafted.
     pub fn has_room(&self, capacity: u64) -> bool {
         self.free_bytes(capacity) > reserve(capacity)
+    }
+
+    /// Whether a batch takes so long that the disk will not catch up.
+    pub fn is_stuck(&self) -> bool {
+        self.writing_since.map_or(Duration::ZERO, |since| since.elapsed()).max(self.write_time) > SILENCE
     }
 
     pub fn is_fit(&self, capacity: u64) -> bool {
@@ -212,6 +227,9 @@ impl<W: World> Holder<W> {
             };
             let outcome = self.write(entries).await;
             waiters.into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
+            if self.lock().space.is_segment_large(self.world.capacity()) {
+                self.world.close_segment().await;
+            }
             self.make_room().await;
         }
     }
@@ -220,10 +238,10 @@ impl<W: World> Holder<W> {
         let Some(station) = entries.first().map(|(label, _)| label.station) else { return Ok(()) };
         let labels: Vec<_> = entries.iter().map(|(label, _)| label.clone()).collect();
         let bytes: u64 = entries.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-        let started = Instant::now();
+        let started = *self.lock().space.writing_since.insert(Instant::now());
         let places = self.world.write(entries).await.map_err(|error| format!("{error:#}"));
         let mut state = self.lock();
-        state.space.write_time = started.elapsed();
+        (state.space.write_time, state.space.writing_since) = (started.elapsed(), None);
         state.space.unwritten_bytes -= bytes;
         match &places {
             Ok(places) => {

@@ -16,6 +16,7 @@ use crate::packets::{self, Expected, Overruns, REJOIN_EVERY, Socket, TooFast, mo
 
 /// Waking for each packet would cost a third more.
 const LONGEST_NAP: Duration = Duration::from_millis(20);
+const BACKED_UP_NAP: Duration = Duration::from_millis(2);
 const IDLE_NAP: Duration = Duration::from_millis(100);
 /// A flood must not keep blocks from being drafted.
 const LONGEST_DRAIN: Duration = Duration::from_millis(50);
@@ -36,6 +37,11 @@ static IS_MISSING_FRAMES: AtomicBool = AtomicBool::new(false);
 /// the socket, whatever its buffer and the priorities, so other work should then leave some.
 pub fn is_missing_frames() -> bool {
     IS_MISSING_FRAMES.load(Relaxed)
+}
+
+/// Puts this thread, and those that it starts, before the pipeline's.
+pub(super) fn put_thread_first() {
+    _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
 }
 
 /// What follows from the map.
@@ -84,7 +90,7 @@ impl Listening {
     }
 
     pub fn run(mut self) {
-        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
+        put_thread_first();
         self.maps.mark_changed();
         while let Ok(has_changed) = self.maps.has_changed() {
             let now = moment().now;
@@ -103,7 +109,8 @@ impl Listening {
                     }
                 }
             }
-            let nap = self.drain().unwrap_or(IDLE_NAP);
+            let nap =
+                if self.holder.is_backed_up() { BACKED_UP_NAP } else { self.drain().unwrap_or(IDLE_NAP) };
             std::thread::sleep(nap);
         }
     }
@@ -177,37 +184,37 @@ impl Listening {
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
     fn drain(&mut self) -> Option<Duration> {
-        let (news, moment, mut is_behind) = (&self.holder.world().news, moment(), false);
+        let (news, moment, mut taken) = (&self.holder.world().news, moment(), 0);
         let most = self.tuning.as_ref().map_or(u64::MAX, |it| Rate(it.map.sample_rate).bytes(MOST_UNDRAFTED));
-        for socket in self.sockets.values_mut() {
-            if let Some(why) = socket.rejoin(moment.now) {
-                news.drop_packet(None, format!("{why:#}"), false);
-            }
-            let mut taken = 0;
-            loop {
-                let take = |packet: &[u8], sender, moment: Moment| {
-                    self.heard_at = moment.now;
-                    let Some(Err((station, why))) =
-                        self.tuning.as_mut().map(|it| it.take(packet, sender, moment, &mut taken))
-                    else {
-                        return;
-                    };
-                    let is_alarm = matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. }))
-                        || why.is::<TooFast>();
-                    let advice = why.downcast_ref().and_then(advice).unwrap_or_default();
-                    news.drop_packet(
-                        station,
-                        format!("dropped a packet from {sender}: {why:#}{advice}"),
-                        is_alarm,
-                    );
+        let mut unread = Vec::from_iter(self.sockets.values_mut());
+        for why in unread.iter_mut().filter_map(|socket| socket.rejoin(moment.now)) {
+            news.drop_packet(None, format!("{why:#}"), false);
+        }
+        // The one that is furthest behind comes first, or another's frames would make its own seem late.
+        while let Some(index) = (0..unread.len()).min_by_key(|&index| unread[index].read_to().now) {
+            let take = |packet: &[u8], sender, moment: Moment| {
+                self.heard_at = moment.now;
+                let Some(Err((station, why))) =
+                    self.tuning.as_mut().map(|it| it.take(packet, sender, moment, &mut taken))
+                else {
+                    return;
                 };
-                let has_more = socket.receive(take).unwrap_or(false);
-                if !has_more || taken > most || self::moment().now > moment.now + LONGEST_DRAIN {
-                    is_behind |= has_more;
-                    break;
-                }
+                let is_alarm =
+                    matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. })) || why.is::<TooFast>();
+                let advice = why.downcast_ref().and_then(advice).unwrap_or_default();
+                news.drop_packet(
+                    station,
+                    format!("dropped a packet from {sender}: {why:#}{advice}"),
+                    is_alarm,
+                );
+            };
+            if !unread[index].receive(take).unwrap_or(false) {
+                unread.swap_remove(index);
+            } else if taken > most || self::moment().now > moment.now + LONGEST_DRAIN {
+                break;
             }
         }
+        let is_behind = !unread.is_empty();
         IS_MISSING_FRAMES.store(self.missed_at.is_some_and(|at| moment.now < at + MISSING_FOR), Relaxed);
         let tuning = self.tuning.as_mut()?;
         let moment = self.sockets.values().map(Socket::read_to).min_by_key(|it| it.now)?;

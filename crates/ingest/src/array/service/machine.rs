@@ -120,6 +120,11 @@ impl World for Machine {
         self.on_disk(&READERS, move |disk| disk.read(kahn_disk::Place { segment, offset, length })).await
     }
 
+    async fn close_segment(&self) {
+        let disk = self.disk.clone();
+        _ = WRITER.spawn_blocking(move || disk.close_segment()).await;
+    }
+
     async fn free(&self, segment: u32) -> Result<()> {
         self.on_disk(&WRITER, move |disk| disk.free(segment)).await
     }
