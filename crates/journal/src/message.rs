@@ -89,8 +89,8 @@ pub enum Request {
     Holdings { station: Station, epoch: u64, within: Range<Block> },
     /// Read the station's log again.
     Amended { station: Station },
-    /// A reader waits for this block. What has it been waiting for, as the owner?
-    Why { station: Station, block: Block },
+    /// What has it been waiting for, as the owner? A reader that others may be made to lose samples for names its block.
+    Why { station: Station, block: Option<Block> },
     /// Which epochs was its disk a holder of?
     Epochs { station: Station },
     /// The first samples among these positions that its listener has doubted.

@@ -129,7 +129,7 @@ impl Reader {
         self.learn(last.first_sealed);
         let second = block as f64 / 10.0;
         let ask_why = || {
-            let (owner, request) = (last.holders[0].address, Request::Why { station, block });
+            let (owner, request) = (last.holders[0].address, Request::Why { station, block: Some(block) });
             self.ask_during(cluster, last.id, Duration::ZERO, owner, request)
         };
         if block < history[index].first_sealed {

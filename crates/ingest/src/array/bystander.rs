@@ -42,13 +42,15 @@ pub struct Bystander {
     failing_since: Option<Instant>,
 }
 
-/// An owner whose disk is full makes gaps for the sake of a reader that asks why it waits. So this one never asks.
-struct Unnoticed(Array);
+/// An owner whose disk is full makes gaps for the sake of a reader that asks why it waits. So this one names no block.
+pub(super) struct Unnoticed(pub Array);
 
 impl Cluster for Unnoticed {
     async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
         match request {
-            Request::Why { .. } => Ok(Reply::Why(None)),
+            Request::Why { station, .. } => {
+                self.0.0.links.call(to, Request::Why { station, block: None }).await
+            }
             request => self.0.0.links.call(to, request).await,
         }
     }

@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use kahn_journal::{NoCopy, Station};
+use kahn_journal::Station;
 use tokio::time::{Instant, sleep};
 
+use super::halts::Halt;
 use super::map::{self, Bound, Change, Cut, Rest};
 use super::progress::Cover;
+use super::reading::Source;
 use super::{Array, Binding};
+use crate::Complaints;
 use crate::troubles::Troubles;
-use crate::{Complaints, Lost};
 
 const SHORTEST_LEASE: Duration = Duration::from_secs(2);
 /// Each worker reads the log to renew its lease, so any number of them do that 100 times a second at most.
@@ -26,7 +28,7 @@ pub(super) const MARGIN: Duration = Duration::from_millis(200);
 
 /// No samples are handed on by a view of the log that is older than this. No later view has a shorter one, so whoever has
 /// announced a cut knows the longest that a reader may have.
-fn lease(array: &map::Array) -> Duration {
+pub(super) fn lease(array: &map::Array) -> Duration {
     SHORTEST_LEASE.max(LEASE_PER_MACHINE * array.most_machines)
 }
 
@@ -119,20 +121,29 @@ impl Array {
         patience: Duration,
     ) -> Result<Option<(Vec<Bytes>, bool)>> {
         let log = self.log().await?;
-        let known = || -> Option<(Arc<Binding>, _)> {
+        let known = || -> Option<(Arc<Binding>, _, Halt)> {
             let array = &log.view().state;
-            Some((array.jobs.get(folder)?.binding.clone(), array.cut(folder, station)))
+            Some((array.jobs.get(folder)?.binding.clone(), array.cut(folder, station), array.halt(folder)))
         };
         loop {
-            let (binding, cut) = known().context("the job was removed")?;
+            let (binding, cut, halt) = known().context("the job was removed")?;
+            if halt.next_hole.is_some() {
+                sleep(patience.min(MARGIN)).await;
+                return log.refresh().await.map(|()| None);
+            } else if halt.lasts() {
+                self.end_halt(folder).await?;
+                continue;
+            }
+            let is_expendable = self.is_expendable(folder);
+            let source = Source { binding: &binding, station, holes: &halt.holes, is_expendable };
             let read = match cut {
-                None => self.read_released(&binding, station, offset, lengths, patience).await,
-                Some(cut) => self.read_around(cut, &binding, station, offset, lengths, patience).await,
+                None => self.read_released(source, offset, lengths, patience).await,
+                Some(cut) => self.read_around(cut, source, offset, lengths, patience).await,
             };
             self.renew_lease().await?;
-            if log.view().state.cut(folder, station) == cut {
-                let is_final = |error: &anyhow::Error| error.is::<NoCopy>() && self.is_expendable(folder);
-                return read.map_err(|error| if is_final(&error) { Lost.into() } else { error });
+            let array = &log.view().state;
+            if array.cut(folder, station) == cut && array.halt(folder) == halt {
+                return read;
             }
         }
     }
@@ -151,22 +162,21 @@ impl Array {
     async fn read_around(
         &self,
         Cut { at, rest }: Cut,
-        binding: &Binding,
-        station: Station,
+        source: Source<'_>,
         offset: u64,
         (least, most): (u64, u64),
         patience: Duration,
     ) -> Result<Option<(Vec<Bytes>, bool)>> {
         let (real, step) = (at.saturating_sub(offset), least.min(most).max(1));
-        let length = if rest == Rest::Nothing { at } else { binding.length.unwrap_or(u64::MAX) };
+        let length = if rest == Rest::Nothing { at } else { source.binding.length.unwrap_or(u64::MAX) };
         if real >= step {
             let lengths = (least, most.min(real - real % step));
-            return self.read_released(binding, station, offset, lengths, patience).await;
+            return self.read_released(source, offset, lengths, patience).await;
         } else if rest == Rest::Undecided {
             sleep(patience.min(MARGIN)).await;
             return Ok(None);
         }
-        let read = self.read_released(binding, station, offset, (real, real), patience).await?;
+        let read = self.read_released(source, offset, (real, real), patience).await?;
         let Some((mut pieces, _)) = read else { return Ok(None) };
         let end = offset.saturating_add(most).min(length);
         pieces.push(vec![0; end.saturating_sub(offset + real) as usize].into());

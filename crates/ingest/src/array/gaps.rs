@@ -18,7 +18,7 @@ use kahn_journal::{Block, Drops, Epoch, Gaps, HolderStatus, Reply, Request, Stat
 use kahn_protocol::ledger::{EventKind, Job, JobState, Stretches, outside};
 
 use super::jobs::Jobs;
-use super::map::{Change, Cut, Logged, Rest};
+use super::map::{Bound, Change, Cut, Logged, Rest};
 use super::survey::CALLS_AT_ONCE;
 use super::{Array, Binding};
 
@@ -50,6 +50,22 @@ impl Array {
         };
         let Some((map, job)) = map.zip(job).filter(|(_, job)| job.has_unlogged()) else { return Ok(()) };
         let (binding, mut within) = (&job.binding, job.unlogged());
+
+        // A hole has its event, and the holders may have freed it.
+        let holes = log.view().state.halt(folder).holes;
+        let position = |block| binding.rate().positions(block).start;
+        if let Some(hole) = holes.iter().find(|hole| position(hole.end) > within.start) {
+            if position(hole.start) <= within.start {
+                let to = position(hole.end).min(within.end) - binding.origin();
+                let passed = Logged { to, by, turns: 1, ..Logged::default() };
+                let is_next = |now: &Bound| now.logged.to == job.logged.to;
+                let change = || Change::Logged(folder.into(), passed.clone());
+                return log
+                    .change(|array| Ok(array.jobs.get(folder).is_some_and(is_next).then(change)))
+                    .await;
+            }
+            within.end = within.end.min(position(hole.start));
+        }
 
         // Holders take positions to be at the map's rate.
         let has_other_rate = map.sample_rate != binding.sample_rate;
@@ -102,15 +118,21 @@ impl Array {
         // The job may have finished with no holder noticing, so its log is asked before anything is reported.
         let is_whole = |station| best.get(station).is_some_and(|it| it.1 == 0) && cut(station).is_none();
         let is_uneventful = within.is_empty() || binding.stations.values().all(is_whole);
-        let (own_end, lost) = match is_uneventful && job.needed.is_some() {
+        let (own_end, lost, told) = match is_uneventful && job.needed.is_some() {
             true => Default::default(),
-            false => {
-                jobs.look(folder, |job| (own_end(job, binding), job.lost.clone())).await?.unwrap_or_default()
-            }
+            false => jobs
+                .look(folder, |job| (own_end(job, binding), job.lost.clone(), told_to(job, binding)))
+                .await?
+                .unwrap_or_default(),
         };
         let own_end =
             own_end.map(|end| binding.origin().saturating_add(end)).filter(|&end| end <= within.end);
         within.end = own_end.map_or(within.end, |end| end.max(within.start));
+
+        // A holder may have died between a turn's event and its note of that. This turn then only makes the note.
+        let told = told.map(|told| binding.origin() + told).filter(|&told| told > within.start);
+        let own_end = own_end.filter(|&end| told.is_none_or(|told| end <= told));
+        within.end = within.end.min(told.unwrap_or(u64::MAX));
 
         let uncut =
             |station: &Station| within.start..cut(station).map_or(within.end, |it| it.at.min(within.end));
@@ -142,8 +164,9 @@ impl Array {
                 gaps.ranges.push(filled);
             }
         }
-        if found.values().any(|(gaps, _)| gaps.bytes > 0) {
-            jobs.report(folder, binding, |job| event(binding, &found, &job.gaps_told)).await?;
+        if told.is_none() && found.values().any(|(gaps, _)| gaps.bytes > 0) {
+            let end = within.end - binding.origin();
+            jobs.report_gaps(folder, binding, end, |job| event(binding, &found, &job.gaps_told)).await?;
         }
         let unknown =
             binding.stations.iter().filter(|(_, it)| !best.contains_key(it) && !uncut(it).is_empty());
@@ -222,6 +245,11 @@ impl Array {
 pub(super) fn own_end(job: &Job, binding: &Binding) -> Option<u64> {
     let is_closed = job.state == JobState::Finished && job.antenna_token_bytes.is_none();
     job.read_end(binding.token_bytes).or(is_closed.then_some(0))
+}
+
+/// The offset up to which the job's events have counted its antennas' gaps.
+fn told_to(job: &Job, binding: &Binding) -> Option<u64> {
+    binding.stations.keys().filter_map(|source| job.gaps_told.get(source).copied()).max()
 }
 
 /// It leaves out the gaps that are `told`, which a holder may have logged just before it died.

@@ -75,7 +75,7 @@ async fn for_stations<T>(
 }
 
 /// The offsets of these blocks in a job's streams, as far as it keeps them. That includes those whose gaps no event has.
-fn stretches(job: &Bound, runs: &Runs) -> Stretches {
+pub(super) fn stretches(job: &Bound, runs: &Runs) -> Stretches {
     let (binding, first) = (&job.binding, job.kept_from().unwrap_or(u64::MAX));
     let offset = |block| {
         let offset = binding.rate().positions(block).start.saturating_sub(binding.origin());

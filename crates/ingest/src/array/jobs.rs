@@ -83,12 +83,25 @@ impl Jobs {
         binding: &Binding,
         make: impl Fn(&Job) -> Option<EventKind>,
     ) -> Result<()> {
+        self.report_gaps(folder, binding, 0, make).await
+    }
+
+    /// The same, for an event that counts its sources' gaps up to an offset, even those that it does not place.
+    pub async fn report_gaps(
+        &self,
+        folder: &str,
+        binding: &Binding,
+        counted_to: u64,
+        make: impl Fn(&Job) -> Option<EventKind>,
+    ) -> Result<()> {
         self.change(folder, |job, time| {
             let Some(kind) = make(job) else { return vec![] };
             let told = match &kind {
                 EventKind::Gap { ranges, .. } if !ranges.is_empty() => ranges
                     .iter()
-                    .filter_map(|(source, gaps)| Some((source.clone(), gaps.last()?[1])))
+                    .map(|(source, gaps)| {
+                        (source.clone(), gaps.last().map_or(0, |last| last[1]).max(counted_to))
+                    })
                     .collect(),
                 EventKind::Lost { .. } => BTreeMap::new(),
                 _ => return vec![JobChange::Report(Event { time, kind })],

@@ -102,7 +102,8 @@ impl Array {
         history: &[Epoch],
         kept: Range<Block>,
     ) -> usize {
-        let mut scarce = 0;
+        let (mut scarce, claims) =
+            (0, self.0.log.get().map(|log| log.view().state.kept()).unwrap_or_default());
         for (index, epoch) in history.iter().enumerate() {
             let within = epoch.first_sealed.max(kept.start)
                 ..history.get(index + 1).map_or(kept.end, |next| next.start);
@@ -122,7 +123,11 @@ impl Array {
                 .filter(|it| *it != worker && !going.contains(it) && !own.is_empty());
             let others = Vec::from_iter(join_all(others.map(holdings)).await.into_iter().flatten().flatten());
             let copies = |block: &Block| others.iter().filter(|run| run.contains(block)).count();
-            scarce += own.into_iter().flatten().filter(|block| copies(block) < COPIES_LEFT).count();
+            scarce += own
+                .into_iter()
+                .flatten()
+                .filter(|it| claims.contains(*it) && copies(it) < COPIES_LEFT)
+                .count();
         }
         scarce
     }

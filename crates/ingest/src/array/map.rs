@@ -14,6 +14,7 @@ use kahn_retry::Domains;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
+use super::halts::Halt;
 use crate::Refused;
 use crate::lane::unless_absent;
 use crate::replica::{State, decode, decode_as};
@@ -126,6 +127,11 @@ pub struct Binding {
 }
 
 impl Binding {
+    /// Whether all of its samples are from before this Unix second.
+    pub fn ends_before(&self, second: u64) -> bool {
+        self.blocks(u64::MAX).end < blocks(Duration::from_secs(second))
+    }
+
     pub(super) fn rate(&self) -> Rate {
         Rate(self.sample_rate)
     }
@@ -221,6 +227,9 @@ pub struct Array {
     pub domains: Arc<Domains>,
     /// The most workers that any map has named.
     pub most_machines: u32,
+    /// By the job's folder. A snapshot of format 2 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    halts: BTreeMap<String, Halt>,
 }
 
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
@@ -271,14 +280,17 @@ pub enum Change {
     Domains(Domains),
     /// With its date.
     MapAt(AntennaMap, Block),
+    Halt(String, Halt),
 }
 
 impl State for Array {
     type Change = Change;
-    const FORMAT: u8 = 2;
+    const FORMAT: u8 = 3;
 
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
-        let [1, ..] = bytes else { return decode_as(Self::FORMAT, bytes) };
+        let [1, ..] = bytes else {
+            return decode_as(if let [2, ..] = bytes { 2 } else { Self::FORMAT }, bytes);
+        };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
         let map = map.map(|map| Arc::new(AntennaMap::from(map)));
         let most_machines = map.as_ref().map_or(0, |map| map.machines().len() as u32);
@@ -286,7 +298,7 @@ impl State for Array {
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
-        if let [1, ..] = bytes { decode(bytes) } else { decode_as(Self::FORMAT, bytes) }
+        decode_as(if let [format @ (1 | 2), ..] = *bytes { format } else { Self::FORMAT }, bytes)
     }
 
     fn apply(&mut self, change: Change) {
@@ -321,7 +333,9 @@ impl State for Array {
             Change::Expendable(folder, false) => _ = self.expendable.remove(&folder),
             Change::State(statements) => self.statements.extend(statements),
             Change::Domains(domains) => self.domains = domains.into(),
+            Change::Halt(folder, halt) => _ = self.halts.insert(folder, halt),
             Change::Forget(folder) => {
+                self.halts.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
             }
             Change::Release(folder) => self.apply(Change::Need(folder, None)),
@@ -332,6 +346,10 @@ impl State for Array {
 impl Array {
     pub fn cut(&self, folder: &str, station: Station) -> Option<Cut> {
         self.cuts.get(folder)?.get(&station).copied()
+    }
+
+    pub fn halt(&self, folder: &str) -> Halt {
+        self.halts.get(folder).cloned().unwrap_or_default()
     }
 
     fn follow(&mut self, map: AntennaMap) {
@@ -351,11 +369,15 @@ impl Array {
         });
     }
 
-    fn kept(&self) -> Kept {
-        let claim = |(folder, job): (&String, &Bound)| {
-            Some(Claim { blocks: job.kept()?, is_expendable: self.expendable.contains(folder) })
+    pub fn kept(&self) -> Kept {
+        let claims = |(folder, job): (&String, &Bound)| {
+            let (runs, is_expendable) = (
+                self.halt(folder).outside_holes(job.kept().unwrap_or(0..0)),
+                self.expendable.contains(folder),
+            );
+            runs.into_iter().map(move |blocks| Claim { blocks, is_expendable })
         };
-        self.jobs.iter().filter_map(claim).collect()
+        self.jobs.iter().flat_map(claims).collect()
     }
 
     pub fn machines(&self) -> usize {
@@ -373,5 +395,19 @@ impl Array {
             domains: self.domains.clone(),
             kept: self.kept(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_second_format_is_read() {
+        // No map, jobs, cuts or dropped listeners, one expendable job, no statements or domains, and seven machines.
+        let mut array = Array::from_snapshot(&[2, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7]).unwrap();
+        assert!(array.expendable.contains("a") && array.most_machines == 7);
+        array.apply(Array::from_record(&[2, 10, 1, b'a', 0]).unwrap());
+        assert!(array.expendable.is_empty());
     }
 }

@@ -9,6 +9,7 @@ mod delays;
 mod ending;
 mod gaps;
 mod giving_up;
+mod halts;
 mod history;
 mod jobs;
 mod leaving;

@@ -1,30 +1,43 @@
 //! Reading a live source's bytes from the holders.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Block, Reader, Station};
+use kahn_journal::{Block, NoCopy, Reader, Station, find_lost};
 use tokio::time::Instant;
 
+use super::bystander::Unnoticed;
 use super::{Array, Binding};
+use crate::Lost;
 
 const READS_AT_ONCE: usize = 4;
 /// A change of holders is over sooner than this, so its errors are not passed on.
 const RETRY_FOR: Duration = Duration::from_secs(4);
 
+/// How one job reads one station.
+#[derive(Clone, Copy)]
+pub(super) struct Source<'a> {
+    pub binding: &'a Binding,
+    pub station: Station,
+    /// See [`Halt`](super::halts::Halt).
+    pub holes: &'a [Range<Block>],
+    pub is_expendable: bool,
+}
+
 impl Array {
     /// Like [`Array::read`], but for a stream that has no cut.
     pub(super) async fn read_released(
         &self,
-        binding: &Binding,
-        station: Station,
+        source: Source<'_>,
         offset: u64,
         (least, most): (u64, u64),
         patience: Duration,
     ) -> Result<Option<(Vec<Bytes>, bool)>> {
+        let Source { binding, station, .. } = source;
         let (rate, origin, length) =
             (binding.rate(), binding.origin(), binding.length.unwrap_or(u64::MAX / 4));
         let [start, enough, limit] =
@@ -33,7 +46,9 @@ impl Array {
             return Ok(Some((Vec::new(), offset >= length)));
         }
         let (reader, last_needed) = (self.reader(station), rate.block(enough.max(start + 1) - 1));
-        let Some(last) = self.await_block(&reader, last_needed, patience).await? else { return Ok(None) };
+        let Some(last) = self.await_block(source, &reader, last_needed, patience).await? else {
+            return Ok(None);
+        };
         // What else is released comes too, in whole tokens, so a source that is behind reads ahead in large steps.
         let released = rate.positions(reader.released(last_needed).max(last_needed + 1)).start;
         let end = if released >= limit { limit } else { released - (released - start) % least.max(1) };
@@ -42,23 +57,24 @@ impl Array {
             async move {
                 let samples = match block == last_needed {
                     true => Some(last),
-                    false => self.await_block(reader, block, RETRY_FOR).await?,
+                    false => self.await_block(source, reader, block, RETRY_FOR).await?,
                 };
                 let (positions, samples) = (rate.positions(block), samples.context("its holder is behind")?);
                 let [from, to] = [start.max(positions.start), end.min(positions.end)]
                     .map(|at| (at - positions.start) as usize);
                 if end <= positions.end {
-                    reader.keep((end < origin + length).then(|| (block, samples.clone())));
+                    // Other jobs share the reader, and have no part in this one's holes.
+                    let is_wanted = end < origin + length && !samples.is_empty();
+                    reader.keep(is_wanted.then(|| (block, samples.clone())));
                 }
                 if samples.is_empty() {
                     return Ok(vec![0; to - from].into());
                 }
-                let is_right = samples.len() as u64 == positions.end - positions.start;
-                ensure!(
-                    is_right,
-                    "station {station} was then recorded at {} samples a second",
-                    samples.len() * 5
-                );
+                if samples.len() as u64 != positions.end - positions.start {
+                    let rate = samples.len() * 5;
+                    tracing::warn!("station {station} was then recorded at {rate} samples a second");
+                    bail!(Lost);
+                }
                 Ok(samples.slice(from..to))
             }
         };
@@ -74,12 +90,32 @@ impl Array {
     }
 
     /// Gives up at the first "not yet" after `patience`.
-    async fn await_block(&self, reader: &Reader, block: Block, patience: Duration) -> Result<Option<Bytes>> {
-        let started = Instant::now();
+    async fn await_block(
+        &self,
+        Source { station, holes, is_expendable, .. }: Source<'_>,
+        reader: &Reader,
+        block: Block,
+        patience: Duration,
+    ) -> Result<Option<Bytes>> {
+        if holes.iter().any(|hole| hole.contains(&block)) {
+            return Ok(Some(Bytes::new()));
+        }
+        let (started, links) = (Instant::now(), &self.0.links);
+        let is_overwritten = || async {
+            let lost = find_lost(links, station, block..block + 1).await;
+            lost.is_ok_and(|runs| !runs.is_empty())
+        };
         loop {
-            match reader.read(&self.0.links, block).await {
+            let read = match is_expendable {
+                true => reader.read(&Unnoticed(self.clone()), block).await,
+                false => reader.read(links, block).await,
+            };
+            match read {
                 Ok(None) if started.elapsed() < patience => {}
                 Err(_) if started.elapsed() < RETRY_FOR => {}
+                Err(error) if is_expendable && (error.is::<NoCopy>() || is_overwritten().await) => {
+                    bail!(Lost)
+                }
                 outcome => return outcome,
             }
         }

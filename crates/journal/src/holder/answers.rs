@@ -59,7 +59,7 @@ impl<W: World> Holder<W> {
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Why { station, block } => {
                 let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {
-                    shelf.awaited = block;
+                    shelf.awaited = block.unwrap_or(shelf.awaited);
                     shelf.why.clone()
                 });
                 Reply::Why(why.filter(|(since, _)| since.elapsed() > DOUBT_AFTER).map(|(_, why)| why))

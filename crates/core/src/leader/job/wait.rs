@@ -54,7 +54,9 @@ impl Wait {
         let reason = match *self {
             Self::Store { .. } => Reason::StoreSilent,
             Self::HeldUp(ref cause) => cause.reason.clone(),
-            Self::NoWorker => Reason::TooFewWorkers(0),
+            Self::NoWorker | Self::Unlike(_) | Self::LeaderLacksKinds { has_fitter: false } => {
+                Reason::TooFewWorkers(0)
+            }
             Self::TooFewWorkers(workers, _) => Reason::TooFewWorkers(workers),
             Self::Deaths(deaths, _) => Reason::Deaths(deaths),
             _ => Reason::Other,

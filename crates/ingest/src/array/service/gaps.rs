@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Complaints;
 use crate::array::jobs::Jobs;
-use crate::array::map::Logged;
+use crate::array::map::{Bound, Logged};
 use crate::array::{AntennaMap, Array};
 
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
@@ -44,11 +44,31 @@ fn rank(map: &AntennaMap, me: SocketAddr) -> Option<usize> {
     spare.or_else(|| Some(map.spares.len() + map.machines().iter().position(|&it| it == me)?))
 }
 
+/// Whoever logs gaps has shown that it reaches the holders and the log, so it sees to stopped jobs too.
+pub async fn keep_reviewing_halts(array: Array, me: SocketAddr) {
+    let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
+    let jobs = Jobs::new(array.0.links.store.clone());
+    loop {
+        let period = period(log.view().state.machines());
+        sleep(period).await;
+        let is_mine = |job: &Bound| job.needed.is_some() && job.logged.by == Some(me);
+        if !log.view().state.jobs.values().any(is_mine) {
+            jobs.forget().await;
+        } else if let Err(error) = array.review_halts(&jobs).await {
+            complaints.make(format_args!("cannot see to stopped jobs' samples for now: {error:#}"));
+        }
+    }
+}
+
+fn period(machines: usize) -> Duration {
+    SHORTEST_PERIOD.max(PERIOD_PER_MACHINE * machines as u32)
+}
+
 pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
     let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
     let mut seen = BTreeMap::<String, Seen>::new();
     loop {
-        let period = SHORTEST_PERIOD.max(PERIOD_PER_MACHINE * log.view().state.machines() as u32);
+        let period = period(log.view().state.machines());
         sleep(period).await;
         let mut due = Vec::new();
         {

@@ -89,9 +89,14 @@ impl Service {
         runtime.spawn(news.clone().pass_on(array.clone(), jobs.clone()));
         runtime.spawn(jobs.clone().release_spent(array.clone()));
         runtime.spawn(gaps::keep_logging(array.clone(), jobs.clone(), address));
+        runtime.spawn(gaps::keep_reviewing_halts(array.clone(), address));
         runtime.spawn(follow(array, holder.clone(), maps));
         let thread = std::thread::Builder::new().name("journal".into()).stack_size(crate::STACK_BYTES);
-        thread.spawn(move || runtime.block_on(holder.run()))?;
+        thread.spawn(move || {
+            // What the listener has read waits in memory for this thread and the disk's.
+            listening::put_thread_first();
+            runtime.block_on(holder.run())
+        })?;
         Ok(service)
     }
 

@@ -328,10 +328,14 @@ async fn check_other_nights(
     own: &str,
     [old, new]: [&AntennaMap; 2],
 ) -> Result<()> {
-    for (name, job) in
-        client.ledger().jobs.iter().filter(|(name, job)| *name != own && !job.state.has_stopped())
+    let now = std::time::SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+    for (name, job) in client.ledger().jobs.iter().filter(|(name, job)| *name != own && !job.state.is_final())
     {
         let Some(binding) = journal.array().binding(&job.submission.folder).await? else { continue };
+        // One that has stopped can be resumed, and then reads what has been heard meanwhile.
+        if job.state.has_stopped() && binding.ends_before(now) {
+            continue;
+        }
         let is_changed = |station: &&u16| {
             old.sideband != new.sideband || old.routes.get(station) != new.routes.get(station)
         };

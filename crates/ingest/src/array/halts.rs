@@ -1,0 +1,223 @@
+//! Letting a stopped job's later samples give way to a running job's.
+//!
+//! What had been heard when it stopped stays. What came later stays too, until the disks are nearly full. The oldest of
+//! that then becomes a hole: zeros, for this job alone.
+//!
+//! A hole must lie beyond all that the job has read, and it may be resumed at any moment. So a halt is first announced,
+//! and a reader that sees it ends it. Its place is found once all readers must know of it, and holes are made only
+//! while it lasts.
+//!
+//! The design is explained in `journal/decisions/stopped-jobs.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use anyhow::Result;
+use kahn_journal::{Block, Cluster, Leeway, blocks};
+use kahn_protocol::ledger::{Job, Reason};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::Array;
+use super::ending::{MARGIN, lease};
+use super::giving_up::stretches;
+use super::jobs::Jobs;
+use super::map::{self, Change};
+use super::progress::Cover;
+
+const CAUSE: &str = "the job had stopped, and a running job needed the room on the disks";
+
+/// Tells one stop of a job from another: its run, and the time.
+type Stop = (u64, Option<f64>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Stage {
+    /// The job may be reading.
+    #[default]
+    Over,
+    /// With a number of its own, so that nobody takes a later announcement for this one.
+    Announced(u64),
+    Placed,
+}
+
+/// What a job that has stopped once no longer claims.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Halt {
+    stage: Stage,
+    /// The last stop that was placed, and the first block that had not been heard by then.
+    place: Option<(Stop, Block)>,
+    /// In order. The job's events have them.
+    pub holes: Vec<Range<Block>>,
+    /// One that they may still lack. Until they have it, it is neither read nor freed.
+    pub next_hole: Option<Range<Block>>,
+}
+
+impl Halt {
+    /// Whether nothing has been read for the job since this was announced.
+    pub fn lasts(&self) -> bool {
+        self.stage != Stage::Over
+    }
+
+    /// The runs of these blocks that lie in no hole.
+    pub fn outside_holes(&self, Range { mut start, end }: Range<Block>) -> Vec<Range<Block>> {
+        let before = |hole: &Range<Block>| {
+            let run = start..hole.start.min(end);
+            start = start.max(hole.end);
+            run
+        };
+        self.holes.iter().chain([&(end..end)]).map(before).filter(|run| !run.is_empty()).collect()
+    }
+
+    /// The oldest `count` blocks that may give way, and that lie before `limit`.
+    fn next_to_give(&self, count: u64, limit: Block) -> Option<Range<Block>> {
+        let start = self.place.filter(|_| self.stage == Stage::Placed)?.1;
+        let start = start.max(self.holes.last().map_or(0, |last| last.end));
+        Some(start..limit.min(start + count)).filter(|hole| !hole.is_empty())
+    }
+
+    fn with_next_hole(mut self) -> Self {
+        match (self.next_hole.take(), self.holes.last_mut()) {
+            (Some(next), Some(last)) if last.end == next.start => last.end = next.end,
+            (next, _) => self.holes.extend(next),
+        }
+        self
+    }
+}
+
+/// A job that is paused for any other reason is about to go on, and may itself be the night.
+fn stop_of(job: &Job) -> Option<Stop> {
+    let cannot_run = job.cause.as_ref().is_some_and(|cause| cause.reason == Reason::TooFewWorkers(0));
+    (job.state.has_stopped() || cannot_run).then_some((job.run, job.stopped_at.or(job.paused_at)))
+}
+
+impl Array {
+    /// Notes which jobs have stopped, and has them give way if that is due. Anybody may call it at any time.
+    pub(super) async fn review_halts(&self, jobs: &Jobs) -> Result<()> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        let (mut bound, expendable) = {
+            let array = &log.view().state;
+            (array.jobs.clone(), array.expendable.clone())
+        };
+        bound.retain(|folder, job| job.needed.is_some() && !expendable.contains(folder));
+        let mut stopped = BTreeSet::new();
+        for folder in bound.keys() {
+            self.tell_next_hole(jobs, folder).await?;
+            if jobs.look(folder, stop_of).await?.flatten().is_some() {
+                self.place_halt(jobs, folder).await?;
+                stopped.insert(folder);
+            } else {
+                self.end_halt(folder).await?;
+            }
+        }
+        // What a running job keeps too would free no room.
+        let date = self.0.links.date();
+        let running = bound.iter().filter(|(folder, _)| !stopped.contains(folder));
+        let claims = running.filter_map(|(_, job)| job.kept()).filter(|kept| kept.end > date);
+        let Some(limit) = claims.map(|kept| kept.start.min(date)).min().filter(|_| !stopped.is_empty())
+        else {
+            return Ok(());
+        };
+        let plan = log.view().state.plan();
+        let holders = self.ask_holders(plan.machines.iter().copied(), 0..0).await;
+        let Some(Leeway { spare: 0, margin }) = plan.leeway(&holders) else { return Ok(()) };
+        for folder in stopped {
+            let halt = log.view().state.halt(folder);
+            let end = bound[folder].binding.blocks(u64::MAX).end;
+            if let next_hole @ Some(_) = halt.next_to_give(margin, limit.min(end))
+                && halt.next_hole.is_none()
+            {
+                self.replace_halt(folder, &halt, Halt { next_hole, ..halt.clone() }).await?;
+                self.tell_next_hole(jobs, folder).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whoever reads for a job does this first.
+    pub(super) async fn end_halt(&self, folder: &str) -> Result<()> {
+        let halt = self.log().await?.view().state.halt(folder);
+        self.replace_halt(folder, &halt, Halt { stage: Stage::Over, ..halt.clone() }).await
+    }
+
+    async fn place_halt(&self, jobs: &Jobs, folder: &str) -> Result<()> {
+        let log = self.log().await?;
+        let old = log.view().state.halt(folder);
+        if old.stage == Stage::Over {
+            self.replace_halt(folder, &old, Halt { stage: Stage::Announced(crate::unique()), ..old.clone() })
+                .await?;
+        }
+        let (halt, lease) = {
+            let array = &log.view().state;
+            (array.halt(folder), lease(array))
+        };
+        let (Stage::Announced(_), Some(binding)) = (halt.stage, self.known_binding(folder)) else {
+            return Ok(());
+        };
+        sleep(lease + MARGIN).await;
+        let Some(stop) = jobs.look(folder, stop_of).await?.flatten() else { return Ok(()) };
+        let from = match halt.place {
+            // An export reads too, and must not move it.
+            Some((placed, from)) if placed == stop => from,
+            _ => {
+                let progress = self.measure(folder, Cover::Heard).await?;
+                let heard = progress.values().map(|source| source.durable).max().unwrap_or(0);
+                let heard = binding.rate().block(binding.origin() + heard) + 1;
+                let is_unknown = progress.values().any(|source| source.is_unknown);
+                if is_unknown { heard.max(self.0.links.date() + blocks(MARGIN)) } else { heard }
+            }
+        };
+        self.replace_halt(
+            folder,
+            &halt,
+            Halt { stage: Stage::Placed, place: Some((stop, from)), ..halt.clone() },
+        )
+        .await
+    }
+
+    async fn tell_next_hole(&self, jobs: &Jobs, folder: &str) -> Result<()> {
+        let (job, halt) = {
+            let array = &self.log().await?.view().state;
+            (array.jobs.get(folder).cloned(), array.halt(folder))
+        };
+        let Some((job, hole)) = job.zip(halt.next_hole.clone()) else { return Ok(()) };
+        let runs = BTreeMap::from_iter(job.binding.stations.values().map(|&it| (it, vec![hole.clone()])));
+        let lost = stretches(&job, &runs);
+        jobs.report(folder, &job.binding, |job| job.newly_lost(&lost, CAUSE)).await?;
+        self.0.links.store.prepare_to_free().await?;
+        self.replace_halt(folder, &halt, halt.clone().with_next_hole()).await
+    }
+
+    /// Does nothing if it is not the `old` one any more.
+    async fn replace_halt(&self, folder: &str, old: &Halt, new: Halt) -> Result<()> {
+        let decide = |array: &map::Array| {
+            let is_next = array.jobs.contains_key(folder) && array.halt(folder) == *old;
+            Ok(is_next.then(|| Change::Halt(folder.into(), new.clone())))
+        };
+        if new == *old { Ok(()) } else { self.log().await?.change(decide).await }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_begin_after_what_was_heard_and_only_while_nothing_is_read() {
+        let mut halt = Halt { stage: Stage::Announced(1), place: Some(((1, None), 100)), ..Halt::default() };
+        assert_eq!(halt.next_to_give(30, 1000), None);
+        halt.stage = Stage::Placed;
+        for limit in [1000, 150, 150] {
+            halt.next_hole = halt.next_to_give(30, limit);
+            assert_eq!(
+                halt.outside_holes(0..1000).last().unwrap().start,
+                halt.holes.last().map_or(0, |it| it.end)
+            );
+            halt = halt.with_next_hole();
+        }
+        assert_eq!(halt.outside_holes(50..1000), [50..100, 150..1000]);
+        assert_eq!(halt.outside_holes(120..140), []);
+        halt.stage = Stage::Over;
+        assert_eq!(halt.next_to_give(30, 1000), None);
+    }
+}
