@@ -1,0 +1,20 @@
+# A stopped job's later samples give way
+
+**Problem.** A job that had failed, was cancelled, or that no worker could run claimed every later sample. Once the disks were full, every job lost all that came.
+
+**Chosen** (`ingest/src/array/halts.rs`). What had been heard when it stopped stays. Later samples stay until the disks are as full as at a listener's deadline, and a running job that is not expendable has more to read.
+The oldest 30 s of them, or a third of a small disk, then become a hole in that job alone: first in the array's log, then in a `lost` event, and only then freed. The map's log has format 3 for that.
+
+| question | chosen | others (argued) |
+| --- | --- | --- |
+| how do they give way? | as holes, which its readers see as zeros | as expendable samples, they would go with no event and with no job in need, and a resumed job would wait for `give-up` |
+| where did it stop? | what the holders have, one lease after the halt is announced | the stop's date may be wrong, and a hole must never cover what was read |
+| what if it is resumed meanwhile? | a reader ends the halt in the same log, so no hole can follow | a look at the job's state can be stale by the time that the hole is written |
+| which jobs? | those that have stopped, or for which no worker is fit | any job that stands still: the night itself would give way to a side job during a short fault |
+| who sees to it? | the holder that logs gaps, since that duty passes on by progress | the leader has no part in the array's log but trims |
+
+**A wrong guess.** The first form placed a halt again at once after an export had ended it. A stale look at a job that had just been resumed could then have made a hole in what it had read.
+
+**Cost.** That holder keeps the cluster's ledger in memory, and reads its news every second or few. An export of input writes a record to the array's log.
+
+**Left.** What a job had heard when it stopped is not moved to the store. So a job that stops far behind the sky can still keep most of a disk.
