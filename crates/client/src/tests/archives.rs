@@ -126,6 +126,31 @@ async fn an_earlier_runs_checkpoint_settles_no_output_of_the_next() -> Result<()
 }
 
 #[tokio::test]
+async fn a_shared_object_stays_while_a_part_of_it_may_yet_be_committed() -> Result<()> {
+    let (_store, mut client) = with_job(2).await?;
+    commit(&mut client, JobChange::Begin(1)).await?;
+    for number in 1..4 {
+        let checkpoint = Checkpoint { run: 1, number, manifests: vec![], fed: vec![] };
+        commit(&mut client, JobChange::InRun(1, RunChange::Checkpoint(checkpoint))).await?;
+    }
+    let job = client.job(JOB)?.clone();
+    // A spare begins in the run's first folder, however many checkpoints there have been.
+    let object = output_object(&output_folder(&job.submission.folder, 1, 0), 2, 0);
+    client.store().put(&object, vec!["leftright".into()]).await?;
+    for (&sink, (start, part)) in job.sinks.keys().zip([(0, "left"), (4, "right")]) {
+        assert!(client.store().list("jobs").await?.contains(&object), "`{part}` is gone");
+        let (from, mut to) = <(SinkPosition, SinkPosition)>::default();
+        to.advance(part.as_bytes());
+        let segments = vec![Segment { sink, from, to }];
+        let saved = SavedObject { object: object.clone(), start, segments, copies: Copies::default() };
+        commit(&mut client, JobChange::InRun(1, RunChange::Save(saved))).await?;
+        client.free_below(JOB, [(sink, to.bytes)].into()).await?;
+    }
+    assert!(!client.store().list("jobs").await?.contains(&object));
+    Ok(())
+}
+
+#[tokio::test]
 async fn freeing_stops_at_damage_and_skips_nothing_else() -> Result<()> {
     let ((store, mut client), archive, fresh) = (with_job(1).await?, TempDir::new()?, TempDir::new()?);
     for text in ["one ", "lost", "gone", "four"] {
@@ -174,5 +199,25 @@ async fn a_later_export_frees_up_to_a_lost_chapter_so_that_it_can_be_skipped() -
     client.export_and_free(JOB, rest, fresh.path(), &[].into()).await?;
     assert_eq!(fs::read_to_string(archive.path().join("out_0.bin"))?, "ab");
     assert_eq!(fs::read_to_string(fresh.path().join("out_0.bin"))?, "d");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_export_replaces_no_file_that_may_have_freed_bytes() -> Result<()> {
+    let ((_store, mut client), first, second) = (with_job(1).await?, TempDir::new()?, TempDir::new()?);
+    let export = async |client: &Client, directory: &TempDir| {
+        let job = client.job(JOB)?;
+        client.export(job, &Selection::all(job).kept(job), directory.path()).await
+    };
+    save(&mut client, &["one "]).await?;
+    export(&client, &first).await?;
+    let sink = *client.job(JOB)?.sinks.keys().next().unwrap();
+    client.free_below(JOB, [(sink, 4)].into()).await?;
+    for part in ["two", " three"] {
+        save(&mut client, &[part]).await?;
+        assert!(export(&client, &first).await.unwrap_err().is::<BadInput>());
+        export(&client, &second).await?;
+    }
+    assert_eq!([held(&first), held(&second)], ["one ", "two three"]);
     Ok(())
 }
