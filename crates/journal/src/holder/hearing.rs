@@ -7,8 +7,8 @@ use std::ops::Range;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 
-use super::Holder;
 use super::vote::is_mistimed;
+use super::{Holder, WINDOW};
 use crate::assembler::Choice;
 use crate::block::{FAR, blocks, common};
 use crate::message::Drafts;
@@ -277,7 +277,10 @@ impl<W: World> Holder<W> {
         hearing.borrowed_time = self.lock().borrowed_time;
         hearing.absent = missed.iter().copied().filter(|it| listeners.contains(it)).collect();
         missed.retain(|it| listeners.contains(it) || former.contains(it));
-        hearing.alibis = missed.iter().filter_map(|&it| Some((it, self.alibi(station, it)?))).collect();
+        if (from..hearing.over().min(from + WINDOW)).any(|block| hearing.lacks_some(block)) {
+            let alibi = async |&listener: &SocketAddr| Some((listener, self.alibi(station, listener).await?));
+            hearing.alibis = join_all(missed.iter().map(alibi)).await.into_iter().flatten().collect();
+        }
         missed.retain(|&it| !self.is_lost(it));
         hearing.alive = missed;
         hearing.is_outnumbered = 2 * hearing.absent.len() > listeners.len();

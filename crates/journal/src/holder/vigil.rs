@@ -14,7 +14,8 @@ use futures_util::future::{OptionFuture, join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Holder;
-use crate::{Block, Request, Sign, Station, World};
+use crate::world::SILENCE;
+use crate::{Block, Request, Station, World};
 
 /// A listener is lost once its address has refused every call for this long, and it has left no sign.
 const LOST_AFTER: Duration = Duration::from_secs(4);
@@ -30,7 +31,7 @@ pub struct Vigil {
     wanted_at: Instant,
     /// When it may last have been alive.
     alive_at: Instant,
-    sign: Option<Sign>,
+    signs: Option<u64>,
     is_lost: bool,
 }
 
@@ -38,15 +39,15 @@ impl<W: World> Holder<W> {
     /// The first call for a listener begins to watch it.
     pub(super) fn is_lost(&self, listener: SocketAddr) -> bool {
         let (mut state, now) = (self.lock(), Instant::now());
-        let new = Vigil { wanted_at: now, alive_at: now, sign: None, is_lost: false };
+        let new = Vigil { wanted_at: now, alive_at: now, signs: None, is_lost: false };
         let vigil = state.vigils.entry(listener).or_insert(new);
         vigil.wanted_at = now;
         vigil.is_lost
     }
 
-    /// The blocks of which a listener that is watched has itself said that it has nothing, and will hear nothing.
-    pub(super) fn alibi(&self, station: Station, listener: SocketAddr) -> Option<Range<Block>> {
-        self.lock().vigils.get(&listener)?.sign.as_ref()?.silences.get(&station).cloned()
+    /// The blocks of which a listener has itself said that it has nothing, and will hear nothing.
+    pub(super) async fn alibi(&self, station: Station, listener: SocketAddr) -> Option<Range<Block>> {
+        timeout(SILENCE, self.world.last_sign(listener)).await.ok()?.ok()?.silences.remove(&station)
     }
 
     pub(super) async fn keep_vigil(&self) {
@@ -64,8 +65,7 @@ impl<W: World> Holder<W> {
         let was_held_up = state.was_held_up_since(began);
         let Some(vigil) = state.vigils.get_mut(&listener) else { return };
         // While the log is down, nobody can leave a sign.
-        let may_have_signed =
-            sign.map_or(true, |sign| Some(sign.count) != vigil.sign.replace(sign).map(|last| last.count));
+        let may_have_signed = sign.map_or(true, |sign| vigil.signs.replace(sign.count) != Some(sign.count));
         if !is_refused || may_have_signed {
             (vigil.alive_at, vigil.is_lost) = (Instant::now(), false);
         } else if began >= vigil.alive_at + LOST_AFTER && !was_held_up {
