@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tokio::time::{Instant, sleep_until};
 
-use super::job::Job;
+use super::job::{Broken, Job};
 use super::world::{APART, Node, Sim, address};
 use super::{FIRST_BLOCK, STATIONS, milliseconds, set_up};
 use crate::planted::{Bug, PLANTED};
@@ -276,6 +276,24 @@ async fn the_only_listener_that_heard_is_waited_for() {
         drill.at(15 + late).await;
         drill.start(&[2]);
         drill.assert_whole(0..14).await;
+    }
+}
+
+/// Random faults seldom need this rule, since only a listener whose process has ended is ever done without.
+#[tokio::test(start_paused = true)]
+async fn calling_a_lost_listeners_stretch_a_silence_is_caught() {
+    for bug in [Some(Bug::CutOff), None] {
+        PLANTED.set(bug);
+        let drill = Drill::new(1, 4, &[0, 1, 2]);
+        drill.at(5).await;
+        drill.kill(&[0, 1], false);
+        drill.at(15).await;
+        drill.kill(&[2], false);
+        drill.start(&[0, 1]);
+        drill.at(45).await;
+        drill.start(&[2]);
+        drill.job.catch_up().await.unwrap();
+        assert_eq!(matches!(drill.job.check_gaps(), Err(Broken::FalseGap(..))), bug.is_some());
     }
 }
 
