@@ -103,6 +103,8 @@ pub struct Hello {
     pub member: Member,
     /// Whether its disk can hold more.
     pub is_fit: bool,
+    /// Whether its disk's last write, or the one under way, is too slow for the sky.
+    pub is_slow: bool,
     pub room: Room,
     /// Whether its machine keeps being held up.
     pub is_starved: bool,

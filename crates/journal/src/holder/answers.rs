@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use tokio::time::Instant;
 
 use super::change::DOUBT_AFTER;
+use super::owner::SLOW;
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
 use crate::block::FAR;
@@ -31,6 +32,7 @@ impl<W: World> Holder<W> {
                 Reply::Hello(Hello {
                     member: self.me,
                     is_fit: state.space.is_fit(self.world.capacity()),
+                    is_slow: state.space.write_time() > SLOW,
                     room: state.room(self.world.capacity()),
                     is_starved: state.is_starved(),
                 })

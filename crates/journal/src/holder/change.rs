@@ -242,7 +242,7 @@ impl<W: World> Holder<W> {
             // A stand-in is sent every block, and the past too.
             let is_full =
                 hello.room == Room::None || hello.room == Room::Reserve && !listeners.contains(&address);
-            Some((Member { address, ..hello.member }, hello.is_starved || is_full))
+            Some((Member { address, ..hello.member }, hello.is_starved || hello.is_slow || is_full))
         };
         let mut answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
         let (mut chosen, mut ailing) = (Vec::new(), Vec::new());
@@ -251,7 +251,7 @@ impl<W: World> Holder<W> {
         {
             answer.into_iter().for_each(|(it, ails)| if ails { &mut ailing } else { &mut chosen }.push(it));
         }
-        // One that is starved or full is taken if there are too few others, or if none of them listens.
+        // One that is starved, slow or full is taken if there are too few others, or if none of them listens.
         let listens = |member: &Member| listeners.contains(&member.address);
         if let Some(at) = ailing.iter().position(listens).filter(|_| !chosen.iter().any(listens)) {
             chosen.insert(0, ailing.remove(at));

@@ -110,7 +110,7 @@ impl<W: World> Holder<W> {
         let is_well = |state: &mut State| {
             let shelf = state.shelf(station);
             shelf.wanted = 0;
-            let is_quick = shelf.lacking < 0.8 * DEAF && state.space.write_time < SLOW / 2;
+            let is_quick = shelf.lacking < 0.8 * DEAF && state.space.write_time() < SLOW / 2;
             (is_quick && !state.is_starved() && state.space.has_room(self.world.capacity())).then_some(())
         };
         self.wait(station, LONGEST_EXILE, is_well).await;

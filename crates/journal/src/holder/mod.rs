@@ -42,7 +42,7 @@
 //! | what happens | result |
 //! | --- | --- |
 //! | a holder dies | another worker takes its place at once, and is sent every block. No gap, if another listener is up |
-//! | a holder is silent for 1 to 2 s, or syncs far slower than the others | the same. A slow one comes back once its disk is quick again |
+//! | a holder is silent for 1 to 2 s, or syncs far slower than another | the same. A slow one comes back once its disk is quick again |
 //! | a holder's machine is held up for 0.4 s three times in 40 s | the same, if the map has a fourth worker. It comes back once that has stopped |
 //! | an owner falls ever further behind for 10 s | the same |
 //! | a listener misses over half of its frames for seconds, and the others almost none | the same, if the map has a fourth worker. It comes back once it hears again |

@@ -414,8 +414,7 @@ impl<W: World> Owner<'_, W> {
     /// One that is slow in round after round may hold the others up for as long as one that is silent.
     fn judge_speeds(&self, took: &[Duration], slow_for: &mut [Duration; 3]) -> Result<(), Ending> {
         for (index, spell) in slow_for.iter_mut().enumerate() {
-            let is_much_slower = |other: usize| other == index || took[index] > 3 * took[other];
-            let is_slow = took[index] > SLOW && (0..3).all(is_much_slower);
+            let is_slow = took[index] > SLOW && took.iter().any(|&other| took[index] > 3 * other);
             *spell = if is_slow { *spell + took[index] } else { Duration::ZERO };
             if *spell > SILENCE {
                 return Err(Ending::Change(Some(self.epoch.holders[index].address)));

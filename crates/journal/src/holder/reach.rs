@@ -157,7 +157,8 @@ impl<W: World> Holder<W> {
             let answers: Vec<_> =
                 stream::iter(machines).map(greet).buffer_unordered(CENSUS_AT_ONCE).collect().await;
             let answers = || answers.iter().flatten();
-            let roomy = answers().filter(|(_, it)| it.is_fit && !it.is_starved && it.room == Room::Ample);
+            let roomy = answers()
+                .filter(|(_, it)| it.is_fit && !it.is_starved && !it.is_slow && it.room == Room::Ample);
             *census = Census {
                 disks: answers().map(|(address, hello)| (*address, hello.member.disk)).collect(),
                 roomy: roomy.map(|(address, _)| *address).collect(),

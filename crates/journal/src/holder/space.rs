@@ -59,7 +59,7 @@ pub struct Space {
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
     failed_at: Option<Instant>,
     /// How long the last batch took.
-    pub write_time: Duration,
+    write_time: Duration,
     writing_since: Option<Instant>,
 }
 
@@ -95,9 +95,14 @@ impl Space {
         self.free_bytes(capacity) > reserve(capacity)
     }
 
+    /// How long the last batch took, or the one under way has taken if that is longer.
+    pub fn write_time(&self) -> Duration {
+        self.writing_since.map_or(Duration::ZERO, |since| since.elapsed()).max(self.write_time)
+    }
+
     /// Whether a batch takes so long that the disk will not catch up.
     pub fn is_stuck(&self) -> bool {
-        self.writing_since.map_or(Duration::ZERO, |since| since.elapsed()).max(self.write_time) > SILENCE
+        self.write_time() > SILENCE
     }
 
     pub fn is_fit(&self, capacity: u64) -> bool {

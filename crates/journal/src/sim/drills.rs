@@ -807,3 +807,15 @@ async fn a_reader_follows_the_holders_that_replace_two_silent_ones() {
         drill.assert_whole(0..25).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_slow_disks_are_both_replaced() {
+    for slow in [[0, 1], [1, 2], [0, 2]] {
+        let drill = Drill::new(1, 5, &[0, 1, 2]);
+        drill.at(5).await;
+        slow.iter().for_each(|&it| drill.sim.lock().machines[it].sync_time = milliseconds(1200));
+        drill.at(120).await;
+        assert!(drill.job.lag() < Duration::from_secs(2), "{slow:?}: {:?}", drill.job.lag());
+        drill.assert_whole(0..120).await;
+    }
+}
