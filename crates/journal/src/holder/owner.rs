@@ -46,6 +46,8 @@ struct Decision {
     digest: Option<Digest>,
     /// At hand if the holders' drafts differ.
     content: Option<Content>,
+    /// A machine that has listed a draft which would make it better, and cannot give that.
+    withheld_by: Option<SocketAddr>,
 }
 
 /// What came of a round.
@@ -221,6 +223,12 @@ impl<W: World> Owner<'_, W> {
         let Some(mut decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
             return Ok(Round::Open { is_sure: false, latest: None });
         };
+        if !history.last().is_some_and(|last| last.gives_up) {
+            if let Some(listener) = decisions[0].withheld_by {
+                return Ok(Round::Awaits { listener, resumes: false, may_pass: false });
+            }
+            decisions = decisions.into_iter().take_while(|it| it.withheld_by.is_none()).collect();
+        }
         let has_no_room = |Decision { block, digest, .. }: &Decision| {
             full().find(|holder| digest.is_some() && holder.drafts.digests.get(block) != digest.as_ref())
         };
@@ -285,7 +293,7 @@ impl<W: World> Owner<'_, W> {
         Ok(Voice { address, drafts })
     }
 
-    /// Joins the drafts. Where they differ, a whole one wins, and then the earlier holder. Returns `None` if one was damaged.
+    /// Joins the drafts. Where they differ, a whole one wins, and then the earlier holder. Returns `None` if they do not fit.
     async fn decide(&self, block: Block, hearing: &Hearing) -> Result<Option<Decision>, Ending> {
         let digests: Vec<_> = hearing.drafts().map(|drafts| drafts.digests.get(&block)).collect();
         let addresses = || hearing.voices.iter().map(|voice| voice.address);
@@ -294,10 +302,15 @@ impl<W: World> Owner<'_, W> {
         let others =
             Vec::from_iter(others.filter(|(_, other)| other.0 == block).map(|(it, other)| (it, &other.1)));
         if others.is_empty() && digests.iter().all(|digest| *digest == digests[0]) {
-            return Ok(Some(Decision { block, digest: digests[0].cloned(), content: None }));
+            return Ok(Some(Decision {
+                block,
+                digest: digests[0].cloned(),
+                content: None,
+                withheld_by: None,
+            }));
         }
         let whole = hearing.whole(block);
-        let mut joined: Option<Content> = None;
+        let (mut joined, mut withheld) = (None::<Content>, Vec::new());
         for (holder, digest) in
             addresses().zip(digests).filter_map(|(it, has)| Some((it, has?))).chain(others)
         {
@@ -307,26 +320,37 @@ impl<W: World> Owner<'_, W> {
                 continue;
             }
             let fetch = Request::Fetch { station: self.station, block, checksum: digest.checksum, ranges };
-            let Reply::Bytes(bytes) = self.ask(holder, fetch).await? else { return Ok(None) };
+            let Reply::Bytes(bytes) = self.ask(holder, fetch).await? else {
+                withheld.push((holder, digest));
+                continue;
+            };
             joined = match joined {
                 Some(joined) => joined.patched(&bytes, gaps),
                 None => Some(Content { digest: digest.clone(), samples: bytes }),
             };
+            if joined.is_none() {
+                return Ok(None);
+            }
         }
+        let adds_some = |draft: &Digest| {
+            joined.as_ref().is_none_or(|it| common(&it.digest.gaps, &draft.gaps) != it.digest.gaps)
+        };
+        let mut withheld_by = withheld.iter().find(|(_, draft)| adds_some(draft)).map(|&(holder, _)| holder);
         // A draft that is not its listener's last word may have frames with a wrong time.
         if let Some((holder, digest)) =
             whole.filter(|(_, whole)| joined.as_ref().is_none_or(|it| it.digest != **whole))
         {
             let fetch =
                 Request::Fetch { station: self.station, block, checksum: digest.checksum, ranges: None };
-            let Reply::Bytes(samples) = self.ask(holder, fetch).await? else { return Ok(None) };
-            joined = Some(Content { digest: digest.clone(), samples });
+            match self.ask(holder, fetch).await? {
+                Reply::Bytes(samples) => {
+                    (joined, withheld_by) = (Some(Content { digest: digest.clone(), samples }), None)
+                }
+                _ => withheld_by = Some(holder),
+            }
         }
-        Ok(joined.map(|content| Decision {
-            block,
-            digest: Some(content.digest.clone()),
-            content: Some(content),
-        }))
+        let digest = joined.as_ref().map(|content| content.digest.clone());
+        Ok(Some(Decision { block, digest, content: joined, withheld_by }))
     }
 
     /// Returns how long the holder took to sync.
@@ -336,7 +360,7 @@ impl<W: World> Owner<'_, W> {
         decisions: &[Decision],
         drafts: &Drafts,
     ) -> Result<Duration, Ending> {
-        let record = |Decision { block, digest, content }: &Decision| {
+        let record = |Decision { block, digest, content, .. }: &Decision| {
             let supply = match (content, drafts.digests.get(block)) {
                 (Some(content), None) => Supply::Whole(content.samples.clone()),
                 (Some(content), Some(draft)) if *draft != content.digest => content
@@ -363,7 +387,7 @@ impl<W: World> Owner<'_, W> {
         }
     }
 
-    async fn whole(&self, Decision { block, digest, content }: &Decision) -> Result<Record, Ending> {
+    async fn whole(&self, Decision { block, digest, content, .. }: &Decision) -> Result<Record, Ending> {
         let record = |supply| Ok(Record { block: *block, digest: digest.clone(), supply });
         let Some(&Digest { checksum, .. }) = digest.as_ref() else { return record(Supply::Nothing) };
         if let Some(content) = content {
