@@ -275,6 +275,11 @@ impl<W: World> Holder<W> {
         let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
         hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
         hearing.borrowed_time = self.lock().borrowed_time;
+        // With no listener to tell the time, no block would ever be awaited, and so none given up.
+        if listeners.iter().all(|it| missed.contains(it)) {
+            let own = self.lock().shelves.values().filter_map(|it| it.over.filter(|&over| over > 0)).min();
+            hearing.borrowed_time = hearing.borrowed_time.or(own.map(|over| over.min(self.world.date())));
+        }
         hearing.absent = missed.iter().copied().filter(|it| listeners.contains(it)).collect();
         missed.retain(|it| listeners.contains(it) || former.contains(it));
         if (from..hearing.over().min(from + WINDOW)).any(|block| hearing.lacks_some(block)) {
