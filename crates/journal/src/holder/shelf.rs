@@ -183,6 +183,9 @@ impl Shelf {
             (self.drafted, self.dropped) = (0, 0);
             self.newest.clear();
         }
+        if over.is_none() {
+            self.cached.clear();
+        }
         let is_astray = over.is_some_and(|over| over.abs_diff(date) > FAR);
         (self.over, self.astray_since) =
             (over, is_astray.then(|| self.astray_since.unwrap_or_else(Instant::now)));
@@ -225,7 +228,8 @@ impl Shelf {
             Entry::Version(digest) => {
                 let key = (block, digest.checksum);
                 self.versions.insert(key, Version { digest, place: Some(place) });
-                self.cached.extend(self.unwritten.remove_entry(&key));
+                // Memory is set aside only for the antennas that a worker listens to.
+                self.cached.extend(self.unwritten.remove_entry(&key).filter(|_| self.over.is_some()));
                 if self.cached.len() > CACHED {
                     self.cached.pop_front();
                 }

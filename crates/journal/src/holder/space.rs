@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::shelf::Entry;
+use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, WINDOW};
 use crate::message::Room;
 use crate::planted::{Bug, planted};
@@ -162,12 +162,17 @@ impl State {
     }
 
     pub fn stations_held(&self) -> u64 {
-        self.shelves.values().filter(|shelf| shelf.over.is_some() || shelf.held_in().is_some()).count() as u64
+        self.mapped_shelves().filter(|shelf| shelf.over.is_some() || shelf.held_in().is_some()).count() as u64
+    }
+
+    /// Nobody ends the last epoch of a station that the map has dropped.
+    fn mapped_shelves(&self) -> impl Iterator<Item = &Shelf> {
+        self.shelves.iter().filter(|(station, _)| self.plan.listeners.contains_key(station)).map(|it| it.1)
     }
 
     /// The oldest of the least worthy segments. Those that owners are at work in stay, whether or not a job reads them.
     fn next_to_free(&self) -> Option<u32> {
-        let next_blocks = self.shelves.values().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
+        let next_blocks = self.mapped_shelves().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
         let next_blocks = Vec::from_iter(next_blocks);
         let is_past = |segment: &Segment| !next_blocks.iter().any(|block| segment.reach().contains(block));
         let past = self.space.segments.iter().filter(|(_, segment)| is_past(segment));
