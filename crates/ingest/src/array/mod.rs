@@ -87,7 +87,14 @@ impl Array {
     /// Workers follow the new map within a second. What a job still needs must stay in it.
     pub async fn set_map(&self, map: AntennaMap) -> Result<()> {
         map.check()?;
-        if self.map().await?.is_some_and(|old| old.sample_rate != map.sample_rate) {
+        let old = self.map().await?;
+        // Nothing more would be released for these jobs, and the disks would keep all while their gaps waited for that.
+        let mut spent = self.log().await?.view().state.jobs.clone();
+        spent.retain(|_, job| job.needed.is_none() && fits(&job.binding, &map).is_err());
+        for folder in spent.keys() {
+            self.end_finished(folder).await?;
+        }
+        if old.is_some_and(|old| old.sample_rate != map.sample_rate) {
             // Holders place gaps by the map's rate, so this is the last chance for finished jobs' gaps.
             let folders = Vec::from_iter(self.log().await?.view().state.jobs.keys().cloned());
             for folder in folders {
