@@ -527,8 +527,7 @@ async fn a_power_cut_just_after_a_block_loses_none_of_it() {
 }
 
 /// The old disk has all that the job's log knows to be released, but not all that was.
-#[tokio::test(start_paused = true)]
-async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
+async fn with_an_old_disk_beside_two_new_ones() -> Drill {
     let drill = Drill::new(1, 3, &[0, 1, 2]);
     let copy = async {
         drill.at(5).await;
@@ -541,6 +540,20 @@ async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
     (0..3).for_each(|index| drill.sim.lock().note_lost_drafts(index, index as u64, true));
     drill.start(&[0, 1, 2]);
     drill.at(40).await;
+    drill
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "released samples have become a gap")]
+async fn what_an_old_disk_beside_two_new_ones_lacks_is_waited_for() {
+    let drill = with_an_old_disk_beside_two_new_ones().await;
+    let waits = drill.sim.lock().read[0] <= FIRST_BLOCK + 55;
+    assert!(waits || drill.job.flaws(0, 5..15) == 0, "released samples have become a gap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
+    let drill = with_an_old_disk_beside_two_new_ones().await;
     assert_eq!([0..4, 5..15, 16..39].map(|seconds| drill.job.flaws(0, seconds)), [0, 500, 0]);
     drill.assert_flaws_are_listed_gaps().await;
 }
