@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use kahn_core::io::{Action, Input};
 use kahn_core::{Node, NodeConfig};
-use kahn_ingest::{DiskSettings, HOLDER_GREETING, Journal, Service};
+use kahn_ingest::{Array, DiskSettings, HOLDER_GREETING, Journal, Service};
 use kahn_process::Registry;
 use kahn_process::engine::JobRun;
 use kahn_protocol::budget::Budget;
@@ -37,6 +37,7 @@ use crate::{machine, memory, timings};
 
 /// Under the 30 s after which service managers commonly kill.
 const TERMINATION_GRACE: Duration = Duration::from_secs(25);
+const RELIEF_RETRY: Duration = Duration::from_secs(5);
 /// With nothing but output to see to, the node rests this many times as long as it has just worked.
 const REST_PER_WORK: u32 = 30;
 /// A shorter rest would save nothing, since timers count milliseconds.
@@ -225,12 +226,9 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         let rest = (began.elapsed() * REST_PER_WORK).min(LONGEST_REST);
         for action in std::iter::from_fn(|| node.action()) {
             if matches!(action, Action::Exit) {
-                // `kahn drain` has waited for this beforehand.
-                if *is_terminated.borrow() && config.disk.is_some() {
+                if config.disk.is_some() {
                     tokio::select! {
-                        relief = array.await_relief(contact.address, &[]) => {
-                            relief.unwrap_or_else(|why| tracing::warn!("it leaves, though {why:#}"));
-                        }
+                        () = hand_samples_on(&array, contact.address, &is_terminated) => {}
                         _ = grace => tracing::warn!("it leaves before others have copied its samples"),
                     }
                 }
@@ -260,6 +258,17 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
                 Event::Input(_) => {}
             }
         }
+    }
+}
+
+/// `kahn drain` has waited for this beforehand, but the other holders may have died since.
+async fn hand_samples_on(array: &Array, address: SocketAddr, is_terminated: &watch::Receiver<bool>) {
+    while let Err(why) = array.await_relief(address, &[]).await {
+        if *is_terminated.borrow() {
+            return tracing::warn!("it leaves, though {why:#}");
+        }
+        tracing::warn!("it runs no more jobs, but stays as a holder: {why:#}");
+        tokio::time::sleep(RELIEF_RETRY).await;
     }
 }
 
