@@ -1,6 +1,6 @@
 # A failed disk's drafts stop the night, and `give-up` does not help
 
-Found by a tester (a model). It is open.
+Found by a tester (a model).
 
 **How it showed.** Two of four workers are down for a few seconds, so the other two listeners keep what they hear. One misses a packet. The other's disk then gives I/O errors, and its worker stays up.
 Three sound disks return, but nothing of the antenna is released again. The job is `running` with no `cause`, and its stall says that the source "has sent no whole token". `give-up` exits 0, and changes nothing.
@@ -12,6 +12,6 @@ It also showed with the failed disk as the owner, after its other holders had be
 `Owner::decide` gives up at the first `Missing`, even if another listener has the same bytes. The round ends as `Open`, which has no cause, no deadline and no suspect, and is tried again every 0.1 s.
 The last 12 blocks are in memory, so it takes a backlog of over 1.2 s. By reading, one unreadable sector under a draft does the same.
 
-**Suggested fix.** Let `decide` go on to the other drafts. Treat a listener that cannot read a draft which only it has as one that is out of reach: name it, and end the wait at `give-up` or at the holders' deadline.
+**Fix.** `decide` goes on to the other drafts. A listener that cannot give frames which only it has is named and awaited, until `give-up` or the holders' deadline. It costs half a second, and not a tenth, when a draft turns out to be damaged.
 
 **Test.** `faults/failed_disk_stops_the_night_for_good`.

@@ -1,6 +1,6 @@
 # Each antenna that a worker once held keeps a piece of its disk for good
 
-Found by a tester (a model). It is open.
+Found by a tester (a model).
 
 **How it showed.** New maps put other antennas in the place of some, with no job and no fault. After 17 such maps no segment has ever been freed, and each disk is "full of samples that jobs keep".
 A night that begins then is all zeros. `status` shows `kept_bytes` 0, and nearly all of the disks as free. Its `seconds_left` is a fifth of the control's.
@@ -13,6 +13,6 @@ A disk has 32 segments, or more from 8 GiB on. `stations_held` counts those ante
 
 By reading, each such antenna also keeps its 12 cached blocks in memory. A stand-in that was relieved freed its segments, in the one run that looked.
 
-**Suggested fix.** Have a holder fence the epoch that it was named in, and drop its cache, once the log has a later one without it or the map drops the station.
+**Fix.** Only the stations of the map spare a segment or count in `stations_held`. A station that is no longer heard drops its cache.
 
 **Test.** `faults/former_antennas_fill_the_disks_with_no_job`.

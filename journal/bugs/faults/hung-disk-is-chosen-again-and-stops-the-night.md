@@ -1,6 +1,6 @@
 # A hung disk is chosen again, and stops the night
 
-Found by a tester (a model). It is open.
+Found by a tester (a model).
 
 **How it showed.** One listener's file system is frozen, and its worker stays up. The other two listeners hear every frame, and there are two spares.
 The worker is replaced, comes back after 2, 4 and 8 s, and stalls its antennas for 3 s each time. At one of these changes some antennas stop, and stay so until the disk answers: 60 s, in the longest look.
@@ -16,6 +16,6 @@ The job stays `running`, and its first stalls say that the source "has sent no w
 
 By reading, so does any change while a listener's syncs take over 3 s.
 
-**Suggested fix.** Count a write that is under way in `write_time`, and let `Hello` say that a disk is slow, so that `choose` puts it last. Make a holder that fails in `hand_on` the next try's suspect.
+**Fix.** A write that is under way counts in `write_time`. `Hello` says that a disk is slow, and `choose` puts it last. One slow write at the moment of a change can so cost a listener its place for some seconds.
 
 **Test.** `faults/hung_disk_is_chosen_again_and_stops_the_night`.

@@ -1,6 +1,6 @@
 # A lone spare fills first, and the wait for a paused rack costs every antenna samples
 
-Found by a tester (a model). It is open.
+Found by a tester (a model).
 
 **How it showed.** Three racks of three workers listen to nine antennas, and the only spare is in a fourth. All disks are alike. One rack is paused, and the others miss one packet, so the night waits.
 The spare stands in for all nine antennas, and its disk is full after 15 s, when the listeners' are half full. The wait then goes on until theirs are full too.
@@ -15,6 +15,6 @@ A night of 30 s often stayed `paused` on that disk instead, for as long as was w
 - `blocks_to_spare` looks only at listeners' disks, so the deadline comes after the stand-in is full. The awaited block can then not be sealed, and the job frees nothing.
 - A full holder is not replaced, as `a_spare_replaces_a_holder_whose_disk_is_too_small` shows. Once no listener keeps new samples, `Owner::round` seals gaps over what that holder has no room for.
 
-**Suggested fix.** Share stand-ins out by their room. Count every holder's disk in the deadline, and replace a stand-in that is short of room.
+**Fix.** [A full holder is replaced](../holders/full-holder-is-not-replaced.md) by any worker that has room. Stand-ins are still first chosen by their domain alone.
 
 **Test.** `faults/lone_spare_fills_first_and_the_wait_for_a_rack_costs_samples`.

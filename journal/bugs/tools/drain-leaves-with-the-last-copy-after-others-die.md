@@ -7,5 +7,5 @@
 - **Cause:** `Drain::run` (crates/kahn/src/commands/drain.rs) calls `await_relief` only before it tells the worker. At `Action::Exit`, `serve` (crates/runtime/src/worker.rs) calls it again only after SIGTERM.
   The wait between is a second or two for floors, up to an integration for an observation, and without bound behind a long firing or an outage of the store.
   A death in that time restarts the job without the leaving worker. So the very fault that makes its copy precious also ends its wait.
-- **Suggested fix:** Have a worker with a disk call `await_relief` before every exit, and stay if that fails. `drain` should then say why it waits.
+- **Fix:** A worker with a disk checks again before it exits, and stays as a holder until others have its samples, or until SIGTERM. `drain` waits with it; only the worker's log says why.
 - **Test:** `tests/bugs/tools/drain_leaves_with_the_last_copy_after_others_die.py`.

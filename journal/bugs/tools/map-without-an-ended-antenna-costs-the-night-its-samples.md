@@ -8,5 +8,5 @@
 - **Cause:** `set_map` (crates/ingest/src/array/mod.rs) protects only jobs with a `needed` offset. But `Bound::kept` (array/map.rs) also claims all blocks from `logged.to` on, for every station, and a stream with no length has no end until its job finishes.
   The dropped station releases nothing more, so `logged.to` stands still until `GIVE_UP_AFTER` (array/service/gaps.rs).
   By reading, after a map with another sample rate it stands still for as long as the job is unfinished: `log_gaps_as` has no way on for a binding with no length.
-- **Suggested fix:** Give the streams an end when the job is released, as `end_finished` does. Or have `set_map` log the gaps so far and end the streams of every job that the new map does not fit.
+- **Fix:** `set_map` first ends the streams of every job that needs no more samples, and that the new map does not fit.
 - **Test:** `tests/bugs/tools/map_without_an_ended_antenna_costs_the_night_its_samples.py`. With `--long`, its disks hold over a minute.
