@@ -127,7 +127,7 @@ impl<W: World> Owner<'_, W> {
                     };
                     format!("only {listener} may have heard it, and that is out of reach; {advice}")
                 }
-                Round::Full(holder) if self.holder.has_roomy_spare(self.epoch).await => {
+                Round::Full(holder) if self.can_replace(holder).await => {
                     return Err(Ending::Change(Some(holder)));
                 }
                 Round::Full(holder) => format!(
@@ -139,6 +139,14 @@ impl<W: World> Owner<'_, W> {
             awaited_since = Some(since);
             sleep(SAY_WHY_EVERY).await;
         }
+    }
+
+    /// A change keeps one listener among the holders, however full that is.
+    async fn can_replace(&self, full: SocketAddr) -> bool {
+        let listeners = self.holder.listeners(self.station);
+        let is_other_listener = |it: &SocketAddr| *it != full && listeners.contains(it);
+        (!listeners.contains(&full) || self.epoch.addresses().iter().any(is_other_listener))
+            && self.holder.has_roomy_spare(self.epoch).await
     }
 
     /// Keeps what readers and `stop` ask for.

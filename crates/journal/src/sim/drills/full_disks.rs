@@ -103,6 +103,15 @@ async fn disks_that_are_all_full_do_not_take_turns() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn full_listeners_do_not_take_turns_beside_spares_with_room() {
+    let small = 20 * SECOND;
+    let drill = Drill::with_disks([small, small, small, LARGE_DISK, LARGE_DISK, LARGE_DISK], None);
+    drill.at(300).await;
+    let epochs = drill.sim.lock().logs[&0].len();
+    assert!(epochs < 45, "{epochs}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn disks_that_are_too_small_for_a_jobs_checkpoints_cost_gaps_and_not_the_night() {
     for seconds in [[90, 100, 110], [90, 250, 250], [175, 180, 190]] {
         let drill = Drill::with_disks(seconds.map(|it| it * SECOND), Some(140));
