@@ -28,7 +28,7 @@ Beside a dead antenna, or at a frame that both others lack, a listener's fault n
 
 | fault | 36bdd967 | now |
 | --- | --- | --- |
-| it is killed | 0.7 s | about 5 s, once |
+| it is killed | 0.7 s | 5 to 6 s, once |
 | it hangs, its machine is off, or it is cut off from the store too | 3.4 to 9 s | until it is back or given up, or the disks have room for only 30 s more |
 
 With large disks that can be hours, in which an unattended night gives no alerts. `status` names the worker.

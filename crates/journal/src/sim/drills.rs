@@ -286,10 +286,11 @@ async fn calling_a_lost_listeners_stretch_a_silence_is_caught() {
         PLANTED.set(bug);
         let drill = Drill::new(1, 4, &[0, 1, 2]);
         drill.at(5).await;
-        drill.kill(&[0, 1], false);
+        drill.cut(&[2], 15, false);
+        drill.sim.lock().machines[..2].iter_mut().for_each(|machine| machine.loss = 1.0);
         drill.at(15).await;
         drill.kill(&[2], false);
-        drill.start(&[0, 1]);
+        drill.end_losses();
         drill.at(45).await;
         drill.start(&[2]);
         drill.job.catch_up().await.unwrap();
