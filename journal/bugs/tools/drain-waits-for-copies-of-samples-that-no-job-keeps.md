@@ -5,5 +5,5 @@
 - **Promise:** A drained worker exits 0 if its jobs fit on the others (docs/promises.md), three others answer and two have its samples (docs/live.md). "A job keeps no samples beyond its end."
 - **Cause:** `scarce_blocks` (crates/ingest/src/array/leaving.rs) passes `kept.start..released` to `scarce_of`, which there bounds only the last epoch. So it counts blocks beyond the job's end, which `copy_history` rightly never copies.
   By reading, it also counts those between two jobs' stretches, since it joins their claims into one range. SIGTERM waits the same 20 s.
-- **Fix:** Only the blocks that some job keeps are counted, which are those that holders copy.
+- **Half a fix:** Only the blocks that some job keeps are counted now. It is still open: the 20 kept blocks count as scarce too, so the stand-in seems never to copy a stretch that has ended. That is not traced.
 - **Test:** `tests/bugs/tools/drain_waits_for_copies_of_samples_that_no_job_keeps.py`.
