@@ -2,7 +2,7 @@
 
 **Problem.** A job that had failed, was cancelled, or that no worker could run claimed every later sample. Once the disks were full, every job lost all that came.
 
-**Chosen** (`ingest/src/array/halts.rs`). What had been heard when it stopped stays. Later samples stay until the disks are as full as at a listener's deadline, and a running job that is not expendable has more to read.
+**Chosen** (`ingest/src/array/halts.rs`). What had been heard when it stopped stays. Later samples stay until a job that is not expendable reads antennas, or does within 10 s, whose listeners' disks are nearly as full as at a listener's deadline.
 The oldest 30 s of them, or a third of a small disk, then become a hole in that job alone: first in the array's log, then in a `lost` event, and only then freed. The map's log has format 3 for that.
 
 | question | chosen | others (argued) |
@@ -14,6 +14,9 @@ The oldest 30 s of them, or a third of a small disk, then become a hole in that 
 | who sees to it? | the holder that logs gaps, since that duty passes on by progress | the leader has no part in the array's log but trims |
 
 **A wrong guess.** The first form placed a halt again at once after an export had ended it. A stale look at a job that had just been resumed could then have made a hole in what it had read.
+
+A tester (a model) found two more in it. A job for tomorrow, or one on other workers' disks, counted as in need, and erased a stopped night's samples for nothing.
+And holes were made only at the deadline itself, so a paused listener could be given up in the same second.
 
 **Cost.** That holder keeps the cluster's ledger in memory, and reads its news every second or few. An export of input writes a record to the array's log.
 

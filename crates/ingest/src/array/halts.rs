@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use kahn_journal::{Block, Cluster, Leeway, blocks};
@@ -25,6 +26,8 @@ use super::jobs::Jobs;
 use super::map::{self, Change};
 use super::progress::Cover;
 
+/// Room is made for a job this long before its first sample.
+const LEAD: Duration = Duration::from_secs(10);
 const CAUSE: &str = "the job had stopped, and a running job needed the room on the disks";
 
 /// Tells one stop of a job from another: its run, and the time.
@@ -110,17 +113,22 @@ impl Array {
                 self.end_halt(folder).await?;
             }
         }
-        // What a running job keeps too would free no room.
         let date = self.0.links.date();
+        let is_at_work = |kept: &Range<Block>| kept.start <= date + blocks(LEAD) && kept.end > date;
         let running = bound.iter().filter(|(folder, _)| !stopped.contains(folder));
-        let claims = running.filter_map(|(_, job)| job.kept()).filter(|kept| kept.end > date);
-        let Some(limit) = claims.map(|kept| kept.start.min(date)).min().filter(|_| !stopped.is_empty())
-        else {
-            return Ok(());
-        };
-        let plan = log.view().state.plan();
+        let running =
+            Vec::from_iter(running.filter_map(|(_, job)| Some((job, job.kept().filter(is_at_work)?))));
+        // What a running job keeps too would free no room.
+        let limit = running.iter().map(|(_, kept)| kept.start.min(date)).min();
+        let Some(limit) = limit.filter(|_| !stopped.is_empty()) else { return Ok(()) };
+        // Other antennas' disks may fill, since that costs those jobs nothing.
+        let read = BTreeSet::from_iter(running.iter().flat_map(|(job, _)| job.binding.stations.values()));
+        let mut plan = log.view().state.plan();
+        plan.listeners.retain(|station, _| read.contains(station));
         let holders = self.ask_holders(plan.machines.iter().copied(), 0..0).await;
-        let Some(Leeway { spare: 0, margin }) = plan.leeway(&holders) else { return Ok(()) };
+        // With nothing to spare, the holders would give a listener up that a running job waits for.
+        let is_due = |leeway: &Leeway| leeway.spare <= leeway.margin / 2;
+        let Some(Leeway { margin, .. }) = plan.leeway(&holders).filter(is_due) else { return Ok(()) };
         for folder in stopped {
             let halt = log.view().state.halt(folder);
             let end = bound[folder].binding.blocks(u64::MAX).end;
