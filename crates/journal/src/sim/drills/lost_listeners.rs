@@ -26,7 +26,8 @@ impl Drill {
 #[tokio::test(start_paused = true)]
 async fn a_dead_antenna_waits_only_briefly_for_a_listener_that_signs_or_has_ended() {
     // Signs begin after 1.5 s, and an end is found within 6 s. The lateness and a round come on top.
-    let faults: [(fn(&Drill, usize), u64); 2] =
+    type Fault = fn(&Drill, usize);
+    let faults: [(Fault, u64); 2] =
         [(|drill, it| drill.cut(&[it], 999, false), 4000), (|drill, it| drill.kill(&[it], false), 7000)];
     for ((number, (fault, most)), listener) in faults.iter().enumerate().flat_map(|it| [(it, 0), (it, 2)]) {
         let drill = Drill::with_a_dead_antenna(1).await;
