@@ -66,14 +66,14 @@ pub trait World: Cluster {
     /// The last sign of life that a machine at an address has left.
     fn last_sign(&self, of: SocketAddr) -> impl Future<Output = Result<Sign>> + Send;
 
-    /// Whether an address does, which needs only the machine's kernel to run. The call may never return.
-    fn takes_connections(&self, at: SocketAddr) -> impl Future<Output = bool> + Send;
-
     /// Appends to the disk, and syncs. Only one call is made at a time.
     fn write(&self, entries: Vec<(Label, Bytes)>) -> impl Future<Output = Result<Vec<Place>>> + Send;
 
     /// Reads an entry's bytes back. They need not be checked.
     fn read(&self, place: Place) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// Has the next write begin a new segment.
+    fn close_segment(&self) -> impl Future<Output = ()> + Send;
 
     /// Deletes a segment.
     fn free(&self, segment: u32) -> impl Future<Output = Result<()>> + Send;

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use tokio::time::Instant;
 
 use super::change::DOUBT_AFTER;
+use super::owner::SLOW;
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
 use crate::block::FAR;
@@ -31,6 +32,7 @@ impl<W: World> Holder<W> {
                 Reply::Hello(Hello {
                     member: self.me,
                     is_fit: state.space.is_fit(self.world.capacity()),
+                    is_slow: state.space.write_time() > SLOW,
                     room: state.room(self.world.capacity()),
                     is_starved: state.is_starved(),
                 })
@@ -59,7 +61,7 @@ impl<W: World> Holder<W> {
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Why { station, block } => {
                 let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {
-                    shelf.awaited = block;
+                    shelf.awaited = block.unwrap_or(shelf.awaited);
                     shelf.why.clone()
                 });
                 Reply::Why(why.filter(|(since, _)| since.elapsed() > DOUBT_AFTER).map(|(_, why)| why))

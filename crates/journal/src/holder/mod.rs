@@ -28,15 +28,12 @@
 //!
 //! 5. **Every listener is asked before a gap is sealed**, whether or not it is a holder. So are the holders
 //!    that were just replaced, and the listeners that a new map has dropped since.
-//! 6. **A listener that is out of reach is waited for while it shows life.** One that is cut off from its
-//!    owner leaves signs in the store, and the machine of one that is paused or starting takes connections.
-//!    After 4 s of neither it is lost, and done without, unless the antenna may have been lost with it: a
-//!    silence is in doubt if it began within a second or so of that listener's loss, if no other listener was
-//!    running, or if most listeners are out of reach. Nothing waits for it where it can have no frame:
-//!    - in a silence that it had itself reported for a second, as of a dead antenna. Its signs carry that
-//!      report on, and the antenna's return ends it;
-//!    - after its process has ended, for as long as its address refuses every connection. So a firewall
-//!      between workers must drop packets, and not reset connections.
+//! 6. **A listener that is out of reach is waited for,** since it may be paused or cut off, until the disks are
+//!    about to fill or the operator gives it up. It is not awaited in a silence that its own signs in the store
+//!    report, as of a dead antenna. Once its address has refused connections for 4 s, and it has left no sign, it
+//!    is lost. It is then done without, unless the antenna may have been lost with it: a silence is in doubt if it
+//!    began within a second or so of that listener's loss, if no other listener was running, or if most listeners
+//!    are out of reach. A job that starts after the awaited blocks does not wait: they are left in doubt.
 //! 7. **A silence that ends over 5 s after the workers' date is in doubt**, until that date comes. If the
 //!    antennas return to the workers' date first, the epochs of the wrong time are dropped.
 //!
@@ -45,7 +42,7 @@
 //! | what happens | result |
 //! | --- | --- |
 //! | a holder dies | another worker takes its place at once, and is sent every block. No gap, if another listener is up |
-//! | a holder is silent for 1 to 2 s, or syncs far slower than the others | the same. A slow one comes back once its disk is quick again |
+//! | a holder is silent for 1 to 2 s, or syncs far slower than another | the same. A slow one comes back once its disk is quick again |
 //! | a holder's machine is held up for 0.4 s three times in 40 s | the same, if the map has a fourth worker. It comes back once that has stopped |
 //! | an owner falls ever further behind for 10 s | the same |
 //! | a listener misses over half of its frames for seconds, and the others almost none | the same, if the map has a fourth worker. It comes back once it hears again |
@@ -53,7 +50,6 @@
 //! | a holder's disk is full, and another worker's has room | the same. A listener comes back once it has room |
 //! | a listener comes back | it is a holder again |
 
-mod alibi;
 mod answers;
 mod aside;
 mod borrowing;
@@ -83,6 +79,7 @@ use futures_util::stream::FuturesUnordered;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+pub use self::deadline::Leeway;
 pub(crate) use self::shelf::Entry;
 pub use self::shelf::Label;
 use self::shelf::Shelf;
@@ -126,7 +123,6 @@ struct State {
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
-    vacancies: BTreeMap<SocketAddr, alibi::Vacancy>,
     /// What other machines have released, while this one's listener knows no time.
     borrowed_time: Option<Block>,
     /// When its listener last said [`Heard::Astray`], and by how many blocks that antenna was ahead of the date.
@@ -183,7 +179,6 @@ impl<W: World> Holder<W> {
             ticked_at: Instant::now(),
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
-            vacancies: BTreeMap::new(),
             borrowed_time: None,
             astray: None,
             date_checked: None,
@@ -236,6 +231,12 @@ impl<W: World> Holder<W> {
         let route = state.shelves.get(&station).and_then(|shelf| shelf.route);
         let statement = state.plan.statements.get(&station).copied().unwrap_or_default();
         (route.map(|it| it.1), statement, route.and_then(|it| it.2))
+    }
+
+    /// Whether its listener must leave packets in their sockets, until the disk has taken the drafts that wait.
+    pub fn is_backed_up(&self) -> bool {
+        let space = &self.lock().space;
+        space.unwritten_bytes > self.memory && !space.is_stuck()
     }
 
     /// Takes what its listener has heard. It never blocks.
@@ -304,7 +305,7 @@ impl<W: World> Holder<W> {
         if !state.space.has_room(self.world.capacity()) {
             state.shelf(station).dropped = block + 1;
             self.world.notice(station, Notice::DiskFull);
-        } else if state.space.unwritten_bytes > self.memory {
+        } else if state.space.unwritten_bytes > self.memory && state.space.is_stuck() {
             state.shelf(station).dropped = block + 1;
             self.world.notice(station, Notice::DiskFailing("it is too slow".into()));
         } else {
@@ -332,12 +333,7 @@ impl<W: World> Holder<W> {
             self.keep_writing(),
             serve,
             self.watch_for_hold_ups(),
-            futures_util::future::join4(
-                self.probe_the_silent(),
-                self.watch_vacancies(),
-                self.keep_vigil(),
-                self.show_life(),
-            ),
+            futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
             futures_util::future::join(self.borrow_time(), self.check_date()),
         )
         .await

@@ -11,7 +11,6 @@ use tokio::sync::MutexGuard;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Holder;
-use super::alibi::is_refusal;
 use crate::message::{Hello, Room};
 use crate::world::{PATIENCE, announce, ask};
 use crate::{BLOCK_TIME, Epoch, Reply, Request, Station, World};
@@ -77,8 +76,6 @@ impl<W: World> Holder<W> {
         }
         if reply.is_err() && asked.elapsed() >= 2 * PATIENCE {
             self.lock().silent.insert(to, Instant::now());
-        } else if is_refusal(&reply) {
-            self.note_refusal(to);
         }
         reply
     }
@@ -160,7 +157,8 @@ impl<W: World> Holder<W> {
             let answers: Vec<_> =
                 stream::iter(machines).map(greet).buffer_unordered(CENSUS_AT_ONCE).collect().await;
             let answers = || answers.iter().flatten();
-            let roomy = answers().filter(|(_, it)| it.is_fit && !it.is_starved && it.room == Room::Ample);
+            let roomy = answers()
+                .filter(|(_, it)| it.is_fit && !it.is_starved && !it.is_slow && it.room == Room::Ample);
             *census = Census {
                 disks: answers().map(|(address, hello)| (*address, hello.member.disk)).collect(),
                 roomy: roomy.map(|(address, _)| *address).collect(),

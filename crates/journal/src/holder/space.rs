@@ -11,10 +11,11 @@ use bytes::Bytes;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::shelf::Entry;
+use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, WINDOW};
 use crate::message::Room;
 use crate::planted::{Bug, planted};
+use crate::world::SILENCE;
 use crate::{Block, Claim, Digest, Kept, Notice, Place, Station, World, blocks};
 
 /// Room is made this often while nothing is written.
@@ -27,6 +28,7 @@ const UNFIT_FOR: Duration = Duration::from_secs(10);
 pub const ENTRY_BYTES: u64 = 64;
 /// About what an entry takes in memory.
 const INDEX_BYTES: u64 = 72;
+const LEAST_SEGMENTS: u64 = 8;
 /// Two minutes of ten antennas.
 const MOST_RESERVED_BYTES: u64 = 6 << 30;
 
@@ -57,7 +59,8 @@ pub struct Space {
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
     failed_at: Option<Instant>,
     /// How long the last batch took.
-    pub write_time: Duration,
+    write_time: Duration,
+    writing_since: Option<Instant>,
 }
 
 impl Space {
@@ -75,6 +78,13 @@ impl Space {
         capacity.saturating_sub(self.share(capacity, self.written_bytes + self.unwritten_bytes, self.entries))
     }
 
+    /// The open segment is never freed. The disk limits it by its stated size, but the index or the file system may
+    /// hold far less.
+    fn is_segment_large(&self, capacity: u64) -> bool {
+        let last = self.segments.values().next_back();
+        last.is_some_and(|it| self.share(capacity, it.bytes, it.entries) > capacity / LEAST_SEGMENTS)
+    }
+
     pub fn push(&mut self, label: Label, bytes: Bytes) {
         self.unwritten_bytes += bytes.len() as u64;
         self.queue.push((label, bytes));
@@ -83,6 +93,16 @@ impl Space {
     /// Whether there is room without the reserve, which takes only what other holders have drafted.
     pub fn has_room(&self, capacity: u64) -> bool {
         self.free_bytes(capacity) > reserve(capacity)
+    }
+
+    /// How long the last batch took, or the one under way has taken if that is longer.
+    pub fn write_time(&self) -> Duration {
+        self.writing_since.map_or(Duration::ZERO, |since| since.elapsed()).max(self.write_time)
+    }
+
+    /// Whether a batch takes so long that the disk will not catch up.
+    pub fn is_stuck(&self) -> bool {
+        self.write_time() > SILENCE
     }
 
     pub fn is_fit(&self, capacity: u64) -> bool {
@@ -142,12 +162,17 @@ impl State {
     }
 
     pub fn stations_held(&self) -> u64 {
-        self.shelves.values().filter(|shelf| shelf.over.is_some() || shelf.held_in().is_some()).count() as u64
+        self.mapped_shelves().filter(|shelf| shelf.over.is_some() || shelf.held_in().is_some()).count() as u64
+    }
+
+    /// Nobody ends the last epoch of a station that the map has dropped.
+    fn mapped_shelves(&self) -> impl Iterator<Item = &Shelf> {
+        self.shelves.iter().filter(|(station, _)| self.plan.listeners.contains_key(station)).map(|it| it.1)
     }
 
     /// The oldest of the least worthy segments. Those that owners are at work in stay, whether or not a job reads them.
     fn next_to_free(&self) -> Option<u32> {
-        let next_blocks = self.shelves.values().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
+        let next_blocks = self.mapped_shelves().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
         let next_blocks = Vec::from_iter(next_blocks);
         let is_past = |segment: &Segment| !next_blocks.iter().any(|block| segment.reach().contains(block));
         let past = self.space.segments.iter().filter(|(_, segment)| is_past(segment));
@@ -212,6 +237,9 @@ impl<W: World> Holder<W> {
             };
             let outcome = self.write(entries).await;
             waiters.into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
+            if self.lock().space.is_segment_large(self.world.capacity()) {
+                self.world.close_segment().await;
+            }
             self.make_room().await;
         }
     }
@@ -220,10 +248,10 @@ impl<W: World> Holder<W> {
         let Some(station) = entries.first().map(|(label, _)| label.station) else { return Ok(()) };
         let labels: Vec<_> = entries.iter().map(|(label, _)| label.clone()).collect();
         let bytes: u64 = entries.iter().map(|(_, bytes)| bytes.len() as u64).sum();
-        let started = Instant::now();
+        let started = *self.lock().space.writing_since.insert(Instant::now());
         let places = self.world.write(entries).await.map_err(|error| format!("{error:#}"));
         let mut state = self.lock();
-        state.space.write_time = started.elapsed();
+        (state.space.write_time, state.space.writing_since) = (started.elapsed(), None);
         state.space.unwritten_bytes -= bytes;
         match &places {
             Ok(places) => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use tokio::time::{Instant, sleep_until};
 
-use super::job::Job;
+use super::job::{Broken, Job};
 use super::world::{APART, Node, Sim, address};
 use super::{FIRST_BLOCK, STATIONS, milliseconds, set_up};
 use crate::planted::{Bug, PLANTED};
@@ -48,6 +48,12 @@ impl Drill {
 
     fn stop(&self, machines: &[usize]) {
         machines.iter().for_each(|&machine| self.sim.stop(machine));
+    }
+
+    /// Calls to a machine that is `destroyed` get no answer, and otherwise a refusal.
+    fn kill(&self, machines: &[usize], is_destroyed: bool) {
+        self.stop(machines);
+        machines.iter().for_each(|&it| self.sim.lock().machines[it].is_silent = is_destroyed);
     }
 
     fn start(&self, machines: &[usize]) {
@@ -97,7 +103,6 @@ impl Drill {
     fn pause(&self, machine: usize, second: u64) {
         self.cut(&[machine], second, false);
         self.cut_from_the_log(machine, second);
-        self.sim.lock().machines[machine].paused_until = Some(self.dusk + Duration::from_secs(second));
     }
 
     /// The other listeners miss a third of the frames from now on, and this one none.
@@ -274,13 +279,32 @@ async fn the_only_listener_that_heard_is_waited_for() {
     }
 }
 
+/// Random faults seldom need this rule, since only a listener whose process has ended is ever done without.
+#[tokio::test(start_paused = true)]
+async fn calling_a_lost_listeners_stretch_a_silence_is_caught() {
+    for bug in [Some(Bug::CutOff), None] {
+        PLANTED.set(bug);
+        let drill = Drill::new(1, 4, &[0, 1, 2]);
+        drill.at(5).await;
+        drill.cut(&[2], 15, false);
+        drill.sim.lock().machines[..2].iter_mut().for_each(|machine| machine.loss = 1.0);
+        drill.at(15).await;
+        drill.kill(&[2], false);
+        drill.end_losses();
+        drill.at(45).await;
+        drill.start(&[2]);
+        drill.job.catch_up().await.unwrap();
+        assert_eq!(matches!(drill.job.check_gaps(), Err(Broken::FalseGap(..))), bug.is_some());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_dead_listener_holds_up_neither_a_dead_antenna_nor_lost_packets() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.sim.lock().ahead[1] = None;
     drill.at(5).await;
     drill.sim.lock().machines.iter_mut().for_each(|machine| machine.loss = 0.3);
-    drill.stop(&[0]);
+    drill.kill(&[0], false);
     drill.at(20).await;
     assert!(drill.job.lag() < Duration::from_secs(2));
     drill.sim.lock().ahead[0] = None;
@@ -403,14 +427,18 @@ async fn frames_that_only_a_restarting_listener_has_wait_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_listener_that_dies_behind_a_cut_is_not_waited_for() {
+async fn a_listener_that_dies_behind_a_cut_is_waited_for_until_it_is_given_up() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.cut(&[2], 999, false);
     drill.at(30).await;
     drill.stop(&[2]);
+    drill.at(60).await;
+    assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 70);
+    drill.job.give_up().await;
     drill.job.catch_up().await.unwrap();
+    drill.job.compare_listed_gaps().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -462,16 +490,14 @@ async fn holders_that_restart_still_wait_for_a_paused_listener_that_was_dropped(
 }
 
 #[tokio::test(start_paused = true)]
-async fn what_only_a_listener_that_shows_no_life_has_heard_is_a_listed_gap() {
+async fn what_only_a_listener_that_shows_no_life_has_heard_waits_for_it() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.cut(&[2], 20, false);
     drill.cut_from_the_log(2, 20);
-    drill.at(20).await;
-    assert!(drill.job.lag() < Duration::from_secs(2) && drill.job.flaws(0, 5..18) > 0);
     drill.at(30).await;
-    drill.assert_whole(22..30).await;
+    drill.assert_whole(0..30).await;
     drill.assert_flaws_are_listed_gaps().await;
 }
 
@@ -502,8 +528,7 @@ async fn a_power_cut_just_after_a_block_loses_none_of_it() {
 }
 
 /// The old disk has all that the job's log knows to be released, but not all that was.
-#[tokio::test(start_paused = true)]
-async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
+async fn with_an_old_disk_beside_two_new_ones() -> Drill {
     let drill = Drill::new(1, 3, &[0, 1, 2]);
     let copy = async {
         drill.at(5).await;
@@ -516,6 +541,20 @@ async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
     (0..3).for_each(|index| drill.sim.lock().note_lost_drafts(index, index as u64, true));
     drill.start(&[0, 1, 2]);
     drill.at(40).await;
+    drill
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "released samples have become a gap")]
+async fn what_an_old_disk_beside_two_new_ones_lacks_is_waited_for() {
+    let drill = with_an_old_disk_beside_two_new_ones().await;
+    let waits = drill.sim.lock().read[0] <= FIRST_BLOCK + 55;
+    assert!(waits || drill.job.flaws(0, 5..15) == 0, "released samples have become a gap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
+    let drill = with_an_old_disk_beside_two_new_ones().await;
     assert_eq!([0..4, 5..15, 16..39].map(|seconds| drill.job.flaws(0, seconds)), [0, 500, 0]);
     drill.assert_flaws_are_listed_gaps().await;
 }
@@ -721,7 +760,7 @@ async fn a_plain_kill_is_no_reason_to_give_up() {
     drill.at(5).await;
     drill.leave_frames_to(2);
     drill.at(6).await;
-    drill.stop(&[2]);
+    drill.kill(&[2], false);
     drill.at(20).await;
     let stalls = drill.sim.lock().stalls.clone();
     assert!(!stalls.is_empty() && !stalls.iter().any(|why| why.contains("give-up")), "{stalls:?}");
@@ -780,5 +819,17 @@ async fn a_reader_follows_the_holders_that_replace_two_silent_ones() {
         }
         assert!(lag < Duration::from_secs(most), "{silent:?}: {lag:?}");
         drill.assert_whole(0..25).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_slow_disks_are_both_replaced() {
+    for slow in [[0, 1], [1, 2], [0, 2]] {
+        let drill = Drill::new(1, 5, &[0, 1, 2]);
+        drill.at(5).await;
+        slow.iter().for_each(|&it| drill.sim.lock().machines[it].sync_time = milliseconds(1200));
+        drill.at(120).await;
+        assert!(drill.job.lag() < Duration::from_secs(2), "{slow:?}: {:?}", drill.job.lag());
+        drill.assert_whole(0..120).await;
     }
 }

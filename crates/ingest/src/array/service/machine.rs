@@ -101,10 +101,6 @@ impl World for Machine {
         Ok(Sign { count, silences })
     }
 
-    async fn takes_connections(&self, at: SocketAddr) -> bool {
-        tokio::net::TcpStream::connect(at).await.is_ok()
-    }
-
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
         let entry = |(label, bytes): (Label, _)| Entry {
             checksum: label.checksum(),
@@ -122,6 +118,11 @@ impl World for Machine {
 
     async fn read(&self, Place { segment, offset, length }: Place) -> Result<Bytes> {
         self.on_disk(&READERS, move |disk| disk.read(kahn_disk::Place { segment, offset, length })).await
+    }
+
+    async fn close_segment(&self) {
+        let disk = self.disk.clone();
+        _ = WRITER.spawn_blocking(move || disk.close_segment()).await;
     }
 
     async fn free(&self, segment: u32) -> Result<()> {
