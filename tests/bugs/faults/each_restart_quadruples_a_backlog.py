@@ -1,4 +1,4 @@
-"""A job with a slow branch and no spare loses a worker, up to six times. Each replay lacks a few tokens, yet
+"""A job with a slow branch and no spare loses a worker, up to ten times. Each replay lacks a few tokens, yet
 quadruples the branch's backlog, which a `stop` must then wait for.
 
 numbers (count) -> split (fork) -> archive (sink)
@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).parents[1] / "history"))
 from _history import CONTROL, Cluster, conclude, until
 
-SIZE, RATE, RESTARTS = 64, 500, 6
+SIZE, RATE, RESTARTS = 64, 500, 10
 PROCESSES = {
     "numbers": {"kind": "count", "size": SIZE, "group": "a"},
     "split": {"kind": "fork", "group": "a"},

@@ -5,7 +5,7 @@ Right: the holders settle, since no change of them cures anything. With --contro
 
 from _listeners import *
 
-STATIONS, WATCH = 12, 20
+STATIONS, WATCH = 12, 60
 SPARES = 2 if IS_CONTROL else 3
 
 cluster = Cluster(3 + SPARES)
@@ -25,9 +25,9 @@ with cluster:
     require(comes_true(lambda: all(logged("disk is full")[:3]), 40), "the disks do not fill")
     time.sleep(10)
     before = sum(logged("is held by"))
-    time.sleep(WATCH)
+    is_restless = comes_true(lambda: sum(logged("is held by")) - before > 6 * STATIONS, WATCH, 1)
     changes = sum(logged("is held by")) - before
     verdict(
-        changes > 4 * STATIONS and f"{STATIONS} antennas changed their holders {changes} times in {WATCH} s",
+        is_restless and f"{STATIONS} antennas changed their holders {changes} times within {WATCH} s",
         f"the holders changed {changes} times",
     )
