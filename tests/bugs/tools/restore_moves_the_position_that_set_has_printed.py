@@ -23,20 +23,25 @@ with Site() as site:
     site.call("submit", site.network_file(network("night", processes, ["n>scale", "scale>out"])))
     etcd.save()
     worker = site.launch_worker()
-    until(lambda: site.saved("night") > 8000, 60, "the job saves")
-    print(site.call("set", "night", "scale", "mul=0").stdout.decode().strip())
-    end(worker)
-    position = lambda: next((change.get("at") for change in site.status("night")["changes"]), "none")
-    told = position()
-    assert told not in (None, "none")
+    position = lambda: [{"at": "none"}, *site.status("night")["changes"]][-1].get("at")
+    # The leader may happen to copy the log just in time.
+    for factor in range(2, 8):
+        before = site.saved("night")
+        until(lambda: site.saved("night") > before + 8000, 60, "the job saves")
+        print(site.call("set", "night", "scale", f"mul={factor}").stdout.decode().strip())
+        end(worker)
+        told = position()
+        assert told not in (None, "none")
 
-    if "--control" not in sys.argv:
-        etcd.restore()
-        site.call("init", "--restored", "--take-over")
-    site.launch_worker()
-    until(lambda: position() is not None, 60, "the change has a position")
+        if "--control" not in sys.argv:
+            etcd.restore()
+            site.call("init", "--restored", "--take-over")
+        worker = site.launch_worker()
+        until(lambda: position() is not None, 60, "the change has a position")
+        if position() != told:
+            break
     verdict(
         position() != told
         and f"`set` acknowledged the position {told}, and the change is made at {position()}",
-        "the change keeps its position",
+        "every change keeps its position",
     )
