@@ -9,10 +9,11 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "antennas"))
+from _nights import IS_CONTROL, Cluster, require
+
 from _harness.antennas import FPS, FRAME
 from _harness.verdicts import verdict
 from _harness.waits import comes_true
-from _nights import IS_CONTROL, Cluster, require
 
 with Cluster(4, "3MiB") as cluster:
     cluster.start_all()

@@ -8,10 +8,11 @@ import time
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).parents[1] / "antennas"))
+from _nights import IS_CONTROL, Cluster, require
+
 from _harness.antennas import FPS, FRAME, spans
 from _harness.verdicts import verdict
 from _harness.waits import comes_true, sleep_until
-from _nights import IS_CONTROL, Cluster, require
 
 HELD, DAY = 15, 86_400
 
@@ -31,6 +32,6 @@ with Cluster(3, "6MiB") as cluster:
         "it did not resume",
     )
     require(antennas.worst_delay < 0.25, "the sender was late")
-    lost = [it for it in sum(cluster.judge("night", 0, start), []) if it < HELD * FPS]
+    lost = [it for found in cluster.judge("night", 0, start) for it in found if it < HELD * FPS]
     print(*cluster.causes("night"), sep="\n")
     verdict(lost and f"the resumed night is zeros at {spans(lost)}", f"it has its first {HELD} s")
