@@ -59,6 +59,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Spares after a new leader](decisions/spares-after-a-new-leader.md): the log keeps who has lost a seat, and they are chosen last.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
+- [Floors and endings](decisions/floors-and-endings.md): a floor holds an ending only after a checkpoint.
+- [Room for a replay](decisions/room-for-a-replay.md): a replay follows its waits to the queue that holds it up, which widens.
 
 ### Stopping and changing a job
 
@@ -69,6 +71,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Other parts](decisions/parts-need-the-users-word.md): a mend that deals a stream otherwise needs `--afresh` or `--keep-state`.
 - [`run --mend`](decisions/run-starts-workers-for-a-mend.md): it starts its workers once the mend asks for a replay.
 - [Old kinds](decisions/no-stand-ins-for-old-kinds.md): a job whose kinds have changed pauses. Replaces [the stand-ins](bugs/known/known-78-night-after-an-upgrade.md).
+- [Sinks need the user's word](decisions/sinks-need-the-users-word.md): a mend starts a user's sink from nothing only with `--clear`.
 
 ### The store and the log
 
@@ -120,6 +123,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Waiting for a listener](decisions/waiting-for-a-listener.md): a gap waits only for one that may have the frame, and only until the disks are about to fill.
 - [Full disks](decisions/full-disks.md): only what fits is sealed, and the rest waits while any listener keeps new samples.
 - [Side jobs](decisions/side-jobs.md): a job keeps only its own range, and an expendable one loses it before the night loses any.
+- [The sky judges clocks](decisions/the-sky-judges-clocks.md): after a break, a fringe decides whether frames are kept.
+- [Stopped jobs](decisions/stopped-jobs.md): their later samples give way to a running job's.
 
 ### The observation
 
@@ -203,6 +208,7 @@ Most folders are named after those of the scripts in [`tests/bugs`](../tests/bug
 | [holders](bugs/holders) | samples on the workers' disks |
 | [science](bugs/science) | recordings, calibration, the search and products |
 | [products](bugs/products), [files](bugs/files) | the same, and tables of antennas and gains |
+| [clocks](bugs/clocks) | antennas' clocks, routes and stray packets |
 | [faults](bugs/faults) | failing disks, spares and replays |
 | [tools](bugs/tools) | drains, maps, copies and mends |
 | [uses](bugs/uses) | captures, feeders and clocks |

@@ -19,7 +19,7 @@ These are the single runs that [Performance](../../docs/performance.md#separate-
 
 - The hosts withheld about 80 cores from the workers, and over half of some machines' time. The slowest machines set the pace, while most were half idle. The slow server kept a quarter of its cores.
 - On calmer hosts of Zen 5, the earlier 1edd21fb kept up for 60 s, with a median of 3.9 s and 8.0 s for the slowest 1%. d23b0ef had 3.0 and 4.8 s there.
-- Most gaps were at senders whose machines dropped packets. 3c323f0f also [refused most frames](../../docs/known-issues.md#overload) of up to six such antennas.
+- Most gaps were at senders whose machines dropped packets. 3c323f0f also [refused most frames](../../docs/known-issues.md) of up to six such antennas.
 
 ## Ten minutes on 100 workers
 

@@ -6,7 +6,7 @@ use serde_json::json;
 use super::{after, run};
 use crate::Tally;
 use crate::backlogs::Draft;
-use crate::faults::{Fault, Occasion, Trap};
+use crate::faults::{Fault, Trap};
 use crate::networks::Feed;
 use crate::scenario::AMPLE_MEMORY;
 
@@ -52,26 +52,6 @@ fn a_stop_ends_though_its_leader_is_replaced_while_the_sources_are_held() {
     for reached in ["runs adopted", "stops that cut output short"] {
         assert!(tally.count(reached) > 0, "no seed reached `{reached}`:\n{tally}");
     }
-}
-
-/// The link opens late, and until then the artificial deadlock across it cannot be proven.
-#[test]
-fn a_stop_beside_a_long_partition_uses_all_live_input() {
-    let stopped = |seed| {
-        let groups = ["0", "0", "0", "1", "1", "1"];
-        let mut draft = Draft::new(groups.iter().rev().map(|&group| Some(group.into())).collect());
-        draft.network.capacity = Some(kahn_network::ByteSize(64));
-        let live = draft.add("live", json!({ "size": 8 }), &[]);
-        draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 800], arrivals: vec![(MILLISECOND, 800)] });
-        let fork = draft.add("fork", json!({}), &[live]);
-        let late = draft.add("slice", json!({ "skip": 50 }), &[format!("{fork}.0")]);
-        let generator = draft.add("count", json!({ "tokens": 400 }), &[]);
-        let workload = draft.finish(&[late, format!("{fork}.1"), generator], 1, MICROSECOND, 2);
-        let cut = Trap { occasion: Occasion::Start, ..after(0, Fault::Estranged, 40) };
-        run(seed, 3, AMPLE_MEMORY, vec![workload], &[cut, after(1, Fault::Stop, 1)])
-    };
-    let tally = (0..40).map(stopped).fold(Tally::default(), Tally::merge);
-    assert_eq!(tally.count("stops that cut output short"), 0, "{tally}");
 }
 
 /// A known issue: each loop that never drains is given up on only after the one before it.

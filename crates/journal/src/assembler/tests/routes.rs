@@ -224,6 +224,7 @@ fn a_clock_that_was_wrong_when_it_was_measured_is_heard_once_it_is_measured_agai
         night.run(10 * SECOND, |_, _| Some(0));
         let (gaps, wrong) = night.flaws(0);
         assert!(gaps.iter().chain(&wrong).all(|&it| it < 2000), "{stations}, {error}");
+        assert!(!wrong.contains(&1700), "{stations}, {error}");
         assert_eq!(night.journal[&0].len() as u64, night.now as u64 * FRAME);
     }
 }
