@@ -1,6 +1,7 @@
 //! The DADA format: a header of text, then samples.
 
 mod header;
+mod sequels;
 mod stream;
 mod text;
 mod tuning;

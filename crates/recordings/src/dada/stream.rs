@@ -3,12 +3,12 @@
 use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 
 use super::header::{Header, Layout};
+use super::sequels::later_files;
 use crate::packing::Packing;
 use crate::reader::{LONGEST_GAP_SECONDS, RUN_BYTES, check_choice, instant};
 use crate::source_file::SourceFile;
@@ -118,10 +118,17 @@ impl Stream {
         let (file, source) = (source.open()?, Arc::new(source));
         let mut offset = 0;
         loop {
+            let left = source.bytes - offset;
+            if left < self.first.header_bytes && Header::read(&file, offset, true).is_err() {
+                let path = source.path.display();
+                self.truncation =
+                    Some(format!("the header at byte {offset} of {path} is truncated after {left} bytes"));
+                return Ok(());
+            }
             offset = self
                 .add_segment(&source, &file, offset, selection)
                 .with_context(|| format!("the header at byte {offset}"))?;
-            if offset >= file.metadata()?.len() {
+            if offset >= source.bytes {
                 return Ok(());
             }
         }
@@ -146,7 +153,7 @@ impl Stream {
         let mut sizes =
             stated.into_iter().flat_map(|stated| [stated, stated.saturating_sub(header.header_bytes)]);
         let whole =
-            sizes.find(|&size| size == bytes || size < bytes && has_header_at(file, file_offset + size));
+            sizes.find(|&size| size == bytes || size < bytes && self.has_header_at(file, file_offset + size));
         if let Some(whole) = whole {
             bytes = whole;
         } else {
@@ -154,7 +161,12 @@ impl Stream {
             bytes = self
                 .find_header(file, file_offset..file_offset + reach)?
                 .map_or(bytes, |at| at - file_offset);
-            if let Some(stated) = stated.filter(|&stated| bytes < stated) {
+            if let Some(stated) = stated {
+                ensure!(
+                    bytes < stated,
+                    "FILE_SIZE is {stated}, but {bytes} bytes follow. If they are all samples, correct FILE_SIZE; \
+                     if not, cut off the rest"
+                );
                 self.truncation =
                     Some(format!("FILE_SIZE is {stated}, but the samples are truncated after {bytes} bytes"));
             }
@@ -170,6 +182,12 @@ impl Stream {
             self.segments.push(segment);
         }
         Ok(file_offset + bytes)
+    }
+
+    /// Whether the bytes at `offset` repeat the first header's opening, as far as the file goes.
+    fn has_header_at(&self, file: &File, offset: u64) -> bool {
+        let mut start = [0; OPENING_BYTES];
+        file.read_at(&mut start, offset).is_ok_and(|count| start[..count] == self.opening[..count])
     }
 
     /// The first header that starts among these bytes.
@@ -242,36 +260,4 @@ impl Stream {
         }
         Ok(filled)
     }
-}
-
-/// Whether the bytes at `offset` repeat the start of the file, as the next header of a sequence does.
-fn has_header_at(file: &File, offset: u64) -> bool {
-    let start_at = |offset| {
-        let mut start = [0; OPENING_BYTES];
-        file.read_exact_at(&mut start, offset).ok().map(|()| start)
-    };
-    start_at(offset).is_some_and(|start| Some(start) == start_at(0))
-}
-
-/// Recorders name each file after its OBS_OFFSET, in 16 digits. This finds those whose names differ from
-/// `path` only by a later offset, in order.
-fn later_files(path: &Path, observation_offset: u64) -> Result<Vec<PathBuf>> {
-    let digits = format!("{observation_offset:016}");
-    let name = path.file_name().and_then(|name| name.to_str());
-    let Some((before, after)) = name.and_then(|name| name.rsplit_once(&digits)) else {
-        return Ok(Vec::new());
-    };
-    let offset_in = |name: &str| {
-        let middle = name.strip_prefix(before)?.strip_suffix(after)?;
-        middle.parse::<u64>().ok().filter(|_| middle.len() == digits.len())
-    };
-    let mut later = Vec::new();
-    for entry in path.with_file_name(".").read_dir()? {
-        let name = entry?.file_name();
-        if name.to_str().and_then(offset_in).is_some_and(|offset| offset > observation_offset) {
-            later.push(path.with_file_name(name));
-        }
-    }
-    later.sort();
-    Ok(later)
 }

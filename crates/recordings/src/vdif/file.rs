@@ -104,6 +104,12 @@ impl<'a> Frames<'a> {
         Ok(memchr::memmem::find(self.window.bytes(offset, 11)?, &FILL_PATTERN.repeat(2)).is_some())
     }
 
+    /// Whether a frame ends in the fill pattern, or in any word that goes on repeating over the next header's place.
+    pub fn ends_in_filler(&mut self, frame: &Frame) -> Result<bool> {
+        let around = self.window.bytes(frame.end() - 4, 12)?;
+        Ok(around.len() == 12 && around[..8] == around[4..] || self.is_filled(frame.end() - 11)?)
+    }
+
     /// Evenly spread places, which fall on frames if the file has no junk, and in step with no pattern.
     pub fn places(&self, count: u64) -> impl Iterator<Item = u64> + use<> {
         let frame_bytes = self.format.frame_bytes as u64;

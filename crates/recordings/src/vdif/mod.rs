@@ -2,8 +2,10 @@
 //!
 //! The design is explained in `journal/decisions/damaged-recordings.md`.
 
+mod damaged;
 mod file;
 mod order;
+mod rate;
 mod refusal;
 mod run;
 mod stream;

@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use super::damaged::damaged;
 use super::run::Run;
 use super::thread::{REORDER_FRAMES, Thread};
 use super::track::{Claim, Stretch, Track};
 use crate::reader::LONGEST_GAP_SECONDS;
 
 /// Each frame on the shorter side of a long gap vouches for this many missing ones.
-const GAP_PER_FRAME: i64 = 8;
+pub(super) const GAP_PER_FRAME: i64 = 8;
 
 /// Timestamps that cannot all be believed.
 #[derive(Clone, Debug, Default)]
@@ -33,18 +34,8 @@ pub(super) struct Order<'a> {
 impl<'a> Order<'a> {
     pub fn of(track: &'a Track, thread: &'a Thread, reordered: bool) -> Self {
         let mut stretches = Vec::from_iter(track.stretches.iter().filter(|it| it.claim != Claim::Repeat));
-        // One frame lies just where a slot is missing, and claims another.
-        let is_odd = |&[before, it, after]: &[&Stretch; 3]| {
-            let place = before.slots.end;
-            let may_be_right = !it.is_contested && (it.slots.start - place).abs() <= REORDER_FRAMES;
-            it.frames() == 1
-                && after.slots.start == place + 1
-                && !track.is_claimed(place)
-                && !(reordered && may_be_right)
-        };
-        let odd = stretches.windows(3).filter(|it| is_odd(&[it[0], it[1], it[2]]));
-        let (odd, odd_slots): (BTreeSet<_>, BTreeSet<_>) =
-            odd.map(|it| (it[1].index, it[1].slots.start)).unzip();
+        let odd = damaged(track, thread, &stretches, reordered).into_iter();
+        let (odd, odd_slots): (BTreeSet<_>, BTreeSet<_>) = odd.map(|it| (it.index, it.slots.start)).unzip();
         let is_sound = |it: &&Stretch| match it.claim {
             Claim::Repeat => odd_slots.range(it.slots.clone()).next().is_none(),
             _ => !odd.contains(&it.index),
@@ -70,6 +61,12 @@ impl<'a> Order<'a> {
     /// The slots that frames claim.
     pub fn slots(&self) -> impl Iterator<Item = &Range<i64>> {
         self.stretches.iter().filter(|it| it.claim != Claim::Impossible).map(|it| &it.slots)
+    }
+
+    /// The frames that begin a second, after one that ended early.
+    pub fn ticks(&self) -> impl Iterator<Item = &Stretch> {
+        let is_tick = |it: &&Stretch| it.slots.start.rem_euclid(self.thread.slots_per_second()) == 0;
+        self.stretches.iter().copied().filter(is_tick)
     }
 
     pub fn frames(&self) -> i64 {
@@ -128,7 +125,7 @@ impl<'a> Order<'a> {
         for (index, pair) in sorted.windows(2).enumerate() {
             before += pair[0].frames();
             let (gap, each_second) =
-                (pair[1].slots.start - pair[0].slots.end, self.thread.slots_per_second());
+                (pair[1].slots.start - pair[0].slots.end, self.thread.played_per_second());
             if gap
                 > (i64::from(LONGEST_GAP_SECONDS) * each_second).max(GAP_PER_FRAME * before.min(all - before))
             {
@@ -180,7 +177,7 @@ pub(super) fn span<'a>(all: impl IntoIterator<Item = &'a Range<i64>>) -> Range<i
         .unwrap_or_default()
 }
 
-fn follows_on(one: &&Stretch, next: &&Stretch) -> bool {
+pub(super) fn follows_on(one: &&Stretch, next: &&Stretch) -> bool {
     one.slots.end == next.slots.start
 }
 
@@ -188,7 +185,7 @@ fn count(stretches: &[&Stretch]) -> i64 {
     stretches.iter().map(|it| it.frames()).sum()
 }
 
-fn by_slot<'a>(stretches: &[&'a Stretch]) -> Vec<&'a Stretch> {
+pub(super) fn by_slot<'a>(stretches: &[&'a Stretch]) -> Vec<&'a Stretch> {
     let mut sorted = stretches.to_vec();
     sorted.sort_by_key(|it| it.slots.start);
     sorted

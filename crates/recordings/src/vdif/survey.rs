@@ -12,10 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::file::Frames;
 use super::order::{Doubt, Order, span};
 use super::packet::VTP_BYTES;
+use super::rate::{self, Objection};
 use super::refusal::{Refusal, Ruling};
 use super::run::Run;
 use super::thread::{Origin, Thread};
-use super::track::{Track, sender};
+use super::track::{Tracks, sender, strays};
 use crate::Faults;
 use crate::source_file::{Identity, SourceFile};
 
@@ -56,7 +57,7 @@ pub(super) enum Verdict {
     Sound(Vec<Surveyed>),
     Doubtful(Doubt),
     /// The sample rate is unknown or wrong.
-    Unrated(String),
+    Unrated(Objection),
 }
 
 impl Survey {
@@ -87,7 +88,14 @@ impl Survey {
             Verdict::Doubtful(doubt) => {
                 Err(Refusal::of(doubt, &question.ruling, |ruling| judge(frames, thread, ruling))?)
             }
-            Verdict::Unrated(cause) => Err(Refusal { cause, remedies: Vec::new() }),
+            Verdict::Unrated(Objection { cause, witnesses }) => {
+                let ruling = question.ruling.without(witnesses);
+                let works =
+                    ruling != question.ruling && matches!(judge(frames, thread, &ruling)?, Verdict::Sound(_));
+                let remedy = works
+                    .then_some(("If that rate is right, and the second's last frames were lost", ruling));
+                Err(Refusal { cause, remedies: remedy.into_iter().collect() })
+            }
         };
         let mut remembered = remembered();
         if remembered.len() == MOST_REMEMBERED {
@@ -103,23 +111,30 @@ impl Survey {
 }
 
 fn judge(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result<Verdict> {
-    let (tracks, junk_bytes) = read_headers(frames, thread, ruling)?;
+    let (mut tracks, junk_bytes) = read_headers(frames, thread, ruling)?;
+    let strays = strays(frames, thread, &tracks)?;
+    if !strays.is_empty() {
+        (tracks, _) = read_headers(frames, thread, &ruling.without(strays))?;
+    }
+    let commonest = |&id: &u16| {
+        let own = tracks.iter().filter(|(sender, _)| sender.0 == id);
+        let (&sender, track) =
+            own.max_by_key(|(sender, track)| (track.valid_frames, sender.1 == thread.origin))?;
+        let has_the_rate = sender.1.sample_rate == thread.origin.sample_rate;
+        has_the_rate.then(|| (sender, track, Order::of(track, thread, ruling.reordered)))
+    };
+    let senders = Vec::from_iter(thread.all.iter().filter_map(commonest));
+    let invalid_count = senders.iter().map(|it| it.1.invalid_count).max().unwrap_or(0);
+    if let Some(objection) =
+        rate::objection(thread, &Vec::from_iter(senders.iter().map(|it| &it.2)), invalid_count)
+    {
+        return Ok(Verdict::Unrated(objection));
+    }
+
     let (mut threads, mut doubts) = (Vec::new(), Vec::new());
-    for &id in &thread.all {
+    for (sender, track, order) in senders {
         // With one thread, a frame that names another is damaged.
-        let own = || tracks.iter().filter(|(sender, _)| sender.0 == id || thread.all.len() == 1);
-        let commonest = own()
-            .filter(|(sender, _)| sender.0 == id)
-            .max_by_key(|(sender, track)| (track.valid_frames, sender.1 == thread.origin));
-        let Some((&sender, track)) =
-            commonest.filter(|(sender, _)| sender.1.sample_rate == thread.origin.sample_rate)
-        else {
-            continue;
-        };
-        let order = Order::of(track, thread, ruling.reordered);
-        if let Some(cause) = thread.objection_to_rate(&Vec::from_iter(order.slots())) {
-            return Ok(Verdict::Unrated(cause));
-        }
+        let own = || tracks.iter().filter(|(other, _)| other.0 == sender.0 || thread.all.len() == 1);
         match order.check(ruling.reordered) {
             Err(doubt) => doubts.push(doubt),
             Ok(_) if order.frames() == 0 => {}
@@ -154,8 +169,6 @@ fn judge(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result<Verdic
     Ok(all.map_or(Verdict::Sound(threads), Verdict::Doubtful))
 }
 
-type Tracks = BTreeMap<(u16, Origin), Track>;
-
 /// Each sender's frames, and how many bytes are of no frame.
 fn read_headers(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result<(Tracks, u64)> {
     let (mut tracks, mut from, mut junk, mut filled) = (Tracks::new(), 0, 0, 0);
@@ -170,6 +183,9 @@ fn read_headers(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result
         let track = tracks.entry(sender(&frame.header)).or_default();
         if ruling.leaves_out(frame.offset) {
             track.is_broken = true;
+        } else if !frame.header.invalid && frames.ends_in_filler(&frame)? {
+            let bytes = frame.end() - frame.offset;
+            (track.is_broken, junk, filled) = (true, junk + bytes, filled + bytes);
         } else {
             track.add(frames, thread, frame, index)?;
         }

@@ -1,17 +1,15 @@
 //! Which frames of a file belong to a stream, and how their times are numbered.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::FrameHeader;
 use super::file::{Frame, Frames, commonest};
-use super::order::span;
 use super::time::{counted_second_near, to_unix};
 use crate::reader::instant;
-use crate::{Maker, Selection, Sideband};
+use crate::{Maker, SAMPLE_RATE, Selection, Sideband};
 
 /// How many of a thread's frames a read may pass over, beside those that it wants.
 pub(super) const REORDER_FRAMES: i64 = 128;
@@ -138,6 +136,11 @@ impl Thread {
         self.frames_per_second.unwrap_or(MOST_FRAMES_PER_SECOND)
     }
 
+    /// The same, as it is played.
+    pub fn played_per_second(&self) -> i64 {
+        self.frames_per_second.unwrap_or(u64::from(SAMPLE_RATE).div_ceil(self.frame_samples) as i64)
+    }
+
     /// The slot that any frame's time stands for, if that is a time at all.
     pub fn claimed_slot(&self, header: &FrameHeader) -> Option<i64> {
         let second = counted_second_near(header.epoch, header.second, self.first_second);
@@ -174,26 +177,6 @@ impl Thread {
             "{sample_rate} samples a second make {frames} of its frames, which VDIF cannot number"
         );
         Ok(frames as i64)
-    }
-
-    /// For a file that states no rate, and has frames in these slots: why the one that was given, if any, will not do.
-    pub fn objection_to_rate(&self, slots: &[&Range<i64>]) -> Option<String> {
-        let (all, each_second) = (span(slots.iter().copied()), self.slots_per_second());
-        let ticks = (all.end - 1).div_euclid(each_second) - all.start.div_euclid(each_second);
-        let counts = slots.iter().map(|it| it.start.rem_euclid(each_second) + it.end - it.start);
-        let counted = counts.max().filter(|_| ticks > 0 && self.origin.sample_rate.is_none())?;
-        let (highest, least_rate) = (counted - 1, counted as u64 * self.frame_samples);
-        let Some(given) = self.sample_rate() else {
-            return Some(format!(
-                "it states no sample rate. Its frames are numbered up to {highest}, so if that is a second's last, give \
-                 the recording `sample_rate = {least_rate}`"
-            ));
-        };
-        // One burst of losses may take the end of a second, but hardly that of every second.
-        let may_be_lost = if ticks == 1 { VOTES as i64 } else { 1 };
-        (counted + may_be_lost < each_second).then(|| {
-            format!("its frames are numbered up to {highest}, but at {given} samples a second, a second has {each_second} frames")
-        })
     }
 }
 

@@ -48,6 +48,19 @@ impl Stretch {
     pub fn run(&self) -> Run {
         Run { bytes: self.bytes.clone(), slots: self.slots.clone(), lateness: 0 }
     }
+
+    /// The frame that has one of its slots.
+    fn frame_of(&self, frames: &Frames, thread: &Thread, own: Sender, slot: i64) -> Result<Option<Frame>> {
+        let slot_of = |header: &FrameHeader| {
+            thread.claimed_slot(header).filter(|_| !header.invalid && sender(header) == own)
+        };
+        let mut found = None;
+        self.run().visit(&mut frames.headers(), slot..slot + 1, slot_of, |_, _, frame| {
+            found = Some(frame);
+            Ok(())
+        })?;
+        Ok(found)
+    }
 }
 
 impl std::fmt::Display for Stretch {
@@ -65,6 +78,8 @@ pub(super) struct Track {
     pub invalid_frames: u64,
     /// The slots of the invalid frames that count up to the first valid one, and on from the last.
     pub invalid_ends: [Range<i64>; 2],
+    /// One more than the highest number of an invalid frame that counts on from a valid one.
+    pub invalid_count: i64,
     /// Whether a frame has been left out since the last.
     pub is_broken: bool,
 }
@@ -77,7 +92,10 @@ impl Track {
             self.invalid_frames += 1;
             let end = &mut self.invalid_ends[usize::from(!self.stretches.is_empty())];
             match slot {
-                Some(slot) if slot == end.end => end.end += 1,
+                Some(slot) if slot == end.end => {
+                    end.end += 1;
+                    self.invalid_count = self.invalid_count.max(i64::from(frame.header.number) + 1);
+                }
                 Some(slot) if self.stretches.is_empty() => *end = slot..slot + 1,
                 _ => {}
             }
@@ -119,22 +137,21 @@ impl Track {
         self.claimant(0, slot).is_some()
     }
 
+    pub fn is_beside_a_claim(&self, slot: i64) -> bool {
+        self.is_claimed(slot - 1) || self.is_claimed(slot + 1)
+    }
+
     fn claimant(&self, rank: usize, slot: i64) -> Option<usize> {
         let (_, &index) = self.claims.get(rank)?.range(..=slot).next_back()?;
         self.stretches[index].slots.contains(&slot).then_some(index)
     }
 
     fn claim(&mut self, frames: &Frames, thread: &Thread, frame: Frame, slot: i64) -> Result<Claim> {
-        let slot_of = |header: &FrameHeader| {
-            thread.claimed_slot(header).filter(|_| !header.invalid && sender(header) == sender(&frame.header))
-        };
         let mut rank = 0;
         while let Some(earlier) = self.claimant(rank, slot) {
-            let (earlier, mut is_repeat) = (&mut self.stretches[earlier], false);
-            earlier.run().visit(&mut frames.headers(), slot..slot + 1, slot_of, |frames, _, twin| {
-                frames.are_equal(&frame, &twin).map(|are_equal| is_repeat = are_equal)
-            })?;
-            if is_repeat {
+            let earlier = &mut self.stretches[earlier];
+            let twin = earlier.frame_of(frames, thread, sender(&frame.header), slot)?;
+            if twin.map(|twin| frames.headers().are_equal(&frame, &twin)).transpose()? == Some(true) {
                 return Ok(Claim::Repeat);
             }
             (earlier.is_contested, rank) = (true, rank + 1);
@@ -143,6 +160,28 @@ impl Track {
     }
 }
 
-pub(super) fn sender(header: &FrameHeader) -> (u16, Origin) {
+pub(super) type Sender = (u16, Origin);
+pub(super) type Tracks = BTreeMap<Sender, Track>;
+
+pub(super) fn sender(header: &FrameHeader) -> Sender {
     (header.thread, Origin::of(header))
+}
+
+/// The bytes of each two frames that have one slot, which another thread lacks. One of the two has strayed from that
+/// thread, and nothing tells which.
+pub(super) fn strays(frames: &Frames, thread: &Thread, tracks: &Tracks) -> Result<Vec<Range<u64>>> {
+    let lacks = |track: &Track, slot| !track.is_claimed(slot) && track.is_beside_a_claim(slot);
+    let mut strays = Vec::new();
+    for (&sender, track) in tracks {
+        for rival in track.stretches.iter().filter(|it| it.claim == Claim::Rival(1) && it.frames() == 1) {
+            let slot = rival.slots.start;
+            if tracks.iter().any(|(other, track)| thread.all.contains(&other.0) && lacks(track, slot))
+                && let Some(first) = track.claimant(0, slot)
+                && let Some(twin) = track.stretches[first].frame_of(frames, thread, sender, slot)?
+            {
+                strays.extend([twin.offset..twin.end(), rival.bytes.clone()]);
+            }
+        }
+    }
+    Ok(strays)
 }

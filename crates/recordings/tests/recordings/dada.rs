@@ -19,7 +19,7 @@ fn a_header_reads_the_same_however_it_was_typed() {
         "HDR_SIZE 4096\nNBIT 8\nNDIM 2\n",
         "\u{feff}# Ångström array\r\n\r\n  NBIT\t8#bits\r\n#NDIM 1\r\nNDIM 2\r\nTSAMP unset\r\n",
         "SOURCE a name with spaces\nNBITS 4\nNBIT 8\nNDIM 2\nFILE_SIZE 4100\nOBS_OFFSET 6400000000000\n",
-        "NBIT 8\nNDIM 2\nFILE_SIZE 2\nORDER FTP\n",
+        "NBIT 8\nNDIM 2\nFILE_SIZE 4\nORDER FTP\n",
     ];
     for (header, padding) in headers.into_iter().zip([0, b' ', b'\n', 0]) {
         let mut bytes = header.as_bytes().to_vec();
@@ -64,6 +64,44 @@ fn a_sequence_is_placed_by_its_offsets_whether_in_files_or_joined() {
 
     std::fs::write(&paths[2], dada("OBS_OFFSET 900000000", &[1])).unwrap();
     assert_refused(&paths[0], &all, "37.0.dada: the header at byte 0: OBS_OFFSET 900000000 leaves a gap");
+}
+
+#[test]
+fn a_file_number_may_rise_unless_it_tells_streams_apart() {
+    let (folder, all) = (Folder::new(), Selection::default());
+    let part = |offset: u8, number: u8| {
+        let bytes = dada(&format!("OBS_OFFSET {offset}"), &[10 * number + offset + 1]);
+        folder.file(&format!("t_{offset:016}.{number:06}.dada"), &bytes)
+    };
+    let [first, ..] = [part(0, 0), part(1, 1), part(2, 2)];
+    assert_eq!(real_parts(&first, &all), [1, 12, 23]);
+    part(1, 0);
+    assert_eq!(real_parts(&first, &all), [1, 2]);
+}
+
+#[test]
+fn bytes_beyond_the_stated_size_are_refused() {
+    let (folder, first) = (Folder::new(), dada("FILE_SIZE 2", &[1, 2, 3]));
+    for bytes in [first.clone(), [first, dada("FILE_SIZE 2\nOBS_OFFSET 2", &[4, 5])].concat()] {
+        assert_refused(
+            &folder.file("a", &bytes),
+            &Selection::default(),
+            "FILE_SIZE is 2, but 3 bytes follow",
+        );
+    }
+}
+
+#[test]
+fn a_later_header_that_is_cut_costs_only_its_own_part() {
+    let part = |offset: u8| dada(&format!("FILE_SIZE 2\nOBS_OFFSET {offset}"), &[offset + 1, offset + 2]);
+    for left in [0, 1, 15, 16, 255] {
+        let folder = Folder::new();
+        let parts = [part(0), part(2)[..left].to_vec(), part(4)];
+        let paths = [0, 1, 2].map(|it| folder.file(&format!("t_{:016}.dada", 2 * it), &parts[it]));
+        assert_eq!(real_parts(&paths[0], &Selection::default()), [1, 2, 0, 0, 5, 6]);
+        assert_truncated(&paths[0], &format!("after {left} bytes"));
+        assert_eq!(real_parts(&folder.file("joined", &parts[..2].concat()), &Selection::default()), [1, 2]);
+    }
 }
 
 #[test]

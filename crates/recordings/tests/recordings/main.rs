@@ -4,6 +4,7 @@ mod dada;
 mod damage;
 mod fuzz;
 mod kind;
+mod lone_faults;
 mod timestamps;
 mod vdif;
 
