@@ -60,6 +60,11 @@ pub fn is_alike(old: &Params, new: &Params) -> bool {
     *old == new
 }
 
+/// Such a path leads elsewhere for each process or machine.
+fn is_the_systems(path: &Path) -> bool {
+    ["/dev", "/proc", "/sys"].iter().any(|it| path.starts_with(it)) && !path.starts_with("/dev/shm")
+}
+
 fn usual_size() -> ByteSize {
     ByteSize(4 << 20)
 }
@@ -96,13 +101,12 @@ impl Command {
         })
     }
 
-    /// Scripts and tables, as whole arguments or after a `=`. The system's own files, such as those of `/proc`, have no length.
+    /// Scripts and tables, as whole arguments or after a `=`.
     fn named_files(&self) -> BTreeMap<String, Identity> {
         let words =
             self.command.iter().skip(1).flat_map(|word| [Some(&**word), word.split_once('=').map(|it| it.1)]);
         let identify = |word: &str| Some((word.into(), Identity::of_sample(word.as_ref()).ok()?));
-        let files = words.flatten().filter(|word| word.starts_with('/')).filter_map(identify);
-        files.filter(|(_, identity)| identity.length > 0).collect()
+        words.flatten().filter(|word| word.starts_with('/') && !is_the_systems(word.as_ref())).filter_map(identify).collect()
     }
 
     /// Whether a file must be summed again, which it is then taken to have been.
@@ -120,7 +124,7 @@ impl Command {
             ensure!(
                 !Self::may_have_changed(&mut stamps, path.as_ref())
                     || Identity::of_sample(path.as_ref())? == *identity,
-                "{path} is not the file that the job was submitted with; put that back, or mend the job to use the new one"
+                "{path} is not the file that the job was submitted with; put that back. To use the new one, give it another name and mend the job"
             );
         }
         if Self::may_have_changed(&mut stamps, &program) {

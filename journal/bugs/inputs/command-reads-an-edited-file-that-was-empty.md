@@ -11,4 +11,4 @@ With an entry from the start, the same edit failed the job.
 
 **Test.** `inputs/command_reads_an_edited_file_that_was_empty`.
 
-Open.
+**Fix.** Empty files are pinned too. The system's own are told by their paths.

@@ -12,4 +12,4 @@ By reading, `/dev/stdin`, `/dev/stderr` and `/dev/fd/N` do the same. It came wit
 
 **Test.** `inputs/command_that_names_dev_stdout_fails_if_submit_is_logged`.
 
-Open.
+**Fix.** Paths under `/dev` (but not `/dev/shm`), `/proc` and `/sys` are not pinned.
