@@ -1,0 +1,15 @@
+# A package's setting in `open` reaches another stage
+
+**Found by** a tester (a model).
+
+**How it showed.** Two Python stages each set astropy's default cosmology in `open`, to different ones. On two workers both were right.
+One worker was killed, and both stages then ran on the other. From there on one sink had the other stage's distances, and the job finished with no warning.
+
+**Promise.** Output is the same across crashes (`docs/promises.md`). "Set up packages in `open`" (`docs/python-stages.md`), which both stages did.
+
+**Cause.** A job's stages on one thread share a Python (`Interpreter::of_this_scope`), so the last `open` wins.
+`caller` in `python/src/kahn/stages/settings.py` keeps astropy's states apart only if the script had changed them. By reading, any package's global setting does the same, and a stage that sets none gets its neighbour's.
+
+**Test.** `inputs/package_setting_in_open_reaches_another_stage`.
+
+Open.
