@@ -106,7 +106,11 @@ impl Command {
         let words =
             self.command.iter().skip(1).flat_map(|word| [Some(&**word), word.split_once('=').map(|it| it.1)]);
         let identify = |word: &str| Some((word.into(), Identity::of_sample(word.as_ref()).ok()?));
-        words.flatten().filter(|word| word.starts_with('/') && !is_the_systems(word.as_ref())).filter_map(identify).collect()
+        words
+            .flatten()
+            .filter(|word| word.starts_with('/') && !is_the_systems(word.as_ref()))
+            .filter_map(identify)
+            .collect()
     }
 
     /// Whether a file must be summed again, which it is then taken to have been.

@@ -126,6 +126,8 @@ pub struct StageUsage {
     pub saving: u32,
     /// How many will never fire again.
     pub ended: u32,
+    /// Whether any of them is a paced source, even one that has ended.
+    pub is_paced: bool,
     /// How far the latest of them is behind its clock, if any is paced.
     pub lag_nanoseconds: Option<Time>,
     /// How much of their journals they have read since the job first started, if they are live sources.
@@ -146,8 +148,33 @@ pub struct QueueUsage {
     pub capacity_bytes: u64,
     /// How many have their writer waiting.
     pub full: u32,
-    /// Of those whose reader has not waited for seconds, the greatest part of what was written that is still queued.
-    pub longest_backlog: f32,
+    /// How many have their reader waiting, unless they feed back.
+    pub empty: u32,
+    /// The longest of their backlogs.
+    pub backlog: Backlog,
+    /// The same, of those whose reader has not waited for seconds.
+    pub busy_backlog: Backlog,
+}
+
+/// Two measures of the tokens in a queue. Either may overstate their wait.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Backlog {
+    /// Their part of all that has been written since the job first started.
+    pub part: f32,
+    /// How long they will take at their reader's recent pace.
+    pub seconds: f32,
+}
+
+impl Backlog {
+    /// The greater of each.
+    pub fn max(self, other: Self) -> Self {
+        Self { part: self.part.max(other.part), seconds: self.seconds.max(other.seconds) }
+    }
+
+    /// Their wait, if the whole stream stands for so many seconds.
+    pub fn wait(self, stream_seconds: f64) -> f64 {
+        f64::from(self.seconds).min(f64::from(self.part) * stream_seconds)
+    }
 }
 
 impl Usage {
@@ -220,6 +247,7 @@ impl StageUsage {
         self.writing += other.writing;
         self.saving += other.saving;
         self.ended += other.ended;
+        self.is_paced |= other.is_paced;
         self.lag_nanoseconds = self.lag_nanoseconds.max(other.lag_nanoseconds);
         if let Some(bytes) = other.fed_bytes {
             *self.fed_bytes.get_or_insert(0) += bytes;
@@ -230,7 +258,9 @@ impl StageUsage {
             sum.queued_bytes += queues.queued_bytes;
             sum.capacity_bytes += queues.capacity_bytes;
             sum.full += queues.full;
-            sum.longest_backlog = sum.longest_backlog.max(queues.longest_backlog);
+            sum.empty += queues.empty;
+            sum.backlog = sum.backlog.max(queues.backlog);
+            sum.busy_backlog = sum.busy_backlog.max(queues.busy_backlog);
         }
     }
 }

@@ -2,10 +2,12 @@
 //! they cost a worker or the leader doesn't depend on the number of processes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
+use kahn_process::engine::Queue;
 use kahn_protocol::time::{SECOND, Time};
-use kahn_protocol::usage::{KindUsage, StageId, StageUsage, Usage};
+use kahn_protocol::usage::{Backlog, KindUsage, StageId, StageUsage, Usage};
 
 use crate::channels::{Channels, Far};
 use crate::processes::{Process, Processes, Tally, Wait};
@@ -15,14 +17,47 @@ const BUSY_AFTER: Time = 5 * SECOND;
 
 type Stages = BTreeMap<StageId, StageUsage>;
 
+/// Times each queue's reader over the tokens that were waiting for it at one moment, and then over the next such.
+#[derive(Default)]
+pub(crate) struct Paces(Vec<Lap>);
+
+struct Lap {
+    since: Time,
+    tokens: Range<u64>,
+}
+
+impl Paces {
+    fn measure(&mut self, channels: &Channels, now: Time) -> Vec<Backlog> {
+        let lap = |queue: &Queue| Lap { since: now, tokens: queue.head()..queue.pushed() };
+        if self.0.is_empty() {
+            self.0 = channels.queues().iter().map(lap).collect();
+        }
+        let measure = |(queue, own): (&Queue, &mut Lap)| {
+            let (waiting, taken) = (queue.len() as f32, queue.head().saturating_sub(own.tokens.start));
+            let seconds = (now - own.since) as f32 / SECOND as f32 * waiting / taken.max(1) as f32;
+            if queue.head() >= own.tokens.end {
+                *own = lap(queue);
+            }
+            Backlog { part: waiting / queue.pushed().max(1) as f32, seconds }
+        };
+        channels.queues().iter().zip(&mut self.0).map(measure).collect()
+    }
+}
+
 /// `age` is the job's.
-pub(crate) fn count(processes: &Processes, channels: &Channels, age: Duration) -> Usage {
+pub(crate) fn count(
+    processes: &Processes,
+    channels: &Channels,
+    paces: &mut Paces,
+    now: Time,
+    age: Duration,
+) -> Usage {
     let mut usage = Usage { shards: 1, token_bytes: channels.token_bytes(), ..Usage::default() };
     for &Tally { stage, firings, nanoseconds, .. } in processes.tallies() {
         usage.stages.insert(stage, StageUsage { firings, nanoseconds, ..StageUsage::default() });
     }
     count_processes(processes, channels, age, &mut usage.stages);
-    let kinds = count_queues(processes, channels, &mut usage);
+    let kinds = count_queues(processes, channels, paces.measure(channels, now), &mut usage);
     for (tally, queues) in processes.tallies().iter().zip(kinds) {
         let lag_nanoseconds = usage.stages[&tally.stage].lag_nanoseconds.unwrap_or(0);
         let (firings, nanoseconds) = (tally.firings, tally.nanoseconds);
@@ -47,6 +82,14 @@ fn count_processes(processes: &Processes, channels: &Channels, age: Duration, st
         }
         if process.ports.inputs.is_empty() {
             stage.lag_nanoseconds = stage.lag_nanoseconds.max(process.lag(age));
+            stage.is_paced |= process.ports.due().is_some();
+        }
+        if let Wait::Read(queue) = process.wait
+            && let end = &channels[queue]
+            && end.is_channel()
+            && !end.feedback
+        {
+            stages.entry(end.stages.0).or_default().outputs.entry(end.stages.1).or_default().empty += 1;
         }
     }
 }
@@ -56,9 +99,14 @@ fn is_busy(process: &Process) -> bool {
 }
 
 /// Also returns the sums of the queues that each tally's processes write.
-fn count_queues(processes: &Processes, channels: &Channels, usage: &mut Usage) -> Vec<KindUsage> {
+fn count_queues(
+    processes: &Processes,
+    channels: &Channels,
+    backlogs: Vec<Backlog>,
+    usage: &mut Usage,
+) -> Vec<KindUsage> {
     let mut kinds = vec![KindUsage::default(); processes.tallies().len()];
-    for (end, queue) in channels.iter() {
+    for ((end, queue), backlog) in channels.iter().zip(backlogs) {
         let mut own = KindUsage { queued_bytes: queue.weight(), ..KindUsage::default() };
         let token_bytes = end.footprint.sizes.heaviest();
         if let Some(writer) = end.writer {
@@ -72,9 +120,9 @@ fn count_queues(processes: &Processes, channels: &Channels, usage: &mut Usage) -
             queues.written_bytes += own.written_bytes;
             queues.queued_bytes += own.queued_bytes;
             queues.capacity_bytes += own.capacity_bytes;
+            queues.backlog = queues.backlog.max(backlog);
             if end.reader.is_some_and(|reader| is_busy(&processes[reader])) {
-                let part = queue.weight() as f32 / queue.written_weight().max(1) as f32;
-                queues.longest_backlog = queues.longest_backlog.max(part.min(1.0));
+                queues.busy_backlog = queues.busy_backlog.max(backlog);
             }
         } else if let Some(sink) = end.sink() {
             usage.written.insert(processes[end.owner()].id, sink.written.bytes);

@@ -57,6 +57,9 @@ pub struct JobView {
     trend: Vec<Moment>,
     pub history: History,
     pub is_history_whole: bool,
+    /// How many have given its counters.
+    #[serde(skip)]
+    pub shards: usize,
     #[serde(skip)]
     pub outline: Arc<Outline>,
     /// Its views, and the record that says what they can read. The page is told only whether it has any.
@@ -274,6 +277,7 @@ impl JobWatch {
             trend: self.trend.iter().copied().collect(),
             history: self.history.borrow().clone(),
             is_history_whole: self.cursor == Cursor::after_events(job),
+            shards: shown.map_or(0, |usage| usage.shards as usize),
             band: self.outline.band.clone(),
             outline: self.outline.clone(),
             views,

@@ -65,10 +65,11 @@ pub struct Lateness<'a> {
     job: &'a Job,
     /// By live source, in the job's order.
     intakes: Vec<f64>,
-    /// The links whose readers never waited for a token. A backlog before one that does is kept by design.
-    links: BTreeMap<(StageId, StageId), f64>,
-    /// The stages that a clock or live input drives.
-    timed: BTreeSet<StageId>,
+    /// Whether those come from two readings.
+    has_rate: bool,
+    /// The links that a clock or live input drives, and whether all of a link's backlogs count. If its readers wait for
+    /// another such link, its backlog is kept by design, or else that other path shows the lag.
+    links: BTreeMap<(StageId, StageId), bool>,
 }
 
 impl<'a> Lateness<'a> {
@@ -86,23 +87,24 @@ impl<'a> Lateness<'a> {
                 present => present.min(average),
             }
         };
-        let is_timed = now.lag.lag_seconds.is_some() || now.sources().any(|source| !source.ended);
-        let (mut links, mut timed) = (BTreeMap::new(), BTreeSet::new());
-        if let (true, Some(usage), Some(before)) = (is_timed, &now.usage, &earlier.usage) {
-            let seconds = (usage.mean_nanoseconds() as f64 / 1e9).max(1.0);
-            let is_fed = |usage: &Usage, stage| usage.stages.get(stage).is_some_and(|it| it.reading == 0);
-            timed = timed_stages(usage);
+        let mut links = BTreeMap::new();
+        if let Some(usage) = &now.usage {
+            let timed = timed_stages(usage);
+            let awaited = earlier.usage.as_ref().map(|before| [usage, before].map(|it| awaited(it, &timed)));
             for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
-                let moving = stage.outputs.iter().filter(|(_, queues)| queues.written_bytes > 0);
-                let waited_for = moving.filter(|(to, _)| is_fed(usage, *to) && is_fed(before, *to));
-                links.extend(waited_for.map(|(&to, it)| ((from, to), it.written_bytes as f64 / seconds)));
+                let awaits_no_other = |to| {
+                    awaited.as_ref().is_some_and(|both| {
+                        both.iter().flat_map(|it| it.get(to)).flatten().all(|&it| it == from)
+                    })
+                };
+                links.extend(stage.outputs.keys().map(|to| ((from, *to), awaits_no_other(to))));
             }
         }
         Self {
             job,
             intakes: job.submission.live_sources.iter().zip(unread(job, now)).map(intake).collect(),
+            has_rate,
             links,
-            timed,
         }
     }
 
@@ -121,23 +123,39 @@ impl<'a> Lateness<'a> {
     pub fn total(&self, sample: &Sample) -> f64 {
         let sources =
             unread(self.job, sample).zip(&self.intakes).map(|(unread, intake)| unread as f64 / intake);
-        let stages = self.timed.iter().filter_map(|&id| Some((id, sample.usage.as_ref()?.stages.get(&id)?)));
-        let waits = stages.flat_map(|(from, stage)| {
-            stage.outputs.iter().map(move |(&to, queues)| {
-                (from, to, self.links.get(&(from, to)).map_or(0.0, |rate| queues.queued_bytes as f64 / rate))
-            })
+        let stream_seconds = self.stream_seconds(sample);
+        let waits = self.links.iter().filter_map(|(&(from, to), &counts_whole)| {
+            let queues = sample.usage.as_ref()?.stages.get(&from)?.outputs.get(&to)?;
+            Some((
+                from,
+                to,
+                if counts_whole { queues.backlog } else { queues.busy_backlog }.wait(stream_seconds),
+            ))
         });
-        // One late branch is lost in the sums of its stage.
-        let branches = sample.usage.iter().flat_map(|usage| {
-            let seconds = usage.mean_nanoseconds() as f64 / 1e9;
-            let stages = self.timed.iter().filter_map(|id| usage.stages.get(id));
-            stages
-                .flat_map(|stage| stage.outputs.values())
-                .map(move |it| f64::from(it.longest_backlog) * seconds)
-        });
-        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max)
-            + branches.fold(longest_chain(waits), f64::max)
+        sources.chain(sample.lag.lag_seconds).fold(0.0, f64::max) + longest_chain(waits)
     }
+
+    /// The most time that the job's input so far may stand for. A feed can have begun before its job.
+    fn stream_seconds(&self, sample: &Sample) -> f64 {
+        let age = sample.input_start.or(self.job.origin).map_or(0.0, |start| sample.time - start);
+        let feeds = self.job.submission.live_sources.iter().filter(|_| sample.input_start.is_none());
+        let seconds = |((_, name), intake): (&(_, String), &f64)| match self.has_rate {
+            true => durable(sample, name) as f64 / intake,
+            false => f64::MAX,
+        };
+        feeds.zip(&self.intakes).map(seconds).fold(age, f64::max)
+    }
+}
+
+/// For each stage, the timed ones that some of its processes wait for.
+fn awaited(usage: &Usage, timed: &BTreeSet<StageId>) -> BTreeMap<StageId, Vec<StageId>> {
+    let mut awaited = BTreeMap::<_, Vec<_>>::new();
+    for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
+        for (&to, _) in stage.outputs.iter().filter(|(_, queues)| queues.empty > 0) {
+            awaited.entry(to).or_default().push(from);
+        }
+    }
+    awaited
 }
 
 /// The greatest sum of waits along a chain of links. One that feeds back ends its chain.
@@ -156,8 +174,7 @@ fn longest_chain(waits: impl IntoIterator<Item = (StageId, StageId, f64)>) -> f6
 
 /// The paced and live sources, and all after them. Any other stage runs ahead until its queues are full.
 fn timed_stages(usage: &Usage) -> BTreeSet<StageId> {
-    let sources =
-        usage.stages.iter().filter(|(_, it)| it.lag_nanoseconds.is_some() || it.fed_bytes.is_some());
+    let sources = usage.stages.iter().filter(|(_, it)| it.is_paced || it.fed_bytes.is_some());
     let (mut waiting, mut timed) = (Vec::from_iter(sources.map(|(&id, _)| id)), BTreeSet::new());
     while let Some(id) = waiting.pop() {
         if timed.insert(id) {

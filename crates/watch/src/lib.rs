@@ -40,6 +40,7 @@ mod metrics;
 mod observer;
 mod outline;
 mod server;
+mod sums;
 mod timetable;
 mod troubles;
 mod verdict;

@@ -15,6 +15,7 @@ use serde::Serialize;
 use crate::episodes::Sort;
 use crate::job::{JobView, LinkView, StageView};
 use crate::observer::{Cluster, Snapshot};
+use crate::sums::Sums;
 use crate::{Health, Hops};
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -27,12 +28,13 @@ const STATES: [JobState; 8] = {
     [Waiting, Running, Paused, Finished, Deadlocked, OutOfMemory, Failed, Cancelled]
 };
 
-pub fn encode(snapshot: &Snapshot) -> String {
+pub fn encode(snapshot: &Snapshot, sums: &mut Sums) -> String {
     let mut metrics = Metrics::default();
+    sums.forget_old(snapshot.cluster.time);
     metrics.add_cluster(&snapshot.cluster);
-    metrics.add_workers(&snapshot.cluster);
+    metrics.add_workers(&snapshot.cluster, sums);
     metrics.add_verdicts(snapshot);
-    snapshot.jobs.iter().for_each(|job| metrics.add_job(job));
+    snapshot.jobs.iter().for_each(|job| metrics.add_job(job, sums));
     let (mut registry, mut output) = (Registry::default(), String::new());
     registry.register_collector(Box::new(metrics));
     text::encode(&mut output, &registry).expect("a string has room");
@@ -51,6 +53,13 @@ struct Metrics(BTreeMap<Name, Vec<(Labels, f64)>>);
 macro_rules! series {
     ($metrics:expr, $labels:expr, { $($name:literal, $help:literal: $value:expr;)* }) => {
         $($metrics.add(($name, $help), &$labels, $value as f64);)*
+    };
+}
+
+/// The same for counters that are sums over so many parts, which may come and go.
+macro_rules! sums {
+    ($metrics:expr, $sums:expr, $parts:expr, $labels:expr, { $($name:literal, $help:literal: $value:expr;)* }) => {
+        series!($metrics, $labels, { $($name, $help: $sums.total($name, &$labels, $parts, $value as f64);)* });
     };
 }
 
@@ -95,7 +104,7 @@ impl Metrics {
             let verdict = match snapshot.jobs.iter().find(|view| view.name == job.name) {
                 Some(view) => view.verdict.health,
                 None if job.state.has_stopped() => job.state.into(),
-                None => continue,
+                None => Health::Unchecked,
             };
             for health in Health::ALL {
                 series!(self, [(JOB, &*job.name), ("verdict", &spelling(health))], {
@@ -105,7 +114,7 @@ impl Metrics {
         }
     }
 
-    fn add_workers(&mut self, cluster: &Cluster) {
+    fn add_workers(&mut self, cluster: &Cluster, sums: &mut Sums) {
         for worker in cluster.workers.iter().map(|worker| &worker.view) {
             series!(self, [("worker", &*worker.address)], {
                 "kahn_worker_leader", "Whether it leads": u8::from(worker.is_leader);
@@ -114,13 +123,15 @@ impl Metrics {
                 "kahn_worker_free_bytes", "The part of that which is free": worker.room;
                 "kahn_worker_resident_bytes", "Resident memory": worker.resident;
                 "kahn_worker_queued_bytes", "Bytes in its queues": worker.queued_bytes;
+            });
+            sums!(self, sums, worker.jobs.len(), [("worker", &*worker.address)], {
                 "kahn_worker_sent_bytes_total", "Tokens sent to other workers": worker.sent_bytes;
                 "kahn_worker_busy_seconds_total", "Time spent in firings": seconds(worker.busy_nanoseconds);
             });
         }
     }
 
-    fn add_job(&mut self, job: &JobView) {
+    fn add_job(&mut self, job: &JobView, sums: &mut Sums) {
         // A count that rose as old events were read would look like news.
         for sort in Sort::ALL.into_iter().filter(|_| job.is_history_whole) {
             let count = job.history.totals.get(&sort).copied().unwrap_or(0);
@@ -160,8 +171,8 @@ impl Metrics {
             }
         }
         job.hops.iter().for_each(|hops| self.add_hops(job, hops));
-        job.stages.iter().for_each(|stage| self.add_stage(job, stage));
-        job.links.iter().for_each(|link| self.add_link(job, link));
+        job.stages.iter().for_each(|stage| self.add_stage(job, stage, sums));
+        job.links.iter().for_each(|link| self.add_link(job, link, sums));
     }
 
     fn add_hops(&mut self, job: &JobView, Hops { stages, waits_for }: &Hops) {
@@ -179,7 +190,7 @@ impl Metrics {
         }
     }
 
-    fn add_stage(&mut self, job: &JobView, view: &StageView) {
+    fn add_stage(&mut self, job: &JobView, view: &StageView, sums: &mut Sums) {
         let labels = [(JOB, &*job.name), ("stage", &view.stage.name)];
         series!(self, labels, { "kahn_stage_processes", "Processes in the stage": view.stage.processes; });
         if let Some(bytes) = view.saved_bytes {
@@ -189,7 +200,7 @@ impl Metrics {
             });
         }
         let Some(usage) = &view.usage else { return };
-        series!(self, labels, {
+        sums!(self, sums, job.shards, labels, {
             "kahn_stage_firings_total", "Firings": usage.firings;
             "kahn_stage_busy_seconds_total", "Time spent in firings": seconds(usage.nanoseconds);
         });
@@ -206,11 +217,14 @@ impl Metrics {
         }
     }
 
-    fn add_link(&mut self, job: &JobView, view: &LinkView) {
+    fn add_link(&mut self, job: &JobView, view: &LinkView, sums: &mut Sums) {
         let Some(usage) = view.usage else { return };
         let name = |stage: StageId| &*job.stages[stage as usize].stage.name;
-        series!(self, [(JOB, &*job.name), ("from", name(view.link.from)), ("to", name(view.link.to))], {
+        let labels = [(JOB, &*job.name), ("from", name(view.link.from)), ("to", name(view.link.to))];
+        sums!(self, sums, job.shards, labels, {
             "kahn_queue_written_bytes_total", "Bytes written from one stage to another": usage.written_bytes;
+        });
+        series!(self, labels, {
             "kahn_queue_bytes", "Bytes queued between them": usage.queued_bytes;
             "kahn_queue_capacity_bytes", "The capacity of those queues": usage.capacity_bytes;
         });

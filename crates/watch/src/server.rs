@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -26,6 +26,7 @@ use tokio::task::LocalSet;
 use crate::ends::Ends;
 use crate::job::JobView;
 use crate::observer::{Cluster, Observer, Snapshot, Wanted};
+use crate::sums::Sums;
 use crate::{Access, connections, metrics};
 
 macro_rules! assets {
@@ -67,6 +68,7 @@ struct Server {
     client: Arc<Client>,
     /// A question about waits sends a probe through the job, so viewers take turns.
     asking: Arc<Semaphore>,
+    sums: Arc<Mutex<Sums>>,
 }
 
 /// Serves the page and the metrics of the cluster at `store`. Of the registry it uses only the views.
@@ -86,8 +88,12 @@ pub async fn serve(
     };
     let (sender, mut requests) = mpsc::channel(MOST_WAITING_REQUESTS);
     let superseded = superseded(observer.archive().store().log());
-    let server =
-        Server { observer: sender, client: observer.archive().clone(), asking: Arc::new(Semaphore::new(1)) };
+    let server = Server {
+        observer: sender,
+        client: observer.archive().clone(),
+        asking: Arc::new(Semaphore::new(1)),
+        sums: Arc::default(),
+    };
     let observing = async {
         while let Some((wanted, reply)) = requests.recv().await {
             if !matches!(wanted, Wanted::NotStopped) {
@@ -282,5 +288,6 @@ fn stages<'a>(job: &JobView, processes: impl IntoIterator<Item = &'a String>) ->
 
 async fn scrape(State(server): State<Server>) -> Result<Response, Refusal> {
     let snapshot = server.snapshot(Wanted::NotStopped).await?;
-    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], metrics::encode(&snapshot)).into_response())
+    let text = metrics::encode(&snapshot, &mut server.sums.lock().expect("no holder panics"));
+    Ok(([(header::CONTENT_TYPE, metrics::CONTENT_TYPE)], text).into_response())
 }

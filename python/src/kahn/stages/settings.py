@@ -1,7 +1,6 @@
 """The settings of NumPy, `decimal` and astropy that change results. A script makes them at its top, which workers
 never run."""
 
-import contextlib
 import contextvars
 import decimal
 import dis
@@ -105,25 +104,32 @@ def _state(name: str) -> Any:
 def reset() -> None:
     """Undoes what a file has set."""
     _adopt({})
-    for name in _of_astropy():
-        _state(name).set(ASTROPY_DEFAULTS[name])
+    _swap_astropy({})
 
 
 def caller(settings: Settings) -> Callable[..., Any]:
     """Calls a function with these settings, which nothing else gets. What it changes of them holds for the next call."""
     context = contextvars.Context()
     context.run(_adopt, settings)
-    states = {_state(name): value for name, value in settings.get("astropy", {}).items()}
+    own = settings.get("astropy", {})
 
     def call(function: Callable[..., Any], *arguments: object) -> Any:
-        with contextlib.ExitStack() as stack:
-            for state, value in states.items():
-                stack.enter_context(state.set(value))
-            result = context.run(function, *arguments)
-            states.update({state: _by_name(state.get()) for state in states})
-            return result
+        nonlocal own
+        others = _swap_astropy(own)
+        try:
+            return context.run(function, *arguments)
+        finally:
+            own = _swap_astropy(others)
 
-    return call if states else context.run
+    return call
+
+
+def _swap_astropy(states: dict[str, Any]) -> dict[str, Any]:
+    """Astropy keeps its states for the whole Python. Both these and the result are those that are not the defaults."""
+    earlier = _of_astropy() if "astropy" in sys.modules else {}
+    for name in earlier | states:
+        _state(name).set(states.get(name, ASTROPY_DEFAULTS[name]))
+    return earlier
 
 
 def _adopt(settings: Settings) -> None:

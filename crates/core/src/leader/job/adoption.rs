@@ -22,6 +22,8 @@ pub(super) struct Adoption {
     /// The news that needs the whole run.
     deferred: Vec<(Link, u64, News)>,
     is_broken: bool,
+    /// The job's greatest age by any report, and when that came.
+    age: Option<(Time, Time)>,
 }
 
 /// A run as its workers have it.
@@ -35,10 +37,15 @@ pub(super) struct Adopted {
 }
 
 impl Adoption {
-    pub fn take_report(&mut self, link: Link, report: RunReport) {
+    pub fn take_report(&mut self, now: Time, link: Link, report: RunReport) {
+        self.age = self.age_at(now).max(report.age).map(|age| (age, now));
         self.is_broken |= report.is_audit;
         self.processes += report.processes.values().map(Vec::len).sum::<usize>();
         self.reports.insert(link, report);
+    }
+
+    fn age_at(&self, now: Time) -> Option<Time> {
+        self.age.map(|(age, at)| age + (now - at))
     }
 
     pub fn has(&self, link: Link) -> bool {
@@ -99,7 +106,7 @@ impl Adoption {
         Adopted {
             roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), slots }, links),
             assignment,
-            age: self.reports.values().filter_map(|report| report.age).max(),
+            age: self.age_at(scope.io.now),
             restoring: self
                 .reports
                 .values()

@@ -218,7 +218,8 @@ impl Lifecycle {
         };
         let (length, paused_ms) = (before + (now - since), milliseconds(before + (now - since)));
         let addresses = |[last, next]: [Contact; 2]| (last.address.to_string(), next.address.to_string());
-        let replaced = std::mem::take(&mut self.replaced).into_values().map(addresses).collect();
+        let seats = std::mem::take(&mut self.replaced);
+        let replaced = seats.values().copied().map(addresses).collect();
         match sort {
             Sort::Takeover if let Some((leader, loss)) = scope.members.lost_leader => {
                 let cause = format!("the leader {} {loss}, and {cause}", leader.address);
@@ -230,8 +231,8 @@ impl Lifecycle {
             }
             Sort::Move => scope.record(EventKind::Move { replaced, paused_ms, cause }),
             Sort::Failure => {
-                let gone =
-                    scope.job.workers.iter().filter(|worker| scope.members.link_of(worker.id).is_none());
+                let had = scope.job.workers.iter().chain(seats.values().map(|[last, _]| last));
+                let gone = had.filter(|worker| scope.members.link_of(worker.id).is_none());
                 lost.extend(gone.map(|worker| worker.address.to_string()));
                 scope.record(EventKind::Recovery {
                     lost: lost.into_iter().collect(),

@@ -57,7 +57,7 @@ impl Job {
         if let State::Adopting(adoption) = &mut self.state
             && report.life == scope.job.lives.of(report.index)
         {
-            adoption.take_report(link, report);
+            adoption.take_report(scope.io.now, link, report);
         }
     }
 
