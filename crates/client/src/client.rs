@@ -27,6 +27,8 @@ pub struct Client {
     ledger: Ledger,
     /// The one job whose archive it reads, or with `None` it reads all.
     pub(crate) focus: Option<String>,
+    /// The folder of the job that it [keeps to](Self::keep_to_its_job).
+    kept_folder: Option<String>,
     pub(crate) opened_at: Instant,
     /// When the log was last read, and since when it has been seen to have no new beat.
     read_at: Option<Instant>,
@@ -82,6 +84,7 @@ impl Client {
             patience: Patience::BRIEF,
             ledger: Ledger::default(),
             focus,
+            kept_folder: None,
             opened_at: Instant::now(),
             read_at: None,
             quiet_since: Instant::now(),
@@ -92,6 +95,13 @@ impl Client {
         };
         client.refresh().await?;
         Ok(client)
+    }
+
+    /// From now on the name that it was opened for means only the job that has it now, and never a later one.
+    pub fn keep_to_its_job(mut self) -> Self {
+        let job = self.focus.as_ref().and_then(|name| self.ledger.jobs.get(name));
+        self.kept_folder = job.map(|job| job.submission.folder.clone());
+        self
     }
 
     /// Begins a [note](Store::mark_sight) of what has been read of the log. Output is fetched meanwhile, since a tail's
@@ -124,11 +134,16 @@ impl Client {
 
     /// A job as the log has it, which may lack its archive.
     pub(crate) fn record(&self, name: &str) -> Result<&Job> {
-        self.ledger.jobs.get(name).ok_or_else(|| {
+        let job = self.ledger.jobs.get(name).ok_or_else(|| {
             let names = self.ledger.jobs.keys().map(String::as_str);
             let hint = if names.len() == 0 { "it has none".into() } else { did_you_mean(name, names) };
             bad_input(format!("the store {} has no job `{name}`; {hint}", self.store))
-        })
+        })?;
+        let kept = self.kept_folder.as_ref().filter(|_| self.focus.as_deref() == Some(name));
+        if kept.is_some_and(|folder| *folder != job.submission.folder) {
+            bail!("job `{name}` was removed, and another has its name now");
+        }
+        Ok(job)
     }
 
     /// Reads what is new in the log.

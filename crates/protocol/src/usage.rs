@@ -148,7 +148,7 @@ pub struct QueueUsage {
     pub capacity_bytes: u64,
     /// How many have their writer waiting.
     pub full: u32,
-    /// How many have their reader waiting, unless they feed back.
+    /// How many have their reader waiting.
     pub empty: u32,
     /// The longest of their backlogs.
     pub backlog: Backlog,

@@ -87,7 +87,6 @@ fn count_processes(processes: &Processes, channels: &Channels, age: Duration, st
         if let Wait::Read(queue) = process.wait
             && let end = &channels[queue]
             && end.is_channel()
-            && !end.feedback
         {
             stages.entry(end.stages.0).or_default().outputs.entry(end.stages.1).or_default().empty += 1;
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::ledger::Job;
 use kahn_protocol::usage::{StageId, Usage};
+use petgraph::algo::kosaraju_scc;
 use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::DfsPostOrder;
 
@@ -147,11 +148,18 @@ impl<'a> Lateness<'a> {
     }
 }
 
-/// For each stage, the timed ones that some of its processes wait for.
+/// For each stage, the timed ones that some of its processes wait for. A loop that waits for itself is only slow.
 fn awaited(usage: &Usage, timed: &BTreeSet<StageId>) -> BTreeMap<StageId, Vec<StageId>> {
+    let links =
+        usage.stages.iter().flat_map(|(&from, stage)| stage.outputs.keys().map(move |&to| (from, to)));
+    let loops = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(links)).into_iter().enumerate();
+    let loop_of =
+        BTreeMap::from_iter(loops.flat_map(|(index, all)| all.into_iter().map(move |id| (id, index))));
     let mut awaited = BTreeMap::<_, Vec<_>>::new();
     for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
-        for (&to, _) in stage.outputs.iter().filter(|(_, queues)| queues.empty > 0) {
+        for (&to, _) in
+            stage.outputs.iter().filter(|(to, queues)| queues.empty > 0 && loop_of[to] != loop_of[&from])
+        {
             awaited.entry(to).or_default().push(from);
         }
     }

@@ -14,5 +14,5 @@ One worker was killed, and both stages then ran on the other. From there on one 
 
 **Fix.** Every stage has astropy's cosmology and ephemeris to itself, whoever set them: they are swapped in for each call.
 
-**Still open** for any other package: `inputs/other_packages_setting_in_open_reaches_another_stage`. A Python for each stage that has an `open` would close it.
+**Still open** for any other package: `inputs/other_packages_setting_in_open_reaches_another_stage`. There the check of first firings fails the sound job by name. A Python for each stage that has an `open` would close it.
 That was not built, since `memory` is reserved once for each thread, and a job of a hundred such stages that fits today would need a hundred times as much.

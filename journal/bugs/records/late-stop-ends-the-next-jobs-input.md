@@ -6,5 +6,4 @@
 - **Cause:** `change_job` does nothing for a replaced job, but it has read the log, and says nothing. `end_streams` (crates/client/src/stopping.rs) then looks the job up by name again, and ends its streams without asking whether it is stopping. By reading, a slow store holds the command in the same place, while it copies the log.
 - **Suggested fix:** Have `change_job` and `has_leader` fail if the job has been replaced, as `poll` does. End streams only of a job that has `stopping`.
 - **Test:** `tests/bugs/records/late_stop_ends_the_next_jobs_input.py`.
-
-Open.
+- **Fix:** Every command that names a job keeps to the one that it found first (`Client::keep_to_its_job`). Looking it up fails once another has its name.

@@ -6,5 +6,5 @@
 - **Cause:** `passes_over` (crates/core/src/leader/job/joins.rs) takes any stage that has read and not written for a filter that drops tokens. But a `zip`, a `slice` and a `deal` are sure to write after a number of tokens that their parameters give.
 - **Suggested fix:** At such a kind, follow the wait further upstream. Count time only at a `filter`, a `switch` or a stage of the user's.
 - **Test:** `tests/bugs/records/stop_gives_up_on_a_join_behind_an_integration.py`.
-
-Open.
+- **Fix:** The wait is followed upstream through a `zip`, a `slice` or a `deal`.
+- **What is left:** A stage of the user's that integrates for over 5 s still passes for a filter. Nothing tells the two apart.

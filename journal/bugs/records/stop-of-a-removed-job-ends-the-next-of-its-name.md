@@ -7,5 +7,4 @@
   By reading, `EndPause`, `ReportGaps` and `JournalTrouble` pass likewise, and after a mend the same record has the old network's ids. It takes a leader that nobody has replaced meanwhile.
 - **Suggested fix:** Withdraw every change of that name but `CloseChapter` and `Archive`, which name their folder.
 - **Test:** `tests/bugs/records/stop_of_a_removed_job_ends_the_next_of_its_name.py`.
-
-Open.
+- **Fix:** As suggested.

@@ -89,7 +89,8 @@ impl Commits {
     /// Drops what a job's runs have yet to append. Changes go by name, so they would otherwise fall on
     /// whatever has been submitted under that name since.
     pub fn withdraw(&mut self, job: &str) {
-        let is_withdrawn = |change: &Change| matches!(change, Change::Job(name, JobChange::Begin(_) | JobChange::Died(_) | JobChange::InRun(..)) if name == job);
+        let is_withdrawn =
+            |change: &Change| matches!(change, Change::Job(name, _) if name == job) && !is_closing(change);
         self.changes.retain(|change| !is_withdrawn(change));
         self.backlog.withdraw(job, is_withdrawn);
         self.refill();
@@ -314,9 +315,6 @@ impl Log {
     }
 
     fn tidy(&mut self, io: &mut Io) {
-        let is_closing = |change: &Change| {
-            matches!(change, Change::Job(_, JobChange::CloseChapter { .. } | JobChange::Archive(..)))
-        };
         if self.requests.pending().next().is_some() || self.commits.changes.iter().any(is_closing) {
             return;
         }
@@ -363,6 +361,11 @@ impl Log {
             }
         }
     }
+}
+
+/// Whether it moves a part of a job's record to the store. Those name the job's folder.
+fn is_closing(change: &Change) -> bool {
+    matches!(change, Change::Job(_, JobChange::CloseChapter { .. } | JobChange::Archive(..)))
 }
 
 #[cfg(test)]

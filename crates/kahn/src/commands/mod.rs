@@ -245,7 +245,7 @@ pub struct JobArgument {
 
 impl JobArgument {
     async fn open(&self) -> Result<Client> {
-        Client::open_for(&self.store.location, &self.name).await
+        Ok(Client::open_for(&self.store.location, &self.name).await?.keep_to_its_job())
     }
 
     async fn wait(&self) -> Result<Exit> {

@@ -111,6 +111,11 @@ fn on_the_way(graph: &Graph, way: &BTreeSet<ProcessId>) -> Vec<ProcessId> {
     order.iter().chain(order.iter().filter(|id| again.contains(id))).copied().collect()
 }
 
+/// Whether a process writes to each output after a number of tokens that its parameters give, and so drops none for good.
+fn is_sure_to_write(graph: &Graph, id: ProcessId) -> bool {
+    ["zip", "slice", "deal"].contains(&&*graph.process(id).kind)
+}
+
 /// The channel on which a process waits for a token that is not on its way.
 fn unwritten_input(graph: &Graph, found: &Standings, id: ProcessId) -> Option<ChannelId> {
     let port = found[&id].awaited_input?;
@@ -241,7 +246,9 @@ impl Joins {
             let (old, new) = (&self.last[&channel.writer], &found[&channel.writer]);
             if new.written[channel.writer_port as usize] != old.written[channel.writer_port as usize] {
                 return false;
-            } else if new.read != old.read || new.written != old.written {
+            } else if !is_sure_to_write(graph, channel.writer)
+                && (new.read != old.read || new.written != old.written)
+            {
                 // It may be working through live input of its own, unless that has to come from this process.
                 let mut earlier = self.order.iter().take_while(|&&other| other != id);
                 return !(course.short.contains(&channel.writer) && earlier.any(|&it| it == channel.writer));
