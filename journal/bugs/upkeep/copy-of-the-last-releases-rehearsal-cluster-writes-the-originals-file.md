@@ -1,0 +1,12 @@
+# A copy of the last release's `kahn cluster` writes the original's file
+
+- **Found by:** A tester (a model), by reading; then shown with a script.
+- **How it showed:** The folder of a `kahn cluster` of 36bdd967 was copied, to try the upgrade out. The copy's job added a test line to the original's file.
+  The original's job then failed at its next line: "from byte 8 on it holds something else".
+- **Promise:** "A copy never changes the original, or what its jobs write outside the store" (docs/backups.md). The changelog names "a copied folder of `kahn cluster`".
+- **Cause:** `Cluster::serve` (crates/kahn/src/commands/cluster.rs) knows a copy only by a file `birth` that differs. 36bdd967 wrote none, and a missing one counts as equal.
+  So the copy gets plain `init`, or on another port `init --moved`, and passes for the original. Its sinks of a user's own would run too.
+- **Suggested fix:** Take a folder that has a store and no `birth` for a copy, or tell by its files: in a copy made with `cp -a`, `environment` was born after it was last modified.
+- **Test:** `tests/bugs/upkeep/copy_of_the_last_releases_rehearsal_cluster_writes_the_originals_file.py`.
+
+Open.
