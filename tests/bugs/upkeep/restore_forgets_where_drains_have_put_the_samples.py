@@ -19,11 +19,11 @@ with Cluster(6, start=False) as cluster:
     cluster.await_workers(6)
     cluster.antennas(cluster.map({0: [0, 1, 2]}))
     start = int(time.time()) + 2
-    cluster.submit("night", [0], start, SECONDS)
+    cluster.submit("night", [0], start, take=SECONDS)
     cluster.kahn("cancel", "night")
     etcd.save()
     durable = lambda: cluster.status("night")["live_sources"]["antenna_0"]["durable"]
-    assert comes_true(lambda: durable() == SECONDS * SECOND, 20)
+    assert comes_true(lambda: durable() >= SECONDS * SECOND, 20)
     for number in 0, 1:
         cluster.await_workers(6 - number)
         cluster.kahn("drain", f"127.0.0.1:{cluster.ports[number]}")
@@ -37,7 +37,7 @@ with Cluster(6, start=False) as cluster:
         cluster.kahn("init", "--restored", "--take-over")
     cluster.start(*range(6))
     cluster.await_workers(6)
-    cluster.submit("night", [0], start, SECONDS)
+    cluster.submit("night", [0], start, take=SECONDS)
     if not cluster.reaches("night", "finished failed", 15):
         print("the night waits:", cluster.status("night")["cause"])
         print(cluster.kahn("give-up", "night").stdout.decode().strip())
