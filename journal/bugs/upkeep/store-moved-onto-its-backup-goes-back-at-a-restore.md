@@ -6,7 +6,7 @@
 - **Promise:** "If only etcd was lost, `--restored` catches up from the log's copy among the objects, however old the snapshot is" (docs/backups.md). Acknowledged input survives.
 - **Cause:** The backup's mark stays in the folder. `Marks::advance` (crates/store/src/marks.rs) lists and deletes only the 64 newest, and still records that all below were `cleared`.
   `show_a_backup` then takes the old mark for a backup that has just been copied over, however long ago it came, and `rewrite` (crates/store/src/init.rs) discards the copies.
-  Copying a backup's missing files back to repair damage, as with `cp -an`, would leave the same mark (read only).
+  Copying a backup's missing files back with `cp -an`, as to repair damage, leaves the same mark. A later restore of etcd then left 800 of 61,600 bytes.
 - **Suggested fix:** Never go back on a guess: refuse, and let the operator say which is meant. At the least, have `--moved` delete all older marks.
 - **Test:** `tests/bugs/upkeep/store_moved_onto_its_backup_goes_back_at_a_restore.py`.
 
