@@ -34,6 +34,7 @@ ENVIRONMENT = {
     "OLD": str(RELEASE / "target/quick/kahn"),
     "OLD_PYTHON": str(RELEASE / "python/src"),
     "D23B0EF": str(BUILDS / "source-d23b0ef/target/quick/kahn"),
+    "RELEASE_36BDD967": str(BUILDS / "source-36bdd967/target/quick/kahn"),
     **os.environ,
     "PYTHONPATH": str(HERE),
     "KAHN_BUILDS": str(BUILDS),
@@ -65,7 +66,7 @@ def run(name):
 def needs_missing_history(name):
     shallow = subprocess.check_output(["git", "rev-parse", "--is-shallow-repository"], cwd=ROOT)
     return shallow.strip() == b"true" and re.search(
-        r'"OLD"|"D23B0EF"|"82c55b8"', (HERE / f"{name}.py").read_text()
+        r'"OLD"|"D23B0EF"|"RELEASE_36BDD967"|"82c55b8"', (HERE / f"{name}.py").read_text()
     )
 
 

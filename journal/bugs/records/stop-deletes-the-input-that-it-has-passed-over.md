@@ -7,4 +7,8 @@
 - **Suggested fix:** Free nothing more of a source once a stop has given up a join behind it, and keep the last checkpoint's queued tokens for `export --input`. Or let `stop` exit 1, as in lockstep, until the user gives that input up.
 - **Test:** `tests/bugs/records/stop_deletes_the_input_that_it_has_passed_over.py`.
 
-Open.
+Open. Three fixes were weighed, and none was built:
+
+- Freeing nothing once a join is given up comes too late. The input was freed at an earlier checkpoint.
+- Freeing only what has passed every such join would let a standing backlog fill the disks.
+- Giving a join up only on the user's word is the sound one. It needs that word in the log, and changes what `stop` does for every filtered generator and every loop that never drains.

@@ -97,6 +97,6 @@ if __name__ == "__main__":
         builds = [pool.submit(build_for_scripts), pool.submit(compiled, "fn main() {}")]
         if shallow.strip() == b"false":
             builds.append(pool.submit(compiled, "fn main() {}", "82c55b8"))
-            builds += [pool.submit(build_release, release) for release in ("df82f81", "d23b0ef")]
+            builds += [pool.submit(build_release, release) for release in ("df82f81", "d23b0ef", "36bdd967")]
     for done in builds:
         done.result()
