@@ -4,7 +4,7 @@
 
 **How it showed.** An antenna sent all its frames, with the right time and rate. Every 25th overtook twelve others by 25 ms, well within `--lateness`.
 From the second or third second on, all three listeners dropped every frame to the night's end: "sends too few frames to fill a second".
-The same reordering cost nothing if no second's first frame overtook. With a random tenth of the packets overtaking, one of twelve antennas was refused so within 16 s.
+The same reordering cost nothing if no second's first frame overtook. With a random tenth of the packets overtaking, one of twelve antennas was refused so within 16 s. So was one of nine whose delays were only scattered normally, by 10 or 20 ms. 36bdd967 loses nothing.
 
 **Promise.** "Repeats and reordering cost nothing" (`docs/live.md`), and listeners lose no frame that one of them heard (`docs/promises.md`).
 
