@@ -22,7 +22,7 @@ with Cluster(5) as cluster:
     try:
         cluster.disks[1:3] = volume / "one", volume / "two"
         cluster.start_all()
-        routes, start = cluster.map(dict.fromkeys(range(3), [0, 1, 2])), int(time.time()) + 3
+        routes, start = cluster.map(dict.fromkeys(range(3), (0, 1, 2))), int(time.time()) + 3
         third = cluster.ports[0]
         cluster.send(routes, start, lambda _, second, to: None if to == third and 8 <= second < 8.5 else 0)
         cluster.submit("night", [0], start, 12)
