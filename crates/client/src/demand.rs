@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use kahn_ingest::{Demand, Journal};
+use kahn_network::Graph;
 use kahn_process::Role;
 use kahn_protocol::ledger::{Job, JobState};
 use tokio::sync::{Mutex, MutexGuard};
@@ -40,18 +41,21 @@ impl<'a> JobDemand<'a> {
         } else if let Some(positions) = job.stop_positions() {
             return Ok(Some(positions.get(self.source).and_then(|at| at.bytes).unwrap_or(end).min(end)));
         }
-        let least = self.least_position(client, job).await?;
+        let graph = client.stored_graph(job).await?;
+        let least = self.least_position(job, graph.as_ref())?;
         let is_choosing = !job.state.has_stopped() && client.leader().is_some();
-        Ok((end <= least || !is_choosing).then_some(end.min(least)))
+        // Only a run can tell how far a generator has got.
+        let sources = graph.iter().flat_map(|graph| &graph.processes).filter(|it| it.inputs.is_empty());
+        let may_rise = is_choosing || job.awaits_fed() || sources.count() > job.submission.live_sources.len();
+        Ok((end <= least || !may_rise || job.state.is_final()).then_some(end.min(least)))
     }
 
     /// The offset in this source that the furthest had been fed at the stop.
-    async fn least_position(&self, client: &Client, job: &Job) -> Result<u64> {
+    fn least_position(&self, job: &Job, graph: Option<&Graph>) -> Result<u64> {
         let mut sources = job.submission.live_sources.iter();
         let &(own, _) = sources.find(|(_, name)| name == self.source).context("the source was removed")?;
         let fed = job.stopping.iter().flat_map(|stopping| &stopping.fed);
-        let graph = client.stored_graph(job).await?;
-        let token_bytes = |source| match graph.as_ref()?.process(source).role {
+        let token_bytes = |source| match graph?.process(source).role {
             Role::Live { token_bytes } => Some(token_bytes as u64),
             _ => None,
         };

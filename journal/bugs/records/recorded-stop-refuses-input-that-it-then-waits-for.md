@@ -6,5 +6,5 @@
 - **Cause:** With no run to choose positions, `before_stop` (crates/client/src/demand.rs) takes the furthest live source for the final bound. But `choose_positions` (crates/core/src/leader/job/stop.rs) also counts the generators, and an unpaced one is always ahead by its queue. By reading, a job that has failed, or has no leader for 10 s, does the same.
 - **Suggested fix:** While the positions are open and the job has a generator, journal what comes without acknowledging it, or wait as when a leader is choosing.
 - **Test:** `tests/bugs/records/recorded_stop_refuses_input_that_it_then_waits_for.py`.
-
-Open.
+- **Fix:** A feeder takes the furthest live source for the end only if nothing can raise that. With a generator it waits for the job's next run.
+- **Cost:** Such a feeder of a cancelled job used to exit 1 at once.

@@ -6,5 +6,4 @@
 - **Cause:** `stop` logs its request first, and how far each source was fed in a second record. Between the two, `least_position` (crates/client/src/demand.rs) finds no lengths, and gives 0. With no leader, `before_stop` takes that for final. By reading, a cancelled or failed job does the same, and a `stop` that is killed between its records leaves it so.
 - **Suggested fix:** While the job `awaits_fed`, wait, or measure the journal and log the second record.
 - **Test:** `tests/bugs/records/stop_with_no_leader_ends_a_feeder_that_must_catch_up.py`.
-
-Open.
+- **Fix:** The feeder waits for the second record, by the same rule as for [a generator](recorded-stop-refuses-input-that-it-then-waits-for.md).
