@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use crate::assembler::{
-    Assembler, Belief, Choice, Dropped, Frame, Held, Measurement, Moment, Objection, Rate,
+    Assembler, Belief, Choice, Dropped, Frame, Held, Measurement, Moment, Objection, Rate, Stage,
 };
-use crate::{Block, Content, Holder, Station, World};
+use crate::{BLOCK_TIME, Block, Content, Holder, Station, World};
 
 /// Once frames have come that are this much later than a block, what it lacks is most likely lost.
 const REORDERING: Duration = Duration::from_millis(30);
@@ -21,12 +22,16 @@ pub const LINGER: Duration = Duration::from_secs(2);
 pub enum Heard {
     /// A block's newest version. Until the block is over, a later one may still take its place.
     Draft(Block, Content),
+    /// What it has of a block that must wait to be drafted, if anything is left of that.
+    Undecided(Block, Option<Content>),
     /// It takes no more frames for blocks before the first. The antennas' clocks are in the second, even if they are silent.
     Over(Block, Block),
     /// Whose frames it keeps, and with what delay, as of a block.
     Route(Block, SocketAddr, Option<Measurement>),
     /// Samples that are left out of the drafts, though their time may be right.
     SetAside(Frame),
+    /// The operator has vouched for those at these positions.
+    Accepted(Range<u64>),
     /// It keeps one of two senders out.
     Chose(Choice),
     /// Whether two antennas now agree on its time, or one and the machine's date.
@@ -51,6 +56,8 @@ pub struct Listener {
     pub is_date_right: Option<bool>,
     rate: Rate,
     ticked_at: Duration,
+    /// The block that the antennas' clocks were last in.
+    running: Block,
     /// What all stations were last told.
     is_confirmed: Option<bool>,
     beliefs: BTreeMap<Station, Option<Belief>>,
@@ -64,6 +71,7 @@ impl Listener {
             is_date_right: None,
             rate,
             ticked_at: Duration::ZERO,
+            running: 0,
             is_confirmed: None,
             beliefs: BTreeMap::new(),
         }
@@ -100,10 +108,11 @@ impl Listener {
         if self.is_date_right == Some(true) {
             dropped.extend(self.assembler.side_with_date());
         }
+        self.assembler.take_aside(moment).into_iter().for_each(|it| tell(it.station, Heard::SetAside(it)));
         self.assembler
-            .take_doubted(moment.now)
+            .take_accepted()
             .into_iter()
-            .for_each(|it| tell(it.station, Heard::SetAside(it)));
+            .for_each(|(station, it)| tell(station, Heard::Accepted(it)));
         let since = std::mem::replace(&mut self.ticked_at, moment.now);
         let Some(overdue) = self.assembler.overdue().filter(|_| !self.assembler.stands(moment.now)) else {
             self.assembler.doubted_since(since).for_each(|(station, _)| tell(station, Heard::Doubted));
@@ -137,6 +146,7 @@ impl Listener {
             tell(station, Heard::Refused(rate.block(end), self.assembler.evidence(station).1));
         }
         let running = rate.block(self.assembler.running(moment.now).unwrap_or(overdue));
+        let is_new_block = std::mem::replace(&mut self.running, running) != running;
         for station in Vec::from_iter(self.assembler.stations()) {
             let overdue = self.assembler.overdue_of(station).unwrap_or(overdue);
             let (belief, _) = self.assembler.evidence(station);
@@ -155,9 +165,14 @@ impl Listener {
             if over > rate.block(held.closed()) {
                 held.release(rate.positions(over).start);
                 tell(station, Heard::Over(over, running.max(over)));
-                if let Some(sender) = held.senders.kept().or(held.senders.recalled) {
-                    tell(station, Heard::Route(over, sender, self.assembler.measurement(station)));
-                }
+            }
+            if mistimed != Some(station) {
+                save_undecided(held, rate, moment.now, |block, it| {
+                    tell(station, Heard::Undecided(block, it))
+                });
+            }
+            if let Some(sender) = held.senders.kept().or(held.senders.recalled).filter(|_| is_new_block) {
+                tell(station, Heard::Route(over, sender, self.assembler.measurement(station)));
             }
         }
         dropped
@@ -170,25 +185,48 @@ impl Listener {
 /// which goes on with another listener's, would have to send all of them and not just what is missing.
 fn draft_blocks(held: &mut Held, rate: Rate, overdue: u64, mut draft: impl FnMut((Block, Content))) -> Block {
     let mut over = rate.block(overdue.max(held.closed()));
-    for (block, is_drafted) in Vec::from_iter(held.sheets.iter().flat_map(|sheets| sheets.blocks())) {
-        let positions = rate.positions(block);
+    for (block, stage) in Vec::from_iter(held.sheets.iter().flat_map(|sheets| sheets.blocks())) {
+        let (positions, is_drafted) = (rate.positions(block), stage == Stage::Drafted);
         let is_awaited = block >= over && held.ready_from(positions.start) < positions.end;
         if is_awaited || is_drafted && block > over || positions.end <= held.closed() {
             continue;
         }
-        let within = |position| (position - positions.start) as u32;
-        let gaps = Box::from_iter(
-            held.missing(positions.clone()).iter().map(|gap| within(gap.start)..within(gap.end)),
-        );
+        let (gaps, is_empty) = gaps_in(held, &positions);
         let is_passed = held.last_end() >= positions.end + rate.bytes(REORDERING);
         over += u64::from(block == over && gaps.is_empty());
-        let is_empty = gaps.first().is_some_and(|gap| *gap == (0..within(positions.end)));
         if (block < over || gaps.is_empty() || is_passed && !is_drafted) && !is_empty {
-            let content = held.sheets.as_mut().and_then(|sheets| sheets.draft(block, gaps));
+            let content = held.sheets.as_mut().and_then(|sheets| sheets.draft(block, gaps, Stage::Drafted));
             content.into_iter().for_each(|content| draft((block, content)));
         }
     }
     over
+}
+
+/// Gives the blocks that cannot be drafted yet, once they are whole or should be, and again whenever they change.
+fn save_undecided(held: &mut Held, rate: Rate, now: Duration, mut save: impl FnMut(Block, Option<Content>)) {
+    let blocks = held.sheets.iter().flat_map(|sheets| sheets.blocks()).filter(|it| it.1 != Stage::Drafted);
+    for (block, stage) in Vec::from_iter(blocks) {
+        let ((gaps, is_empty), Some(sheets)) = (gaps_in(held, &rate.positions(block)), &mut held.sheets)
+        else {
+            return;
+        };
+        if (stage == Stage::Undecided
+            || gaps.is_empty()
+            || sheets.open_for(block, now) >= BLOCK_TIME + REORDERING)
+            && let Some(content) = sheets.draft(block, gaps, Stage::Undecided)
+        {
+            save(block, (!is_empty).then_some(content));
+        }
+    }
+}
+
+/// A block's gaps, and whether that is all of it.
+fn gaps_in(held: &Held, positions: &Range<u64>) -> (Box<[Range<u32>]>, bool) {
+    let (missing, within) = (held.missing(positions.clone()), |position| (position - positions.start) as u32);
+    (
+        missing.iter().map(|gap| within(gap.start)..within(gap.end)).collect(),
+        missing.first() == Some(positions),
+    )
 }
 
 #[cfg(test)]

@@ -95,6 +95,8 @@ pub enum Request {
     Epochs { station: Station },
     /// The first samples among these positions that its listener has doubted.
     Aside { station: Station, within: Range<u64> },
+    /// For which of those has the operator vouched?
+    Accepted,
 }
 
 /// Who has answered a greeting.
@@ -211,6 +213,8 @@ pub enum Reply {
     Epochs(Member, BTreeMap<u64, u64>),
     /// With their position.
     Aside(u64, Bytes),
+    /// With the stations that it still doubts.
+    Accepted(BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>),
 }
 
 /// A station's gaps, from the position that was asked about.

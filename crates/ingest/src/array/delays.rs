@@ -1,18 +1,23 @@
 //! What the operator can do about an antenna whose time is in doubt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use kahn_journal::assembler::Statement;
-use kahn_journal::{Reply, Request, Station};
+use kahn_journal::{BLOCK_TIME, Station};
+use tokio::time::{Instant, sleep};
 
 use super::map::Change;
 use super::{Array, NO_MAP};
 use crate::Refused;
 
+/// By then a listener has followed the map, and has found whether the delay fits.
+const JUDGED_WITHIN: Duration = Duration::from_secs(5);
+
 impl Array {
-    /// Gives these stations' routes a delay, or has their listeners measure it again.
+    /// Gives these stations' routes a delay, or has their listeners measure it again. It waits for their doubts to
+    /// end, so that the next job reads what they have [accepted](super::accepted).
     pub async fn state_delays(&self, delays: &BTreeMap<Station, Option<Duration>>) -> Result<()> {
         let map = self.map().await?.ok_or(Refused(NO_MAP.into()))?;
         for (station, &delay) in delays {
@@ -27,38 +32,18 @@ impl Array {
         }
         let id = crate::unique();
         let statements = delays.iter().map(|(&station, &delay)| (station, Statement { id, delay }));
-        self.log().await?.change(|_| Ok(Some(Change::State(statements.clone().collect())))).await
-    }
-
-    /// Hands over what the workers that answer have doubted of a job's sources, each piece with the offset that it
-    /// claimed. Several listeners give the same piece.
-    pub async fn read_doubted(
-        &self,
-        folder: &str,
-        mut take: impl FnMut(&str, u64, &[u8]) -> Result<()>,
-    ) -> Result<()> {
-        let Some((binding, map)) = self.binding(folder).await?.zip(self.map().await?) else { return Ok(()) };
-        let (origin, end) = (binding.origin(), binding.origin() + binding.length.unwrap_or(u64::MAX / 4));
-        for (worker, status) in self.ask_holders(map.machines(), 0..0).await {
-            for (source, &station) in binding.stations.iter().filter(|it| status.stations.contains_key(it.1))
-            {
-                let mut from = origin;
-                while from < end {
-                    let (start, samples) =
-                        match self.ask_holder(worker, Request::Aside { station, within: from..end }).await {
-                            Some(Reply::Aside(start, samples)) => (start, samples),
-                            Some(_) => break,
-                            None => bail!("{worker} has stopped answering; try again"),
-                        };
-                    let (first, last) = (start.max(from), end.min(start + samples.len() as u64));
-                    take(
-                        source,
-                        first - origin,
-                        &samples[(first - start) as usize..(last - start) as usize],
-                    )?;
-                    from = last;
-                }
-            }
+        self.log().await?.change(|_| Ok(Some(Change::State(statements.clone().collect())))).await?;
+        let listeners = BTreeSet::from_iter(delays.keys().flat_map(|it| map.routes[it].listeners.clone()));
+        let started = Instant::now();
+        while started.elapsed() < JUDGED_WITHIN
+            && self
+                .ask_accepted(listeners.clone())
+                .await
+                .iter()
+                .flat_map(|it| &it.2)
+                .any(|it| delays.contains_key(it))
+        {
+            sleep(BLOCK_TIME).await;
         }
         Ok(())
     }

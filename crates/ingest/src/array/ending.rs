@@ -134,8 +134,8 @@ impl Array {
                 self.end_halt(folder).await?;
                 continue;
             }
-            let is_expendable = self.is_expendable(folder);
-            let source = Source { binding: &binding, station, holes: &halt.holes, is_expendable };
+            let (is_expendable, accepted) = (self.is_expendable(folder), &self.accepted(folder).await?);
+            let source = Source { binding: &binding, station, holes: &halt.holes, is_expendable, accepted };
             let read = match cut {
                 None => self.read_released(source, offset, lengths, patience).await,
                 Some(cut) => self.read_around(cut, source, offset, lengths, patience).await,

@@ -144,10 +144,12 @@ impl Array {
             .iter()
             .filter_map(|(source, ranges)| Some((*binding.stations.get(source)?, positions(ranges))));
         let (lost, mut asked) = (BTreeMap::from_iter(lost), Vec::new());
+        let accepted = self.accepted(folder).await?;
         for (station, &(.., holder)) in best.iter().filter(|(_, it)| it.1 > 0) {
             let parts =
                 outside(&[[within.start, uncut(station).end]], lost.get(station).map_or(&[], Vec::as_slice));
-            asked.extend(parts.into_iter().map(|[from, to]| (holder, *station, from..to)));
+            let parts = parts.into_iter().flat_map(|it| accepted.lacks(*station, it));
+            asked.extend(parts.map(|[from, to]| (holder, *station, from..to)));
         }
         let lists = stream::iter(asked).map(|(holder, station, part)| self.list_gaps(holder, station, part));
         let mut found = BTreeMap::<Station, (Gaps, Drops)>::new();

@@ -14,6 +14,7 @@ use kahn_retry::Domains;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
+use super::accepted::Stored;
 use super::halts::Halt;
 use crate::Refused;
 use crate::lane::unless_absent;
@@ -230,6 +231,9 @@ pub struct Array {
     /// By the job's folder. A snapshot of format 2 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     halts: BTreeMap<String, Halt>,
+    /// By the job's folder: the index of what it reads in place of gaps. A snapshot of format 3 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    pub accepted: BTreeMap<String, Stored>,
 }
 
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
@@ -281,15 +285,16 @@ pub enum Change {
     /// With its date.
     MapAt(AntennaMap, Block),
     Halt(String, Halt),
+    BindAccepted(String, Binding, Stored),
 }
 
 impl State for Array {
     type Change = Change;
-    const FORMAT: u8 = 3;
+    const FORMAT: u8 = 4;
 
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else {
-            return decode_as(if let [2, ..] = bytes { 2 } else { Self::FORMAT }, bytes);
+            return decode_as(if let [format @ (2 | 3), ..] = *bytes { format } else { Self::FORMAT }, bytes);
         };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
         let map = map.map(|map| Arc::new(AntennaMap::from(map)));
@@ -298,7 +303,7 @@ impl State for Array {
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
-        decode_as(if let [format @ (1 | 2), ..] = *bytes { format } else { Self::FORMAT }, bytes)
+        decode_as(if let [format @ 1..=3, ..] = *bytes { format } else { Self::FORMAT }, bytes)
     }
 
     fn apply(&mut self, change: Change) {
@@ -314,6 +319,10 @@ impl State for Array {
                     folder,
                     Bound { binding: binding.into(), needed: Some(0), logged: Logged::default() },
                 );
+            }
+            Change::BindAccepted(folder, binding, index) => {
+                self.accepted.insert(folder.clone(), index);
+                self.apply(Change::Bind(folder, binding));
             }
             Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
             Change::End(folder, length) => {
@@ -336,6 +345,7 @@ impl State for Array {
             Change::Halt(folder, halt) => _ = self.halts.insert(folder, halt),
             Change::Forget(folder) => {
                 self.halts.remove(&folder);
+                self.accepted.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
             }
             Change::Release(folder) => self.apply(Change::Need(folder, None)),
@@ -401,6 +411,13 @@ impl Array {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_third_format_is_read() {
+        let mut array = Array::from_snapshot(&[3, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7, 0]).unwrap();
+        array.apply(Array::from_record(&[3, 10, 1, b'b', 1]).unwrap());
+        assert!(array.expendable.len() == 2 && array.accepted.is_empty());
+    }
 
     #[test]
     fn the_second_format_is_read() {

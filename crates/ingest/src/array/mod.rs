@@ -4,8 +4,10 @@
 //!
 //! Its logs are stored as postcard. A listener's sign of life may end after its count.
 
+mod accepted;
 mod bystander;
 mod delays;
+mod doubted;
 mod ending;
 mod gaps;
 mod giving_up;
@@ -55,6 +57,8 @@ struct Parts {
     links: Links,
     log: OnceCell<Arc<Replica<map::Array>>>,
     readers: Mutex<HashMap<Station, Arc<Reader>>>,
+    /// By the job's folder.
+    accepted: tokio::sync::Mutex<HashMap<String, Arc<accepted::Index>>>,
     /// Until when the view of the log is fresh enough to read samples by.
     lease: tokio::sync::Mutex<Instant>,
     /// The workers that the leader hears, if it has said.
@@ -67,6 +71,7 @@ impl Array {
             links: Links::new(store),
             log: OnceCell::new(),
             readers: Mutex::default(),
+            accepted: Default::default(),
             lease: Instant::now().into(),
             members: watch::Sender::new(None),
         }))
@@ -144,6 +149,10 @@ impl Array {
             (1..=u32::MAX.into()).contains(&binding.start),
             Refused("the start must be in Unix seconds".into())
         );
+        let accepted = match self.binding(folder).await? {
+            None => self.store_accepted(folder, &binding).await?,
+            Some(_) => None,
+        };
         let decide = |array: &map::Array| {
             if let Some(job) = array.jobs.get(folder) {
                 let is_same = Binding { length: binding.length, ..Binding::clone(&job.binding) } == binding;
@@ -154,7 +163,10 @@ impl Array {
                 return Ok(None);
             }
             fits(&binding, array.map.as_ref().ok_or(Refused(NO_MAP.into()))?)?;
-            Ok(Some(Change::Bind(folder.into(), binding.clone())))
+            Ok(Some(match accepted.clone() {
+                Some(index) => Change::BindAccepted(folder.into(), binding.clone(), index),
+                None => Change::Bind(folder.into(), binding.clone()),
+            }))
         };
         self.log().await?.change(decide).await
     }

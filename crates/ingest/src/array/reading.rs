@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use kahn_journal::{Block, NoCopy, Reader, Station, find_lost};
 use tokio::time::Instant;
 
+use super::accepted::Index;
 use super::bystander::Unnoticed;
 use super::{Array, Binding};
 use crate::Lost;
@@ -26,6 +27,7 @@ pub(super) struct Source<'a> {
     /// See [`Halt`](super::halts::Halt).
     pub holes: &'a [Range<Block>],
     pub is_expendable: bool,
+    pub accepted: &'a Index,
 }
 
 impl Array {
@@ -80,7 +82,8 @@ impl Array {
         };
         let blocks = stream::iter(rate.block(start)..rate.block(end - 1) + 1);
         let pieces: Vec<Result<Bytes>> = blocks.map(read).buffered(READS_AT_ONCE).collect().await;
-        Ok(Some((pieces.into_iter().collect::<Result<_>>()?, end == origin + length)))
+        let pieces = self.with_accepted(source, start, pieces.into_iter().collect::<Result<_>>()?).await?;
+        Ok(Some((pieces, end == origin + length)))
     }
 
     fn reader(&self, station: Station) -> Arc<Reader> {

@@ -29,10 +29,31 @@ struct Second {
     longest_pause: Duration,
     /// The bytes from its start to the end of its furthest frame.
     filled: u64,
-    /// What the second before lacked at its end, if no pause explains that.
-    lacked: Option<u64>,
+    before: Ending,
+}
+
+/// How a second has ended. Frames that the next one's have overtaken still count for it. Numbers are bytes.
+#[derive(Clone, Copy, Default)]
+struct Ending {
+    lack: u64,
+    /// The longest pause, and the length of a frame.
+    slack: u64,
+    length: u64,
+    /// What the second before it [lacked](Ending::lacked), and was [refused for](Ending::refused_for).
+    earlier: (Option<u64>, Option<u64>),
+}
+
+impl Ending {
+    /// What it lacks, if no pause explains that.
+    fn lacked(self) -> Option<u64> {
+        (self.lack >= self.length && 2 * self.slack < self.lack).then_some(self.lack)
+    }
+
     /// What two in a row have lacked. It holds until half of that is made up, whatever is lost or held up.
-    refused_for: Option<u64>,
+    fn refused_for(self) -> Option<u64> {
+        let is_repeated = |lack: &u64| self.earlier.0.is_some_and(|it| it.abs_diff(*lack) <= self.length);
+        self.earlier.1.filter(|it| 2 * self.lack > *it).or(self.lacked().filter(is_repeated))
+    }
 }
 
 /// By station and sender.
@@ -54,8 +75,7 @@ impl Shortfalls {
             heard: (now, now),
             longest_pause: Duration::ZERO,
             filled: 0,
-            lacked: None,
-            refused_for: None,
+            before: Ending::default(),
         };
         if self.0.get(&key).is_none_or(|it| it.heard.1 + MEMORY < now) {
             self.0.retain(|_, it| now <= it.heard.1 + MEMORY);
@@ -67,17 +87,20 @@ impl Shortfalls {
             let lack = whole.saturating_sub(second.filled);
             let slack =
                 rate.bytes(second.longest_pause.max(SECOND.abs_diff(now.saturating_sub(second.heard.0))));
-            let lacked = (lack >= length && 2 * slack < lack).then_some(lack);
-            let is_repeated = |lack: &u64| second.lacked.is_some_and(|it| it.abs_diff(*lack) <= length);
-            let refused_for = second.refused_for.filter(|it| 2 * lack > *it).or(lacked.filter(is_repeated));
-            *second = Second { lacked, refused_for, ..new };
+            let earlier = (second.before.lacked(), second.before.refused_for());
+            *second = Second { before: Ending { lack, slack, length, earlier }, ..new };
         } else if number.abs_diff(second.number) > 1 {
-            *second = Second { refused_for: second.refused_for, ..new };
+            // Nothing is known of the second before, so a refusal stands.
+            let earlier = (None, second.before.refused_for());
+            *second = Second { before: Ending { lack: whole, slack: whole, length, earlier }, ..new };
         }
+        let filled = frame.position % whole + length;
         if number == second.number {
-            second.filled = second.filled.max(frame.position % whole + length);
+            second.filled = second.filled.max(filled);
+        } else {
+            second.before.lack = second.before.lack.min(whole.saturating_sub(filled));
         }
-        second.refused_for.map_or(Ok(()), |_| Err(TooSlow(frame.station)))
+        second.before.refused_for().map_or(Ok(()), |_| Err(TooSlow(frame.station)))
     }
 }
 
@@ -111,6 +134,22 @@ mod tests {
         for (count, burst) in [(80, 1), (80, 4), (96, 1), (50, 10)] {
             let plan = |second| if second < 7 { (count, 9 * u32::from(second == 4)) } else { (100, 0) };
             assert_eq!(refused(burst, plan), [2, 3, 4, 5, 6, 7], "{count}, {burst}");
+        }
+    }
+
+    #[test]
+    fn frames_that_the_next_second_has_overtaken_count_for_their_own() {
+        for (count, by) in [(100, 3), (100, 12), (100, 60), (80, 12)] {
+            let (mut shortfalls, sender) = (Shortfalls::default(), ([127, 0, 0, 1], 1).into());
+            let turn = |sent: u32| if sent.is_multiple_of(count) { sent } else { sent + by };
+            let mut all = Vec::from_iter((0..6 * count).map(|sent| (turn(sent), sent)));
+            all.sort_unstable();
+            all.retain(|&(turn, sent)| {
+                let position = u64::from(sent / count * 100 + sent % count) * 128;
+                let frame = Frame { station: 7, position, samples: vec![0; 128].into() };
+                shortfalls.vet(&frame, sender, SECOND * turn / count, Rate(6400)).is_err()
+            });
+            assert!(if count == 100 { all.is_empty() } else { all.len() > 3 * 80 }, "{count}, {by}");
         }
     }
 

@@ -26,7 +26,7 @@ use std::time::Duration;
 use super::pace::Pace;
 use super::route::{Delay, Judged, Route, Terms, align};
 use super::strays::Limits;
-use super::{Arrival, JITTER, Moment, Rate};
+use super::{Arrival, Frame, JITTER, Moment, Rate, set_aside};
 use crate::Station;
 
 /// How far a frame may be ahead of its station's earlier ones. It is less than a frame may be late by default,
@@ -35,7 +35,7 @@ const LEEWAY: Duration = Duration::from_millis(250);
 /// How far stations may be apart. A wrong clock is mostly wrong by whole seconds.
 const SPREAD: Duration = Duration::from_millis(900);
 /// A station that has been silent for this long has no say in the time.
-const RECENT: Duration = Duration::from_millis(500);
+pub const RECENT: Duration = Duration::from_millis(500);
 /// When every antenna is silent, the clock stands for this long and then runs on by itself.
 const COAST_AFTER: Duration = Duration::from_secs(2);
 /// It stands again after this long, so that an array which is off for days fills no disk with gaps.
@@ -226,6 +226,15 @@ impl Clock {
         }
     }
 
+    /// Adds the frames that have waited `since` then, and have not been added before.
+    pub fn set_aside(&mut self, since: Duration, aside: &mut Vec<Frame>) {
+        self.routes.values_mut().for_each(|it| set_aside(it.waiting_mut(), since, aside));
+        // Otherwise the routes have the same frames.
+        for rival in self.rivals.iter_mut().filter(|_| self.believed.is_none()) {
+            set_aside(rival.waiting.iter_mut(), since, aside);
+        }
+    }
+
     pub fn limits(&self) -> Limits {
         let [jitter, lateness, reach] =
             [JITTER, self.lateness, self.lateness.max(FAR_BACK)].map(|it| self.rate.bytes(it));
@@ -342,7 +351,7 @@ impl Clock {
     pub fn lasting_delay(&self, station: Station) -> Option<Delay> {
         let (delay, tremor) = (self.delay(station)?, (self.rate.signed(JITTER) / 4).max(1));
         let lead = |station, pace: &Pace| {
-            let timely = self.routes.get(&station).and_then(|it| it.timely_lead);
+            let timely = self.routes.get(&station).and_then(|it| it.slowing_lead.or(it.timely_lead));
             timely.map_or(pace.quickest, |it| it.min(pace.quickest))
         };
         let lasting = self.believed.as_ref().and_then(|believed| {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use super::late::Late;
 use super::senders::Senders;
 use super::sheets::Sheets;
+use super::spell::Spell;
 use super::strays::Strays;
 use super::{Arrival, Dropped, FRAME_OVERHEAD, Rate};
 
@@ -52,6 +53,7 @@ pub struct Held {
     pub(crate) senders: Senders,
     pub(super) strays: Strays,
     pub(super) late: Late,
+    pub(super) spell: Option<Spell>,
     /// The first [late](Late) frame that must not fall due yet, as of the last review.
     pub(super) awaited: Option<u64>,
     bytes: u64,
@@ -73,6 +75,7 @@ impl Held {
             senders,
             strays,
             late,
+            spell: None,
             awaited: None,
             bytes: 0,
             capacity,

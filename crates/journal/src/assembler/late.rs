@@ -71,6 +71,11 @@ impl Late {
         self.pace.map(|it| it.quickest)
     }
 
+    /// That of the last frames, if at least so many bytes of them have all been late.
+    pub fn slowing_lead(&self, bytes: u64) -> Option<i64> {
+        self.slower.as_ref().filter(|it| it.bytes >= bytes).map(|it| it.pace.quickest)
+    }
+
     pub fn hold(&mut self, positions: Range<u64>, at: Duration) {
         let slack = self.overdue.map_or(0, |it| positions.end.saturating_sub(it));
         self.frames.insert(positions.end, Waiting { position: positions.start, at, slack });

@@ -12,12 +12,14 @@ mod run;
 mod senders;
 mod sheets;
 mod sky;
+mod spell;
 mod strays;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -29,8 +31,10 @@ pub use self::route::{Belief, Objection};
 use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
+pub(crate) use self::sheets::Stage;
+use self::spell::Spell;
 use self::strays::Sifted;
-use crate::Station;
+use crate::{BLOCK_TIME, Station};
 
 /// What holding a frame costs beyond its samples.
 const FRAME_OVERHEAD: u64 = 192;
@@ -107,6 +111,25 @@ pub(crate) struct Arrival {
     at: Duration,
     /// The frame's end less `at`, in bytes. It stays the same while the clock is right and the route steady.
     lead: i64,
+    /// Whether it has been set aside on the disk, since it had to wait.
+    is_aside: bool,
+}
+
+impl Arrival {
+    fn new(frame: Frame, sender: SocketAddr, at: Duration, rate: Rate) -> Self {
+        Self { lead: frame.end() as i64 - rate.signed(at), frame, sender, at, is_aside: false }
+    }
+}
+
+/// Adds those of some waiting frames that are not yet aside, once one of them came before `since`.
+fn set_aside<'a>(waiting: impl Iterator<Item = &'a mut Arrival>, since: Duration, aside: &mut Vec<Frame>) {
+    let new = Vec::from_iter(waiting.filter(|it| !it.is_aside));
+    if new.iter().any(|it| it.at <= since) {
+        for arrival in new {
+            arrival.is_aside = true;
+            aside.push(arrival.frame.clone());
+        }
+    }
 }
 
 /// Why a frame is not used.
@@ -204,7 +227,10 @@ impl Assembler {
         if self.statements.insert(station, id) != Some(id) {
             let measured = measured.filter(|it| (it.statement, it.rate) == (id, self.rate.0));
             let route = Route::new(measured.map(|it| it.delay), delay.map(|it| self.rate.signed(it)));
-            self.clock.routes.insert(station, route);
+            let old = self.clock.routes.insert(station, route);
+            self.clock.judged.doubted.extend(old.into_iter().flat_map(|mut it| it.restart()));
+            let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
+            spell.into_iter().for_each(|it| it.is_vouched_for = id != Statement::default().id);
         }
     }
 
@@ -226,7 +252,7 @@ impl Assembler {
         if self.first().is_none() && self.start >= Some(end) {
             return Ok(());
         }
-        let arrival = Arrival { frame, sender, at: now, lead: end as i64 - self.rate.signed(now) };
+        let arrival = Arrival::new(frame, sender, now, self.rate);
         if self.streams[&station].senders.winner_over(sender).is_some()
             && let Some(kept) = self.stream_mut(station).senders.hear(sender, now)
         {
@@ -241,6 +267,9 @@ impl Assembler {
     fn judge_sifted(&mut self) -> Vec<Dropped> {
         let mut sifted = std::mem::take(&mut self.sifted);
         let mut dropped = Vec::from_iter(sifted.strays.iter().map(|it| Dropped::Stray(it.frame.station)));
+        for stray in &sifted.strays {
+            self.stream_mut(stray.frame.station).spell.iter_mut().for_each(|it| it.except(stray));
+        }
         self.clock.judged.doubted.append(&mut sifted.strays);
         dropped.extend(sifted.passed.drain(..).filter_map(|it| self.judge(it).err()));
         self.sifted = sifted;
@@ -259,11 +288,13 @@ impl Assembler {
                     .clock
                     .overdue_of(station)
                     .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
-        let skew = self.clock.skew(&arrival);
+        let (skew, limits) = (self.clock.skew(&arrival), self.clock.limits());
+        self.stream_mut(station).spell.get_or_insert_with(|| Spell::new(&arrival)).hear(&arrival, limits);
         self.clock.judged.shows_step = false;
         let offset = self.clock.hear(arrival);
         let dropped = self.keep(skew).pop();
         if self.clock.judged.shows_step {
+            self.stream_mut(station).spell.iter_mut().for_each(Spell::step);
             self.take_back(station, sender, now);
         }
         let outcome = match (dropped, offset) {
@@ -283,9 +314,8 @@ impl Assembler {
         self.stream_mut(station).review(at, lateness, rate);
         for (position, samples) in self.stream_mut(station).take_back(sender) {
             let frame = Frame { station, position, samples };
-            let lead = frame.end() as i64 - self.rate.signed(at);
             self.clock.routes.entry(station).and_modify(|route| route.take_back(position));
-            self.clock.judged.doubted.push(Arrival { frame, sender, at, lead });
+            self.clock.judged.doubted.push(Arrival::new(frame, sender, at, rate));
         }
     }
 
@@ -317,18 +347,24 @@ impl Assembler {
             held.late.excuse(self.clock.routes.get(&station).and_then(|it| it.floor.record));
             held.review(moment.now, lateness, self.rate);
             held.late.overdue = self.clock.overdue_of(station);
-            self.clock.routes.entry(station).and_modify(|it| it.timely_lead = held.late.timely_lead());
+            if let Some(route) = self.clock.routes.get_mut(&station) {
+                route.timely_lead = held.late.timely_lead();
+                route.slowing_lead = held.late.slowing_lead(self.rate.bytes(clock::RECENT));
+            }
         }
         dropped
     }
 
-    /// The frames that have been doubted for good since the last call, if they are near enough to the time to be right.
-    pub(crate) fn take_doubted(&mut self, now: Duration) -> Vec<Frame> {
-        let time = self.clock.running(now).unwrap_or(0);
-        let frames = self.clock.judged.doubted.drain(..).map(|it| it.frame);
-        let mut frames = Vec::from_iter(
-            frames.filter(|it| it.position.abs_diff(time) < 2 * self.rate.bytes(clock::FAR_BACK)),
-        );
+    /// The frames that have been doubted since the last call, or have come to wait for as long as a block lasts, if they
+    /// are near enough to the time to be right.
+    pub(crate) fn take_aside(&mut self, Moment { now, date }: Moment) -> Vec<Frame> {
+        let (time, since) =
+            (self.clock.running(now).unwrap_or(self.rate.bytes(date)), now.saturating_sub(BLOCK_TIME));
+        let doubted = self.clock.judged.doubted.drain(..).filter(|it| !it.is_aside);
+        let mut frames = Vec::from_iter(doubted.map(|it| it.frame));
+        self.clock.set_aside(since, &mut frames);
+        self.streams.values_mut().for_each(|it| set_aside(it.strays.waiting_mut(), since, &mut frames));
+        frames.retain(|it| it.position.abs_diff(time) < 2 * self.rate.bytes(clock::FAR_BACK));
         frames.sort_by_key(|it| (it.station, it.position));
         let runs = frames.chunk_by(|one, next| {
             (one.station, one.end(), self.rate.block(one.position))
@@ -336,6 +372,17 @@ impl Assembler {
         });
         let join = |run: &[Frame]| Vec::from_iter(run.iter().map(|it| &it.samples[..])).concat().into();
         runs.map(|run| Frame { samples: join(run), ..run[0] }).collect()
+    }
+
+    /// The positions that the operator has [vouched for](spell) since the last call.
+    pub(crate) fn take_accepted(&mut self) -> Vec<(Station, Range<u64>)> {
+        let mut accepted = Vec::new();
+        for (&station, held) in &mut self.streams {
+            let kept = self.clock.routes.get(&station).and_then(Route::kept_to).unwrap_or(0);
+            accepted
+                .extend(held.spell.iter_mut().flat_map(|it| it.take_accepted(kept)).map(|it| (station, it)));
+        }
+        accepted
     }
 
     /// Takes the time from an antenna that agrees with the date, if another that does not has set it alone. Call it only

@@ -144,6 +144,8 @@ pub struct Route {
     pub floor: Floor,
     /// The lead of a frame that is not [late](super::late). It follows a slower route within the lateness.
     pub timely_lead: Option<i64>,
+    /// That of a slower route, until the other has followed it.
+    pub slowing_lead: Option<i64>,
     /// How many samples have been kept, while its delay is being measured.
     measuring: Option<u64>,
     /// The lead of its frames when the delay last changed.
@@ -171,6 +173,15 @@ impl Route {
 
     pub fn sender(&self) -> Option<SocketAddr> {
         self.kept.as_ref().map(|(_, sender)| *sender)
+    }
+
+    /// The end of the frames that it has kept.
+    pub fn kept_to(&self) -> Option<u64> {
+        self.pace().map(|it| it.last.0)
+    }
+
+    pub fn waiting_mut(&mut self) -> impl Iterator<Item = &mut Arrival> {
+        self.runs.values_mut().flat_map(Run::waiting_mut)
     }
 
     fn pace(&self) -> Option<Pace> {

@@ -141,6 +141,10 @@ impl Run {
         self.waiting.range(position..).next().map(|(&position, _)| position)
     }
 
+    pub fn waiting_mut(&mut self) -> impl Iterator<Item = &mut Arrival> {
+        self.waiting.values_mut()
+    }
+
     pub fn cost(&self) -> u64 {
         self.cost
     }

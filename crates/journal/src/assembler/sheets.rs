@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use crc32fast::Hasher;
@@ -56,13 +57,23 @@ enum Sheet {
     /// With the checksum of its first so many bytes.
     Open(Pages, Hasher, usize),
     /// A frame that comes after this opens a copy.
-    Drafted(Content),
+    Closed(Content, Stage),
+}
+
+/// What has become of a block since its last frame.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Stage {
+    Open,
+    /// It has gone to the disk, and may yet be taken back.
+    Undecided,
+    Drafted,
 }
 
 /// One antenna's unfinished blocks. Where no frame was written, their bytes are anything.
 pub struct Sheets {
     rate: Rate,
     sheets: BTreeMap<Block, Sheet>,
+    opened_at: BTreeMap<Block, Duration>,
     spares: Spares,
 }
 
@@ -78,7 +89,7 @@ fn pieces(rate: Rate, mut position: u64, mut samples: &[u8]) -> impl Iterator<It
 
 impl Sheets {
     pub fn new(rate: Rate) -> Self {
-        Self { rate, sheets: BTreeMap::new(), spares: Spares::default() }
+        Self { rate, sheets: BTreeMap::new(), opened_at: BTreeMap::new(), spares: Spares::default() }
     }
 
     pub fn write(&mut self, position: u64, samples: &[u8]) {
@@ -88,7 +99,7 @@ impl Sheets {
                 Pages::new((end - start) as usize, &self.spares)
             };
             let sheet = self.sheets.entry(block).or_insert_with(|| Sheet::Open(open(), Hasher::new(), 0));
-            if let Sheet::Drafted(draft) = sheet {
+            if let Sheet::Closed(draft, _) = sheet {
                 let mut pages = open();
                 pages.block_mut().copy_from_slice(&draft.samples);
                 *sheet = Sheet::Open(pages, Hasher::new(), 0);
@@ -109,7 +120,7 @@ impl Sheets {
     pub fn has(&self, position: u64, samples: &[u8]) -> bool {
         pieces(self.rate, position, samples).all(|(block, offset, piece)| match self.sheets.get(&block) {
             Some(Sheet::Open(pages, ..)) => pages.as_ref()[offset..].starts_with(piece),
-            Some(Sheet::Drafted(draft)) => draft.samples[offset..].starts_with(piece),
+            Some(Sheet::Closed(draft, _)) => draft.samples[offset..].starts_with(piece),
             None => true,
         })
     }
@@ -122,26 +133,34 @@ impl Sheets {
             let piece = (start.max(all.start) - all.start) as usize..(end.min(all.end) - all.start) as usize;
             samples.extend_from_slice(match sheet {
                 Sheet::Open(pages, ..) => &pages.as_ref()[piece],
-                Sheet::Drafted(draft) => &draft.samples[piece],
+                Sheet::Closed(draft, _) => &draft.samples[piece],
             });
         }
         samples.into()
     }
 
-    /// The blocks that are here, and whether each has been drafted since its last frame.
-    pub fn blocks(&self) -> impl Iterator<Item = (Block, bool)> {
-        self.sheets.iter().map(|(&block, sheet)| (block, matches!(sheet, Sheet::Drafted(_))))
+    /// The blocks that are here.
+    pub fn blocks(&self) -> impl Iterator<Item = (Block, Stage)> {
+        let stage = |sheet: &Sheet| if let Sheet::Closed(_, stage) = sheet { *stage } else { Stage::Open };
+        self.sheets.iter().map(move |(&block, sheet)| (block, stage(sheet)))
     }
 
-    /// A block with zeros in these gaps, unless that is just what it gave before.
-    pub fn draft(&mut self, block: Block, gaps: Box<[Range<u32>]>) -> Option<Content> {
+    /// For how long a block has been open, from the first call that found it so.
+    pub fn open_for(&mut self, block: Block, now: Duration) -> Duration {
+        now.saturating_sub(*self.opened_at.entry(block).or_insert(now))
+    }
+
+    /// A block with zeros in these gaps, unless that is just what it gave before, at this stage.
+    pub fn draft(&mut self, block: Block, gaps: Box<[Range<u32>]>, stage: Stage) -> Option<Content> {
+        self.opened_at.remove(&block);
         let (mut pages, mut hasher, mut hashed) = match self.sheets.remove(&block)? {
             Sheet::Open(pages, hasher, hashed) => (pages, hasher, hashed),
-            Sheet::Drafted(draft) if draft.digest.gaps == gaps => {
-                self.sheets.insert(block, Sheet::Drafted(draft));
-                return None;
+            Sheet::Closed(draft, before) if draft.digest.gaps == gaps => {
+                let news = (before < stage).then(|| draft.clone());
+                self.sheets.insert(block, Sheet::Closed(draft, stage));
+                return news;
             }
-            Sheet::Drafted(draft) => {
+            Sheet::Closed(draft, _) => {
                 let mut pages = Pages::new(draft.samples.len(), &self.spares);
                 pages.block_mut().copy_from_slice(&draft.samples);
                 (pages, Hasher::new(), 0)
@@ -153,13 +172,14 @@ impl Sheets {
         }
         hasher.update(&pages.as_ref()[hashed..]);
         let draft = Content::hashed(Bytes::from_owner(pages), hasher, gaps);
-        self.sheets.insert(block, Sheet::Drafted(draft.clone()));
+        self.sheets.insert(block, Sheet::Closed(draft.clone(), stage));
         Some(draft)
     }
 
     /// Lets go of the blocks that end by this position.
     pub fn release(&mut self, position: u64) {
         self.sheets.extract_if(..self.rate.block(position), |_, _| true).count();
+        self.opened_at.retain(|block, _| self.sheets.contains_key(block));
     }
 
     /// Drops the last block if they take more than `capacity`, and returns where it began.
@@ -188,8 +208,10 @@ mod tests {
                 sheets.write(position as u64, samples);
                 assert!(sheets.has(position as u64, samples) && !sheets.has(position as u64, &[!samples[0]]));
                 let gap = random.bool().then(|| random.u32(..500)..random.u32(500..=1000));
-                if let Some(draft) =
-                    random.bool().then(|| sheets.draft(block, gap.iter().cloned().collect())).flatten()
+                if let Some(draft) = random
+                    .bool()
+                    .then(|| sheets.draft(block, gap.iter().cloned().collect(), Stage::Drafted))
+                    .flatten()
                 {
                     gap.iter().for_each(|gap| model[start..][gap.start as usize..gap.end as usize].fill(0));
                     let samples = Bytes::copy_from_slice(&model[start..start + 1000]);

@@ -153,6 +153,10 @@ impl Strays {
         suspect.map(|it| &it.0).chain(self.ahead.iter().map(|it| &it.arrival))
     }
 
+    pub fn waiting_mut(&mut self) -> impl Iterator<Item = &mut Arrival> {
+        self.suspect.iter_mut().map(|it| &mut it.0).chain(self.ahead.iter_mut().map(|it| &mut it.arrival))
+    }
+
     /// Decides on those that came before `since`, or begin by `due`.
     pub fn settle(&mut self, since: Duration, due: u64, limits: Limits, sifted: &mut Sifted) {
         let is_due = |it: &Arrival| it.at < since || it.frame.position <= due;

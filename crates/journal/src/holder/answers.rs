@@ -58,6 +58,7 @@ impl<W: World> Holder<W> {
                 Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
             Request::Aside { station, within } => self.read_aside(station, within).await,
+            Request::Accepted => self.list_accepted().await,
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Why { station, block } => {
                 let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {
@@ -163,7 +164,7 @@ impl<W: World> Holder<W> {
     }
 
     /// A version of a block. One that is damaged is forgotten, so that it can be copied again.
-    async fn load(&self, station: Station, block: Block, checksum: u32) -> Option<Content> {
+    pub(super) async fn load(&self, station: Station, block: Block, checksum: u32) -> Option<Content> {
         let (digest, place) = {
             let mut state = self.lock();
             let shelf = state.shelf(station);
@@ -199,7 +200,7 @@ impl<W: World> Holder<W> {
         let mut new = Vec::new();
         for Record { block, digest, supply } in &records {
             let Some(digest) = digest else { continue };
-            if !self.lock().shelf(station).versions.contains_key(&(*block, digest.checksum)) {
+            if !self.lock().shelf(station).claim((*block, digest.checksum)) {
                 let content = match supply {
                     Supply::Nothing => None,
                     Supply::Whole(samples) => Some(Content::new(samples.clone(), digest.gaps.clone())),

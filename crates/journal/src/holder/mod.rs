@@ -137,7 +137,7 @@ impl State {
     }
 
     fn add_version(&mut self, station: Station, block: Block, Content { digest, samples }: Content) {
-        if !self.shelf(station).versions.contains_key(&(block, digest.checksum)) {
+        if !self.shelf(station).claim((block, digest.checksum)) {
             self.space.push(Label { station, block, entry: Entry::Version(digest.clone()) }, samples.clone());
             self.shelf(station).add_unwritten(block, digest, samples);
         }
@@ -249,11 +249,15 @@ impl<W: World> Holder<W> {
                 // It has a time, and no block is over yet.
                 shelf.over.get_or_insert(0);
                 self.keep_draft(&mut state, station, block, content);
+                state.withdraw(station, block..block + 1, None);
             }
             Heard::Over(over, present) => {
                 shelf.note_start(over, self.start_by(present));
                 shelf.note_over(Some(over), date);
+                state.withdraw(station, 0..over, None);
             }
+            Heard::Undecided(block, content) => self.keep_undecided(&mut state, station, block, content),
+            Heard::Accepted(positions) => self.note_accepted(&mut state, station, positions),
             Heard::Refused(block, objection) => {
                 shelf.note_refused(block);
                 shelf.objection = objection;

@@ -53,6 +53,10 @@ pub enum Entry {
     Route(SocketAddr, Option<Measurement>),
     /// The entry's bytes are samples that the listener doubted, with the position that they claimed.
     Aside { position: u64, checksum: u32 },
+    /// The listener has taken back the undecided version with this checksum.
+    Withdrawn(u32),
+    /// The operator has vouched for the time of what was set aside at these positions.
+    Accepted(Range<u64>),
 }
 
 pub struct Version {
@@ -99,6 +103,10 @@ pub struct Shelf {
     pub route: Option<(Block, SocketAddr, Option<Measurement>)>,
     /// Each [`Entry::Aside`] by its position, with its checksum.
     pub aside: BTreeMap<u64, (u32, Place)>,
+    /// Each [`Entry::Accepted`].
+    pub accepted: Vec<Range<u64>>,
+    /// The versions that no owner is told of, and whether each is being withdrawn.
+    pub undecided: BTreeMap<(Block, u32), bool>,
     /// How the listener last chose between two senders, and when.
     pub choice: Option<(Choice, Instant)>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
@@ -167,9 +175,15 @@ impl Shelf {
         self.drafted.max(self.over.unwrap_or(0))
     }
 
+    /// The versions of these blocks that owners are told of.
+    fn told(&self, blocks: Range<Block>) -> impl DoubleEndedIterator<Item = (Block, &Digest)> {
+        let all = self.versions.range((blocks.start, 0)..(blocks.end, 0));
+        all.filter(|(key, _)| !self.undecided.contains_key(key)).map(|(key, it)| (key.0, &it.digest))
+    }
+
     /// See [`Drafts::heard_before`](crate::message::Drafts::heard_before).
     pub fn heard_before(&self, block: Block) -> Block {
-        let kept = self.versions.range(..(block, 0)).next_back().map_or(0, |(&(block, _), _)| block + 1);
+        let kept = self.told(0..block).next_back().map_or(0, |(block, _)| block + 1);
         kept.max(self.dropped.min(block))
     }
 
@@ -240,6 +254,10 @@ impl Shelf {
             Entry::Sender(sender) => self.route = Some((block, sender, None)),
             Entry::Route(sender, delay) => self.route = Some((block, sender, delay)),
             Entry::Aside { position, checksum } => _ = self.aside.insert(position, (checksum, place)),
+            // It has been added again since.
+            Entry::Withdrawn(checksum) if self.unwritten.contains_key(&(block, checksum)) => {}
+            Entry::Withdrawn(checksum) => self.forget((block, checksum)),
+            Entry::Accepted(positions) => self.accepted.push(positions),
             Entry::Seal { epoch, checksum, released } => {
                 self.note_release(epoch, released);
                 // A write that was torn may have left the record without its samples, and was never acknowledged.
@@ -257,6 +275,7 @@ impl Shelf {
     pub fn forget(&mut self, key: (Block, u32)) {
         self.versions.remove(&key);
         self.unwritten.remove(&key);
+        self.undecided.remove(&key);
     }
 
     /// Forgets the entries in a segment, none of which is after `newest`.
@@ -342,7 +361,7 @@ impl Shelf {
     /// The fullest version of each of the first blocks that it has, from one on. Among equals the newest draft wins.
     pub fn digests(&self, from: Block) -> BTreeMap<Block, Digest> {
         let mut digests = BTreeMap::<_, Digest>::new();
-        for (&(block, _), Version { digest, .. }) in self.versions.range((from, 0)..) {
+        for (block, digest) in self.told(from..Block::MAX) {
             let rank =
                 |it: &Digest| (it.gap_bytes(), self.newest.get(&block).map(|it| it.0) != Some(it.checksum));
             match digests.get(&block) {
@@ -358,7 +377,7 @@ impl Shelf {
     pub fn others(&self, digests: &BTreeMap<Block, Digest>) -> Vec<(Block, Digest)> {
         let mut others = Vec::new();
         for (&block, Digest { gaps, .. }) in digests {
-            let versions = self.versions.range((block, 0)..(block + 1, 0)).map(|(_, it)| &it.digest);
+            let versions = self.told(block..block + 1).map(|(_, it)| it);
             others
                 .extend(versions.filter(|it| common(gaps, &it.gaps) != *gaps).map(|it| (block, it.clone())));
         }

@@ -186,7 +186,7 @@ impl State {
             let checksum = match &label.entry {
                 Entry::Version(digest) => Some(digest.checksum),
                 Entry::Seal { checksum, .. } => *checksum,
-                Entry::Sender(_) | Entry::Route(..) | Entry::Aside { .. } => None,
+                _ => None,
             };
             (label.station, label.block, checksum) == (station, block, Some(draft))
         };

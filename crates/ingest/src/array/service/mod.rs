@@ -90,6 +90,7 @@ impl Service {
         runtime.spawn(jobs.clone().release_spent(array.clone()));
         runtime.spawn(gaps::keep_logging(array.clone(), jobs.clone(), address));
         runtime.spawn(gaps::keep_reviewing_halts(array.clone(), address));
+        runtime.spawn(array.clone().keep_copying_doubted(holder.clone(), jobs.clone(), address));
         runtime.spawn(follow(array, holder.clone(), maps));
         let thread = std::thread::Builder::new().name("journal".into()).stack_size(crate::STACK_BYTES);
         thread.spawn(move || {
