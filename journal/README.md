@@ -123,6 +123,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Waiting for a listener](decisions/waiting-for-a-listener.md): a gap waits only for one that may have the frame, and only until the disks are about to fill.
 - [Full disks](decisions/full-disks.md): only what fits is sealed, and the rest waits while any listener keeps new samples.
 - [Side jobs](decisions/side-jobs.md): a job keeps only its own range, and an expendable one loses it before the night loses any.
+- [What is undecided is on a disk](decisions/undecided-frames-are-on-a-disk.md): waiting frames are written, doubted ones stay until `rm`, and a new job reads accepted ones.
 - [The sky judges clocks](decisions/the-sky-judges-clocks.md): after a break, a fringe decides whether frames are kept.
 - [Stopped jobs](decisions/stopped-jobs.md): their later samples give way to a running job's.
 

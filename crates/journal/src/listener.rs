@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::assembler::{
-    Assembler, Belief, Choice, Dropped, Frame, Held, Measurement, Moment, Objection, Rate, Stage,
+    Assembler, Belief, Choice, Dropped, Frame, Held, Measurement, Moment, Objection, Rate, Ruling, Stage,
 };
 use crate::{BLOCK_TIME, Block, Content, Holder, Station, World};
 
@@ -53,7 +53,7 @@ pub struct Listener {
     /// Takes the frames.
     pub assembler: Assembler,
     /// See [`Holder::is_date_right`](crate::Holder::is_date_right).
-    pub is_date_right: Option<bool>,
+    is_date_right: Option<bool>,
     rate: Rate,
     ticked_at: Duration,
     /// The block that the antennas' clocks were last in.
@@ -99,6 +99,16 @@ impl Listener {
             self.assembler.stream_mut(station).senders.recalled = sender;
             self.assembler.follow(station, statement, measured);
         }
+    }
+
+    /// Takes what its holder has learnt from other machines. Call it before each tick.
+    pub fn heed(&mut self, holder: &Holder<impl World>) {
+        self.heed_with(holder.is_date_right(), holder.take_rulings());
+    }
+
+    pub(crate) fn heed_with(&mut self, is_date_right: Option<bool>, rulings: Vec<(Station, Ruling)>) {
+        self.is_date_right = is_date_right;
+        rulings.into_iter().for_each(|(station, ruling)| self.assembler.adopt(station, ruling));
     }
 
     /// Drafts the blocks that are whole, overdue or passed by. Call it every few hundredths of a second, with a moment

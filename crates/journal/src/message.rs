@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::assembler::{Belief, Choice, Objection};
+use crate::assembler::{Belief, Choice, Objection, Ruling};
 use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
@@ -97,6 +97,8 @@ pub enum Request {
     Aside { station: Station, within: Range<u64> },
     /// For which of those has the operator vouched?
     Accepted,
+    /// Other listeners have seen more of the station's clock.
+    Rule { station: Station, ruling: Ruling },
 }
 
 /// Who has answered a greeting.

@@ -10,4 +10,7 @@ Found by a tester (a model), in three scripts. One listener that had restarted o
 
 **Cost.** Holders' answers have two more fields. With no sky, new listeners no longer end a doubt about a right clock by chance: `--remeasure` does.
 
-**Left.** Evidence is in memory only, and the loser does not adopt the verdict. So with no sky, heads decide again once the listener that had the evidence restarts.
+**Then** the evidence was in memory only, so heads decided again once its listener restarted: 8.5 s were saved wrong in `antennas/outvoted_listeners_adopt_the_verdict`.
+Now a listener that refuses frames compares its reasons with the others' twice a second (`holder/adoption.rs`). Whoever has seen less takes the other's delay, which it notes on its disk as it does any. A count of heads is never adopted.
+
+**Left.** A listener that hears only that antenna cannot adopt a delay. A refuted clock whose delay is within its lag is refuted only in memory.

@@ -8,8 +8,8 @@ Found by testers (models), and listed as K2 to K7 and K26. A route that returned
 
 **Tests.** `assembler/tests/skies.rs`; `clock-rule/sky_tells_a_step_from_a_delay` and `known/step_within_a_wandering_lag_is_saved_all_night` in `tests/bugs`.
 
-**Cost.** 1.9 MB of memory for each antenna at 2.5 MS/s. After a break, frames wait for 64 spectra or more, which is 31 ms, and at most for the lateness and 0.5 s.
+**Cost.** 2.2 MB of memory for each antenna at 2.5 MS/s. After a break, frames wait for 64 spectra or more, which is 31 ms, and at most for the lateness and 0.5 s.
 
-**Left.** With no common signal the twins cannot be told apart, and their scripts remain expected failures.
-On a machine so loaded that it took 100 to 180 s in place of 45, `sky_tells_a_step_from_a_delay` failed three times in six, with up to 1,011 right frames lost and 618 saved wrong.
-That was not traced. In one run, an antenna that had been doubted for 8 s was believed for 0.4 s. A likely cause is that its partners broke off too, which ends their say, so that arrivals decided.
+**Left.** With no common signal, two of those scripts have [twins](../../../crates/journal/src/assembler/tests/twins.rs) with the same packets and samples, and remain expected failures.
+So does the sender that falls behind across a drop. Its twin parts from it only when its lag is worked off, 6 s later, and a job cannot wait for that as long as a lag lasts.
+Their frames are [kept, and can be accepted](../../decisions/undecided-frames-are-on-a-disk.md). Overloaded listeners had [faults of their own](overflow-let-a-refuted-clock-be-believed.md).

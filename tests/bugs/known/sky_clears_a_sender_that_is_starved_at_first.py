@@ -1,6 +1,6 @@
 """`sender_that_is_starved_at_first_is_shut_out_for_good`, where the antennas see a common source.
 
-With noise alone, a stepped clock sends the same packets: see `twins_have_the_same_packets` in the assembler's tests.
+With noise alone, a stepped clock sends the same packets: see the assembler's `tests/twins.rs`.
 """
 
 from _skies import run_under_a_sky

@@ -29,7 +29,8 @@ def send(ports, start, done):
 with Cluster(3) as cluster:
     cluster.map(dict.fromkeys(BEHIND, (0, 1, 2)), "--lateness", 1)
     # A clock that is slow from the start would be measured as a slow route.
-    cluster.kahn("map", "--route-delay", "0=0,1=0")
+    if "--unstated" not in sys.argv:
+        cluster.kahn("map", "--route-delay", "0=0,1=0")
     start, done = int(time.time()) + 4, threading.Event()
     threading.Thread(target=send, args=(cluster.ports, start, done), daemon=True).start()
     cluster.submit("night", BEHIND, start, SECONDS)
@@ -41,7 +42,7 @@ with Cluster(3) as cluster:
         print(f"station {station}: {count} frames, with zeros at {spans(zeros)}")
         lost[station] = SECONDS * FPS - count + sum(frame >= (RIGHT_FROM + 3) * FPS for frame in zeros)
     print(cluster.status("night").get("cause"), {it["cause"] for it in cluster.events("night", "gap")[-2:]})
-    if has_finished and (lost[1] or lost[2] or lost[3]):
+    if has_finished and (lost[1] and "--unstated" not in sys.argv or lost[2] or lost[3]):
         print("the control failed")
         sys.exit(2)
     verdict(lost[0] and f"{lost[0]} frames with the right time were not saved", "the antenna came back")

@@ -106,10 +106,19 @@ async fn killing_each_capture_in_turn_leaves_no_gap() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasured() {
+    remeasure_one_of_two_stepped_clocks([5, 8]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_remeasured_clock_does_not_vouch_for_one_that_has_stepped_alike() {
+    remeasure_one_of_two_stepped_clocks([5, 5]).await;
+}
+
+/// They step by these parts of a second.
+async fn remeasure_one_of_two_stepped_clocks(parts: [u32; 2]) {
     const FRAME_BYTES: usize = 8000;
     const FRAMES: u32 = 2 * RATE / FRAME_BYTES as u32;
-    // With equal steps, the antenna that is accepted would have a fringe with the other.
-    const STEPS: [u32; 2] = [FRAMES / 5, FRAMES / 8];
+    let steps = parts.map(|it| FRAMES / it);
     let (site, [a, b]) = (Site::new().await, [free_address(), free_address()]);
     let five = |listen, remeasure| Capture {
         stations: (0..5).map(|station| (station, station.to_string())).collect(),
@@ -127,7 +136,7 @@ async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasure
             let start = *start.get_or_insert(header.second);
             if header.station < 2 && header.second >= start + 2 {
                 let frame =
-                    (header.second - start) * FRAMES + header.number - STEPS[usize::from(header.station)];
+                    (header.second - start) * FRAMES + header.number - steps[usize::from(header.station)];
                 (header.second, header.number) = (start + frame / FRAMES, frame % FRAMES);
             }
             header.encode(&mut packet);
@@ -150,7 +159,7 @@ async fn a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasure
     let wrong = Vec::from_iter(wrong.map(|(number, _)| number));
     assert!(wrong.is_empty(), "frames are saved at a wrong time: {wrong:?}");
     let last = records[0].len() - FRAME_BYTES;
-    for (station, step) in [(1, STEPS[1] as usize * FRAME_BYTES), (2, 0), (3, 0), (4, 0)] {
+    for (station, step) in [(1, steps[1] as usize * FRAME_BYTES), (2, 0), (3, 0), (4, 0)] {
         let saved = read_all(&site.journal(), &station.to_string(), last - step).await;
         assert!(saved[..FRAME_BYTES] == records[station][last..], "station {station} is not heard");
     }

@@ -24,7 +24,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::pace::Pace;
-use super::route::{Delay, Judged, Route, Terms, align};
+use super::route::{Belief, Delay, Judged, Objection, Route, Ruling, Terms, align};
 use super::strays::Limits;
 use super::{Arrival, Frame, JITTER, Moment, Rate, set_aside};
 use crate::Station;
@@ -258,7 +258,10 @@ impl Clock {
             let (before, overdue) = (self.judged.kept.len(), time.saturating_sub(terms.lateness));
             self.overdue = Some(overdue);
             align(&mut self.routes, terms);
-            self.routes.values_mut().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
+            // Where all have lost packets at once, those whose delay is the same become the others' partners.
+            let mut routes = Vec::from_iter(self.routes.values_mut());
+            routes.sort_by_cached_key(|it| !it.has_plain_loss(terms));
+            routes.into_iter().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
             if self.judged.kept.len() == before {
                 self.routes.values_mut().for_each(|it| it.await_backlog(now, was_overdue, terms));
                 break;
@@ -287,6 +290,23 @@ impl Clock {
         if let Some(route) = self.routes.get_mut(&station).filter(|it| it.sender() == Some(sender)) {
             *route = Route::default();
         }
+    }
+
+    /// Judges a station by a new route, and doubts the frames that waited.
+    pub fn replace(&mut self, station: Station, route: Route) {
+        let old = self.routes.insert(station, route);
+        self.judged.doubted.extend(old.into_iter().flat_map(|mut it| it.restart()));
+        // Its pace was counted with the old delay.
+        self.believed.iter_mut().filter(|it| it.stations.len() > 1).for_each(|it| _ = it.forget(station));
+    }
+
+    pub fn after(&self, station: Station, ruling: Ruling) -> Option<Route> {
+        self.routes.get(&station)?.after(ruling, self.terms.as_ref()?)
+    }
+
+    pub fn evidence(&self, station: Station) -> (Option<Belief>, Objection) {
+        let route = self.routes.get(&station).zip(self.terms.as_ref());
+        route.map(|(it, terms)| (it.belief(), it.objection(terms))).unwrap_or_default()
     }
 
     fn hear_rival(&mut self, arrival: Arrival) {

@@ -13,6 +13,8 @@ const POINTS: usize = 256;
 pub const PIECE: usize = 2 * POINTS;
 /// A fringe is at most 16 high. Noise reaches this, at any delay, about once in 20,000 tries.
 pub const FAINT: f32 = 5.0;
+/// Beside a loud tone, noise has reached [`FAINT`] in both halves of a sum, and a doubted clock is tried all night.
+const SURE: f32 = 8.0;
 /// A fringe that was this high cannot be missed by chance.
 pub const CLEAR: f32 = 11.0;
 /// In a half of this many spectra, no single one makes a fringe.
@@ -88,20 +90,29 @@ pub struct Halves {
 pub struct Look {
     pub spectra: u64,
     pub height: f32,
-    /// Whether both of its halves have a fringe, at the same delay. A few frames cannot then vouch for all.
+    /// Whether it is high, and both of its halves have a fringe, at the same delay. A few frames cannot then vouch for all.
     pub is_proof: bool,
 }
 
 impl Halves {
+    pub fn spectra(&self) -> u64 {
+        self.count
+    }
+
+    pub fn height(&self) -> f32 {
+        Cross(std::array::from_fn(|at| self.earlier.0[at] + self.later.0[at])).height()
+    }
+
     pub fn add(&mut self, one: &Spectrum, other: &Spectrum) -> Option<Look> {
         (if self.count < FEWEST { &mut self.earlier } else { &mut self.later }).add(one, other);
         self.count += 1;
         (self.count > FEWEST && self.count.is_power_of_two()).then(|| {
             let mut both = self.earlier.heights().into_iter().zip(self.later.heights());
-            let is_proof = both.any(|(earlier, later)| earlier.min(later) >= FAINT);
+            let is_in_both = both.any(|(earlier, later)| earlier.min(later) >= FAINT);
             let later = std::mem::take(&mut self.later);
             self.earlier.0.iter_mut().zip(later.0).for_each(|(sum, more)| *sum += more);
-            Look { spectra: self.count, height: self.earlier.height(), is_proof }
+            let height = self.earlier.height();
+            Look { spectra: self.count, height, is_proof: is_in_both && height >= SURE }
         })
     }
 }

@@ -63,7 +63,17 @@ impl Late {
             slower.bytes += arrival.frame.samples.len() as u64;
             slower.pace.hear(arrival);
         }
-        self.slower.is_some() || self.recovered_at.is_some() || self.lags
+        self.slower.is_some() || self.is_unsettled()
+    }
+
+    /// Whether even the quickest frames may be late, since their sender lags or has only just gained.
+    pub fn is_unsettled(&self) -> bool {
+        self.recovered_at.is_some() || self.lags
+    }
+
+    /// Forgets which frames are on time.
+    pub fn restart(&mut self) {
+        *self = Self { frames: std::mem::take(&mut self.frames), overdue: self.overdue, ..Self::default() };
     }
 
     /// The lead of a frame that is on time.

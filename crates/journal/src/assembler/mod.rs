@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use self::clock::Clock;
 pub use self::held::{Held, Run};
-pub use self::route::{Belief, Objection};
+pub use self::route::{Belief, Objection, Ruling};
 use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
@@ -227,8 +227,7 @@ impl Assembler {
         if self.statements.insert(station, id) != Some(id) {
             let measured = measured.filter(|it| (it.statement, it.rate) == (id, self.rate.0));
             let route = Route::new(measured.map(|it| it.delay), delay.map(|it| self.rate.signed(it)));
-            let old = self.clock.routes.insert(station, route);
-            self.clock.judged.doubted.extend(old.into_iter().flat_map(|mut it| it.restart()));
+            self.replace_route(station, route);
             let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
             spell.into_iter().for_each(|it| it.is_vouched_for = id != Statement::default().id);
         }
@@ -348,7 +347,7 @@ impl Assembler {
             held.review(moment.now, lateness, self.rate);
             held.late.overdue = self.clock.overdue_of(station);
             if let Some(route) = self.clock.routes.get_mut(&station) {
-                route.timely_lead = held.late.timely_lead();
+                (route.timely_lead, route.is_unsettled) = (held.late.timely_lead(), held.late.is_unsettled());
                 route.slowing_lead = held.late.slowing_lead(self.rate.bytes(clock::RECENT));
             }
         }
@@ -457,7 +456,17 @@ impl Assembler {
 
     /// Why it keeps a station's frames, and why it would refuse them.
     pub(crate) fn evidence(&self, station: Station) -> (Option<Belief>, Objection) {
-        self.clock.routes.get(&station).map(|it| (it.belief(), it.objection(self.rate))).unwrap_or_default()
+        self.clock.evidence(station)
+    }
+
+    /// Judges a station as the listeners do that have seen more.
+    pub(crate) fn adopt(&mut self, station: Station, ruling: Ruling) {
+        self.clock.after(station, ruling).into_iter().for_each(|route| self.replace_route(station, route));
+    }
+
+    fn replace_route(&mut self, station: Station, route: Route) {
+        self.clock.replace(station, route);
+        self.streams.entry(station).and_modify(|it| it.late.restart());
     }
 
     /// The position at which the antennas were first heard, once their time is known.

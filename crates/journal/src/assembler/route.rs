@@ -32,7 +32,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::evidence::{Belief, Objection};
+pub use self::evidence::{Belief, Objection, Ruling};
 pub use self::zero::align;
 use super::floor::Floor;
 use super::pace::Pace;
@@ -139,6 +139,8 @@ pub struct Route {
     is_recalled: bool,
     /// Its quickest lead, if it has since broken off and has yet to settle there again. A step may hide in its lag.
     unproved: Option<i64>,
+    /// Whether the sky has shown its clock to be wrong, since it last kept a frame after a break.
+    was_refuted: bool,
     /// With the delay that it began with.
     belief: Option<(Belief, i64)>,
     pub floor: Floor,
@@ -146,6 +148,8 @@ pub struct Route {
     pub timely_lead: Option<i64>,
     /// That of a slower route, until the other has followed it.
     pub slowing_lead: Option<i64>,
+    /// Whether its last frames may yet be taken back, so that they show no delay.
+    pub is_unsettled: bool,
     /// How many samples have been kept, while its delay is being measured.
     measuring: Option<u64>,
     /// The lead of its frames when the delay last changed.
@@ -252,7 +256,8 @@ impl Route {
         let (follows, is_behind) = (!steps && self.follows(&arrival, terms), self.is_behind(position));
         let offset = self.offset(arrival.lead, 0, terms);
         let is_right = match run.as_ref().filter(|it| it.has_stepped) {
-            _ if is_behind => offset == 0,
+            _ if is_behind && agrees.is_none() => offset == 0,
+            _ if is_behind => offset == 0 && self.is_set_right_by(arrival.lead, terms),
             // A clock that has stepped back comes to follow the kept frames again, but late.
             Some(run) => {
                 follows
@@ -286,6 +291,7 @@ impl Route {
             judged.kept.push(arrival.clone());
         }
         let mut run = run.unwrap_or_else(|| Run::new(&arrival));
+        run.is_refuted |= self.was_refuted && self.sender().is_none_or(|it| it == sender);
         (run.last, run.is_latest) = (position, true);
         run.has_stepped |= is_behind;
         // What the clock stamped before it went back must not vouch for the run either.
@@ -316,17 +322,17 @@ impl Route {
                 run.make_room(room, is_too_late, &mut judged.doubted);
             }
             let all = if self.is_measured() { run.stretches(u64::MAX, terms) } else { Vec::new() };
-            let is_usual = |lead| self.floor.steadiness > 0 && self.is_settled_at(lead, terms);
-            let verdicts = run.try_by(&mut judged.sky, &all, is_usual);
+            let verdicts = run.try_by(&mut judged.sky, &all, |lead| self.is_usual(lead, terms));
             let proved = verdicts.iter().position(|it| matches!(it, Verdict::Right(_)));
             run.is_refuted |= verdicts[..proved.unwrap_or(all.len())].contains(&Verdict::Wrong);
+            self.was_refuted |= run.is_refuted && self.sender() == Some(sender);
             if let Some(at) = proved {
                 self.accept_proved(&mut run, &all[..=at], verdicts[at], terms, judged);
                 runs.extend(run.rest(terms).map(|it| (sender, it)));
                 continue;
             }
-            run.is_on_trial =
-                verdicts.first() == Some(&Verdict::Open) && now <= all[0].first.1 + terms.patience;
+            let is_open = |it: &Verdict| matches!(it, Verdict::Open | Verdict::Unlikely);
+            run.is_on_trial = verdicts.first().is_some_and(is_open) && now <= all[0].first.1 + terms.patience;
             let may_wait = may_wait || run.is_on_trial;
             let must_go = |run: &Run, first: &Arrival| !may_wait && is_overdue(first) || run.cost() > room;
             let is_due = run.first().is_some_and(|it| must_go(&run, it));
@@ -344,13 +350,22 @@ impl Route {
                 .position(|it| it.first.0 == stretch.first.0)
                 .map(|at| verdicts[at])
             {
-                None | Some(Verdict::Unknown) => is_due || !verdicts.contains(&Verdict::Open),
+                // A lag that wanders passes every delay, so only a steady one ends what the sky has shown.
+                _ if run.is_refuted
+                    && (run.floor.steadiness < 0 || !self.is_usual(stretch.pace.quickest, terms)) =>
+                {
+                    false
+                }
+                None | Some(Verdict::Unknown) => is_due || !verdicts.iter().any(is_open),
                 Some(verdict) => verdict == Verdict::Open && is_due && !run.is_refuted,
             };
             let guess = || self.timely(&run, &stretches, is_due, terms).filter(may_guess);
             if let Some(right) = joined.or_else(guess) {
                 if let Some(first) = run.first().filter(|_| joined.is_none()) {
-                    judged.sky.guess(first.frame.station, right.first.0);
+                    let is_known = self.kept.is_none() && self.is_measured();
+                    if !is_known && !self.is_usual(right.pace.quickest, terms) {
+                        judged.sky.guess(first.frame.station, right.first.0);
+                    }
                     self.await_proof(terms);
                     self.note_belief(right, false, terms);
                 }
@@ -413,6 +428,7 @@ impl Route {
             judged.doubted.extend(run.take(|it| it.frame.position < start || is_old(it)));
             self.right_from = start;
         }
+        self.was_refuted = false;
         let leads = all.iter().filter(|it| !run.is_early(it, terms)).map(|it| it.pace.quickest);
         let quickest = leads.fold(pace.quickest, i64::max);
         self.measuring = self.delay.map_or(Some(0), |_| self.measuring);
@@ -503,7 +519,11 @@ impl Route {
             let (pace, sender) = self.kept.get_or_insert_with(|| (Pace::new(&arrival), arrival.sender));
             pace.hear(&arrival);
             *sender = arrival.sender;
+            let steady_delay = self.floor.steady_delay;
             self.floor.hear(&arrival, pace, terms);
+            if self.is_unsettled {
+                self.floor.steady_delay = steady_delay;
+            }
             if pace.quickest - arrival.lead <= terms.jitter {
                 let faded = self.best.map(|it| it - arrival.frame.samples.len() as i64 / 64);
                 self.best = faded.max(Some(pace.quickest));
@@ -525,6 +545,7 @@ impl Route {
             let latest = terms.time - pace.quickest;
             // The time is made of the delays, and would wander if they followed every tremor.
             if pace.last.1 >= since
+                && !self.is_unsettled
                 && (latest - delay.latest).abs() > terms.tremor(pace.quickest, pace.typical)
             {
                 // A delay also falls while most other routes get slower, and this one was no quicker for that.
@@ -561,6 +582,11 @@ impl Route {
     /// Whether the sky has shown that the clock of frames which still come is wrong.
     pub fn is_refuted(&self) -> bool {
         self.runs.values().any(|it| it.is_refuted && it.is_latest)
+    }
+
+    /// Whether its frames go on after a break just as they came before.
+    pub fn has_plain_loss(&self, terms: &Terms) -> bool {
+        self.runs.values().any(|it| it.is_sound() && self.is_usual(it.pace.quickest, terms))
     }
 
     /// Whether its own sender's last frame came after a break, and has not been kept.

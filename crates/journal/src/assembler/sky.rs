@@ -5,7 +5,7 @@
 //! | --- | --- |
 //! | a fringe, and none with the partner's samples of a second earlier | right, whatever its delay |
 //! | none, though it had a clear one from as many samples before the break, and its partners still have one | wrong, unless it has just the steady delay that it had |
-//! | too few samples yet | open |
+//! | too few samples yet | open. If no more come, arrivals decide, unless half as many as it needs have shown nothing |
 //! | anything else | unknown: [arrivals](super::route) decide |
 //!
 //! Between breaks nothing is computed. The reasons are in `journal/decisions/the-sky-judges-clocks.md`.
@@ -37,12 +37,19 @@ const LEAST_MEMORY: u64 = 3 << 20;
 /// A signal that repeats has a fringe at wrong times too. Most such periods, and all frames, divide a second.
 const ECHO: Duration = Duration::from_secs(1);
 
+/// How long pieces are kept. It is whole seconds, so that an old piece can stand in for an echo that was lost.
+fn span(patience: Duration) -> Duration {
+    ECHO * (patience + ECHO).div_duration_f64(ECHO).ceil() as u32
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Verdict {
     /// From this position on.
     Right(u64),
     Wrong,
     Open,
+    /// It is open, but half of the samples that it needs have shown nothing.
+    Unlikely,
     Unknown,
 }
 
@@ -76,7 +83,7 @@ pub struct Trial {
     sums: Vec<(Station, Halves, (Cross, u64))>,
     /// Of the partners with each other.
     control: Cross,
-    /// How many sums have shown nothing. Each time other partners get their turn.
+    /// How many sums have shown nothing, not even between the partners. Each time other partners get their turn.
     turns: usize,
     /// Whether its frames come just as those before did. A missing fringe then shows only that a signal has gone.
     pub is_plain_loss: bool,
@@ -136,7 +143,7 @@ impl Sky {
         let antenna =
             |(it, is_broken_off)| (it, Antenna { is_broken_off, ..old.remove(&it).unwrap_or_default() });
         self.antennas = all.map(antenna).collect();
-        let grid = Grid::new(self.rate, patience + ECHO, self.memory / self.antennas.len().max(1) as u64);
+        let grid = Grid::new(self.rate, span(patience), self.memory / self.antennas.len().max(1) as u64);
         if std::mem::replace(&mut self.grid, grid) != grid {
             self.forget();
         }
@@ -147,14 +154,14 @@ impl Sky {
     }
 
     pub fn keep(&mut self, Arrival { frame, at, .. }: &Arrival) {
-        let (length, has_others) = (self.grid.within(self.patience + ECHO), self.antennas.len() > 1);
+        let (length, has_others) = (self.grid.within(span(self.patience)), self.antennas.len() > 1);
         if let Some(antenna) = self.antennas.get_mut(&frame.station).filter(|_| has_others) {
             antenna.kept.keep(frame, self.grid, length);
-            antenna.kept_at = antenna.kept_at.max(*at);
+            (antenna.kept_at, antenna.is_broken_off) = (antenna.kept_at.max(*at), false);
         }
     }
 
-    /// Notes that a station's frames are kept from a position on, for their arrivals alone.
+    /// Notes that a station's frames are kept from a position on, for their arrivals alone, though those have changed.
     pub fn guess(&mut self, station: Station, position: u64) {
         self.antennas.entry(station).and_modify(|it| it.sure_from = self.grid.from(position));
     }
@@ -197,6 +204,11 @@ impl Sky {
             if before.needed.is_some() {
                 break;
             }
+        }
+        // Too few pieces in common say nothing against the fringe that they had.
+        let old = own.before.get(&partner).filter(|it| it.needed > Some(sum.spectra()));
+        if let Some(old) = old.filter(|it| it.pieces.start >= other.sure_from) {
+            before = Before { pieces: old.pieces.start..end, needed: old.needed };
         }
         self.antennas.entry(station).and_modify(|it| _ = it.before.insert(partner, before));
         true
@@ -259,7 +271,23 @@ impl Sky {
             let cost = piece.whole().map_or(0, |own| self.compare(station, trial, number, own));
             (share, self.credit) = (share - cost, self.credit - cost);
         }
-        trial.or(if had_one && is_near { Verdict::Open } else { Verdict::Unknown })
+        trial.or(match had_one && is_near {
+            true if self.lacks_fringe(station, trial, 2) => Verdict::Unlikely,
+            true => Verdict::Open,
+            false => Verdict::Unknown,
+        })
+    }
+
+    /// Whether a trial shows no fringe, from at least this part of the spectra that gave a clear one.
+    fn lacks_fringe(&self, station: Station, trial: &Trial, part: u64) -> bool {
+        let is_enough = |(partner, sum, _): &(Station, Halves, _)| {
+            self.needed(station, *partner).is_some_and(|it| it <= part * sum.spectra())
+        };
+        !trial.is_plain_loss
+            && trial.sums.iter().any(is_enough)
+            && trial.sums.iter().all(|it| it.1.height() < FAINT)
+            // What gave the fringe may have gone for all antennas.
+            && (trial.sums.len() < PARTNERS || trial.control.height() >= FAINT)
     }
 
     /// Adds a piece to a trial's sums, if all partners have it. Returns how many spectra that took.
@@ -274,27 +302,24 @@ impl Sky {
         }
         let mut looks = Vec::new();
         for ((partner, sum, (echo, echoes)), other) in trial.sums.iter_mut().zip(&others) {
-            let earlier = number.checked_sub(self.grid.within(ECHO)).and_then(|it| piece(*partner, it));
+            let earlier = self.antennas[partner].kept.echo(number, self.grid);
             earlier.into_iter().for_each(|it| echo.add(&own, &Spectrum::of(it)));
             *echoes += u64::from(earlier.is_some());
             if let Some(look) = sum.add(&own, other) {
                 // Where the partner had too few samples then, an echo cannot be ruled out.
                 let has_no_echo = echo.height() < FAINT * (*echoes as f32 / look.spectra as f32).sqrt();
-                looks.push((look, has_no_echo, self.needed(station, *partner)));
+                looks.push((look, has_no_echo));
             }
         }
-        let is_enough = looks.iter().any(|(look, _, needed)| needed.is_some_and(|it| it <= look.spectra));
-        if looks.iter().any(|(look, has_no_echo, _)| look.is_proof && *has_no_echo) {
+        if looks.iter().any(|(look, has_no_echo)| look.is_proof && *has_no_echo) {
             trial.verdict = Verdict::Right(if trial.verdict == Verdict::Wrong { trial.from } else { 0 });
-        } else if is_enough && !trial.is_plain_loss && looks.iter().all(|it| it.0.height < FAINT) {
-            // What gave the fringe may have gone for all antennas.
-            if others.len() < PARTNERS || trial.control.height() >= FAINT {
-                trial.verdict = Verdict::Wrong;
-                trial.sums.clear();
-            }
+        } else if !looks.is_empty() && self.lacks_fringe(station, trial, 1) {
+            trial.verdict = Verdict::Wrong;
+            trial.sums.clear();
         }
         if looks.iter().any(|it| it.0.spectra >= MOST_AFTER) {
-            (trial.verdict, trial.turns) = (trial.or(Verdict::Unknown), trial.turns + 1);
+            let are_deaf = trial.control.height() < FAINT;
+            (trial.verdict, trial.turns) = (trial.or(Verdict::Unknown), trial.turns + usize::from(are_deaf));
             trial.sums.clear();
         }
         1 + 2 * others.len() as i64

@@ -59,6 +59,10 @@ impl<W: World> Holder<W> {
             }
             Request::Aside { station, within } => self.read_aside(station, within).await,
             Request::Accepted => self.list_accepted().await,
+            Request::Rule { station, ruling } => {
+                self.lock().rulings.insert(station, ruling);
+                Reply::Done
+            }
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Why { station, block } => {
                 let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {

@@ -18,6 +18,10 @@ use crate::{Block, Content, Reply, Station, World};
 const DOUBTS_FOR: Duration = Duration::from_millis(500);
 
 impl Shelf {
+    pub(super) fn is_doubting(&self) -> bool {
+        !self.refused.is_empty() && self.refusal().ago < DOUBTS_FOR
+    }
+
     /// Whether it has a version, which from now on is not withdrawn.
     pub(super) fn claim(&mut self, key: (Block, u32)) -> bool {
         if self.undecided.remove(&key) == Some(true) {
@@ -81,8 +85,7 @@ impl<W: World> Holder<W> {
 
     /// It waits for its disk, so the answer covers all that its listener has told it.
     pub(super) async fn list_accepted(&self) -> Reply {
-        let doubts = |it: &Shelf| !it.refused.is_empty() && it.refusal().ago < DOUBTS_FOR;
-        let doubted = self.lock().shelves.iter().filter(|it| doubts(it.1)).map(|it| *it.0).collect();
+        let doubted = self.lock().shelves.iter().filter(|it| it.1.is_doubting()).map(|it| *it.0).collect();
         _ = self.sync().await;
         let state = self.lock();
         let accepted = state.shelves.iter().filter(|it| !it.1.accepted.is_empty());

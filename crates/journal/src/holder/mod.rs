@@ -50,6 +50,7 @@
 //! | a holder's disk is full, and another worker's has room | the same. A listener comes back once it has room |
 //! | a listener comes back | it is a holder again |
 
+mod adoption;
 mod answers;
 mod aside;
 mod borrowing;
@@ -87,7 +88,7 @@ use self::shelf::Shelf;
 pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
 pub use self::space::held_bytes;
-use crate::assembler::{Measurement, Rate, Statement};
+use crate::assembler::{Measurement, Rate, Ruling, Statement};
 use crate::block::{FAR, blocks};
 use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};
 
@@ -129,6 +130,8 @@ struct State {
     astray: Option<(Instant, i64)>,
     /// Whether other machines' antennas sided with its date, when that was asked, and what the date then was.
     date_checked: Option<(bool, Instant, Block)>,
+    /// Those that its listener has yet to follow.
+    rulings: BTreeMap<Station, Ruling>,
 }
 
 impl State {
@@ -182,6 +185,7 @@ impl<W: World> Holder<W> {
             borrowed_time: None,
             astray: None,
             date_checked: None,
+            rulings: BTreeMap::new(),
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
@@ -338,7 +342,7 @@ impl<W: World> Holder<W> {
             serve,
             self.watch_for_hold_ups(),
             futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
-            futures_util::future::join(self.borrow_time(), self.check_date()),
+            futures_util::future::join3(self.borrow_time(), self.check_date(), self.settle_disputes()),
         )
         .await
         .0

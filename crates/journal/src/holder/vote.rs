@@ -44,24 +44,43 @@ fn overrules(objection: &Objection, belief: &Belief) -> bool {
     !belief.is_proved && (objection.is_refuted || is_later)
 }
 
+/// Those that have drafted a block, and those that have refused its frames.
+fn sides<'a>(all: impl Iterator<Item = &'a Drafts> + Clone, block: Block) -> [Vec<&'a Drafts>; 2] {
+    let believers = Vec::from_iter(all.clone().filter(|it| it.digests.contains_key(&block)));
+    let has_refused =
+        |it: &&Drafts| believers.iter().any(|other| it.has_refused(block, other.origins.get(&block)));
+    let refusers = all.filter(has_refused).collect();
+    [believers, refusers]
+}
+
+/// It is unknown if they agree, or if neither side has seen more.
+pub fn is_mistimed_by_evidence<'a>(
+    all: impl Iterator<Item = &'a Drafts> + Clone,
+    block: Block,
+) -> Option<bool> {
+    let [believers, refusers] = sides(all, block);
+    let mut beliefs = believers.iter().map(|it| it.belief.filter(|belief| belief.since <= block));
+    let objections = || refusers.iter().map(|it| &it.objection);
+    objections().next()?;
+    if beliefs.clone().flatten().any(|belief| objections().all(|it| answers(&belief, it))) {
+        return Some(false);
+    }
+    beliefs
+        .all(|belief| belief.is_some_and(|belief| objections().any(|it| overrules(it, &belief))))
+        .then_some(true)
+}
+
 /// Evidence comes first, so that a restart, a new disk or a new map changes no verdict. Failing that, a side whose time
 /// is confirmed beats one whose time is not, and otherwise the larger wins.
 pub fn is_mistimed<'a>(all: impl Iterator<Item = &'a Drafts> + Clone, block: Block) -> bool {
-    let believers = all.clone().filter(|it| it.digests.contains_key(&block));
-    let mut beliefs = believers.clone().map(|it| it.belief.filter(|belief| belief.since <= block));
-    let believers = believers.map(|it| it.origins.get(&block));
-    let refusers = all.filter(|it| believers.clone().any(|draft| it.has_refused(block, draft)));
-    let objections = || refusers.clone().map(|it| &it.objection);
-    if beliefs.clone().flatten().any(|belief| objections().all(|it| answers(&belief, it))) {
-        return false;
-    }
-    if beliefs.all(|belief| belief.is_some_and(|belief| objections().any(|it| overrules(it, &belief)))) {
-        return true;
-    }
-    let is_refusal_confirmed = refusers.clone().any(|it| it.refusal.is_confirmed);
-    // Of an old draft that is not known any more.
-    let is_confirmed = |draft: Option<&Origin>| draft.map_or(is_refusal_confirmed, |it| it.is_confirmed);
-    (is_refusal_confirmed, refusers.count()) > (believers.clone().any(is_confirmed), believers.count())
+    is_mistimed_by_evidence(all.clone(), block).unwrap_or_else(|| {
+        let [believers, refusers] = sides(all, block);
+        let is_refusal_confirmed = refusers.iter().any(|it| it.refusal.is_confirmed);
+        // An old draft is not known any more.
+        let is_confirmed =
+            |it: &&Drafts| it.origins.get(&block).map_or(is_refusal_confirmed, |it| it.is_confirmed);
+        (is_refusal_confirmed, refusers.len()) > (believers.iter().any(is_confirmed), believers.len())
+    })
 }
 
 #[cfg(test)]

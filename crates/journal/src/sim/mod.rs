@@ -83,9 +83,9 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
     let Some(holder) = sim.lock().machines[machine].life.as_ref().map(|life| life.holder.clone()) else {
         return;
     };
-    let is_date_right = holder.is_date_right();
+    let (is_date_right, rulings) = (holder.is_date_right(), holder.take_rulings());
     if let Some(life) = &mut sim.lock().machines[machine].life {
-        life.listener.is_date_right = is_date_right;
+        life.listener.heed_with(is_date_right, rulings);
         life.listener.tick(moment, |station, heard| news.push((station, heard)));
     }
     for (station, heard) in news {

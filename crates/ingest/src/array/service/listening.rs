@@ -224,7 +224,7 @@ impl Listening {
             }
             self.holder.hear(station, heard);
         };
-        tuning.listener.is_date_right = self.holder.is_date_right();
+        tuning.listener.heed(&self.holder);
         for why in tuning.listener.tick(moment, hear) {
             let station = if let Dropped::Mistimed(station) = why { Some(station) } else { None };
             news.drop_packet(station, format!("dropped a packet: {why}"), false);

@@ -86,6 +86,11 @@ impl Route {
         self.floor.settled(terms).is_some_and(|it| (it - lead).abs() <= terms.jitter)
     }
 
+    /// Whether that is what a steady route has had.
+    pub(super) fn is_usual(&self, lead: i64, terms: &Terms) -> bool {
+        self.floor.steadiness > 0 && self.is_settled_at(lead, terms)
+    }
+
     /// Whether its kept frames had settled at this lead, though its delay may not have followed yet.
     pub(super) fn was_steady_at(&self, lead: i64, run: &Run, terms: &Terms) -> bool {
         // The last few may have had the stepped clock.

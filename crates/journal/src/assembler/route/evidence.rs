@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Route, Terms};
+use super::{Delay, Route, Terms};
 use crate::Block;
-use crate::assembler::Rate;
 use crate::assembler::run::Stretch;
 
 /// Why a listener keeps a station's frames.
@@ -31,6 +30,17 @@ pub struct Objection {
     pub has_seen_step: bool,
     /// Whether their fringe has gone.
     pub is_refuted: bool,
+    /// By how many bytes they come later than they are due.
+    pub late_by: i64,
+}
+
+/// What a listener learns when others have seen more. It holds only while its own reasons are still these.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Ruling {
+    /// The frames that it refuses are right.
+    Right(Objection),
+    /// Those that it keeps are wrong, for another's reasons.
+    Wrong(Belief, Objection),
 }
 
 impl Route {
@@ -65,13 +75,39 @@ impl Route {
         self.belief.map(|(belief, _)| belief)
     }
 
-    pub fn objection(&self, rate: Rate) -> Objection {
+    /// The route that takes its place after a ruling, unless that is out of date.
+    pub fn after(&self, ruling: Ruling, terms: &Terms) -> Option<Self> {
+        match ruling {
+            Ruling::Right(old) => {
+                let is_same = Objection { late_by: old.late_by, ..self.objection(terms) } == old;
+                (is_same && self.is_broken_off()).then(Self::default)
+            }
+            // An antenna that is heard alone fits any delay.
+            Ruling::Wrong(old, _)
+                if self.belief() != Some(old) || terms.voices < 2 || self.is_broken_off() =>
+            {
+                None
+            }
+            Ruling::Wrong(_, Objection { late_by, .. }) => Some(Self {
+                delay: Some(Delay::steady(terms.time - self.pace()?.quickest - late_by)),
+                is_recalled: false,
+                was_refuted: late_by == 0,
+                // Its last drafts may yet be voted on.
+                belief: self.belief,
+                ..Self::new(self.delay, None)
+            }),
+        }
+    }
+
+    pub fn objection(&self, terms: &Terms) -> Objection {
         let run = self.sender().and_then(|it| self.runs.get(&it));
+        let doubt = self.doubts(terms).find(|(sender, ..)| self.sender().is_none_or(|it| it == *sender));
         Objection {
-            broke_at: run.and(self.pace()).map(|it| rate.block(it.last.0)),
+            broke_at: run.and(self.pace()).map(|it| terms.rate.block(it.last.0)),
             has_delay: self.is_measured(),
             has_seen_step: run.is_some_and(|it| it.has_stepped) || self.unproved.is_some(),
             is_refuted: run.is_some_and(|it| it.is_refuted),
+            late_by: doubt.map_or(0, |it| it.2),
         }
     }
 }

@@ -96,6 +96,12 @@ impl Ring {
         }
     }
 
+    /// A piece that is some whole seconds from this one.
+    pub fn echo(&self, number: u64, grid: Grid) -> Option<&[u8; PIECE]> {
+        let at = number.checked_sub(grid.per_second)?.checked_rem(self.slots.len() as u64)?;
+        self.slots[at as usize].whole()
+    }
+
     pub fn get(&self, number: u64, grid: Grid) -> Option<&[u8; PIECE]> {
         let slot = &self.slots[number.checked_rem(self.slots.len() as u64)? as usize];
         slot.whole().filter(|_| slot.position == grid.position(number))

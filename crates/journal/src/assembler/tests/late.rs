@@ -149,7 +149,6 @@ fn a_step_back_in_the_midst_of_a_recovery_is_not_saved() {
 }
 
 #[test]
-#[should_panic(expected = "5 nights failed")]
 fn a_step_back_is_not_saved_just_as_a_recovery_begins_or_ends() {
     step_back_in_random_recoveries([500174, 500770, 501001, 501445, 501474]);
 }

@@ -7,6 +7,7 @@ mod skies;
 mod stalls;
 mod starved;
 mod strays;
+mod twins;
 mod zeros;
 
 use std::ops::Range;
@@ -218,6 +219,17 @@ fn two_senders_of_one_station_are_not_mixed_but_one_may_change_its_port() {
         (night.flaws(0).0, &night.dropped, night.journal[&0].len()),
         (vec![], &vec![], 500 * FRAME as usize)
     );
+}
+
+#[test]
+#[should_panic(expected = "the other sender is saved")]
+fn of_two_senders_that_begin_together_the_wrong_one_is_not_saved() {
+    let mut night = Night::new(1, 0, true);
+    for _ in 0..500 {
+        [1, 0].into_iter().for_each(|port| night.send(0, 0, port));
+        night.step();
+    }
+    assert!(night.flaws(0).1.is_empty(), "the other sender is saved");
 }
 
 #[test]

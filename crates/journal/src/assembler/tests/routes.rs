@@ -239,16 +239,15 @@ fn a_lone_antenna_that_steps_away_from_the_date_is_a_gap() {
 }
 
 /// Two senders of three antennas each. They stall for up to 0.8 s, and catch up within the lateness.
-#[test]
-fn senders_that_stall_and_restart_lose_only_what_never_came() {
-    for seed in 0..60 {
+fn check_stalls(seeds: Range<u64>, stalls: impl Fn(i64, i64, &mut fastrand::Rng) -> bool) {
+    for seed in seeds {
         let (mut night, mut random) = (Night::new(6, 0, true), fastrand::Rng::with_seed(seed));
         night.assembler.set_lateness(span(2 * SECOND), 1 << 20);
         let (mut arrivals, chance) = (BTreeMap::<i64, Vec<_>>::new(), [0.0, 0.03, 0.2][seed as usize % 3]);
         for stations in [0..3, 3..6] {
             let (mut half_frames, off_from) = (0, random.i64(500..2000));
             for sent in (0..3500).filter(|it| !(off_from..off_from + 400).contains(it)) {
-                let stall = if sent % 200 == off_from % 200 { random.i64(0..80) } else { 0 };
+                let stall = if stalls(sent, off_from, &mut random) { random.i64(0..80) } else { 0 };
                 half_frames = (half_frames + 1).max(2 * (sent + stall));
                 for station in stations.clone() {
                     let [is_lost, is_overtaken, is_repeated] = [(); 3].map(|()| random.f64() < chance);
@@ -273,6 +272,17 @@ fn senders_that_stall_and_restart_lose_only_what_never_came() {
             assert!(night.journal[&station].len() as u64 > 3100 * FRAME);
         }
     }
+}
+
+#[test]
+fn senders_that_stall_and_restart_lose_only_what_never_came() {
+    check_stalls(0..60, |sent, off_from, _| sent % 200 == off_from % 200);
+}
+
+#[test]
+#[should_panic(expected = "seed 77, station 3")]
+fn with_no_sky_stalls_that_follow_each_other_lose_only_what_never_came() {
+    check_stalls(0..300, |_, _, random| random.u8(..200) == 0);
 }
 
 #[test]
@@ -583,6 +593,55 @@ fn a_route_that_has_lately_got_slower_is_known_after_a_silence_or_a_restart() {
             assert_slower_routes_lose_nothing(slower, by, until, restarts);
         }
     }
+}
+
+#[test]
+fn a_listener_that_is_told_that_a_clock_is_wrong_doubts_it_until_it_is_right_and_notes_that() {
+    for (stations, error) in [(2, 20), (3, 20), (5, -20)] {
+        let mut night = Night::new(stations, 0, true);
+        let follow = |new: &mut Assembler, old: &Assembler| {
+            (0..stations).for_each(|it| new.follow(it, Statement::default(), old.measurement(it)))
+        };
+        follow(&mut night.assembler, &Night::new(stations, 0, true).assembler);
+        let clock = |station, now| Some(error * i64::from(station == 0 && now < 900));
+        night.run(300, clock);
+        let objection = Objection { late_by: -error * FRAME as i64, ..Objection::default() };
+        night.assembler.adopt(0, Ruling::Wrong(night.assembler.evidence(0).0.unwrap(), objection));
+        night.run(300, clock);
+        let old = std::mem::replace(&mut night.assembler, Night::new(stations, 0, true).assembler);
+        follow(&mut night.assembler, &old);
+        night.run(600, clock);
+        let (gaps, wrong) = night.flaws(0);
+        assert!(
+            wrong.last() < Some(&320) && gaps.last() < Some(&950),
+            "{stations}, {error}: {:?}, {:?}",
+            wrong.last(),
+            gaps.last()
+        );
+    }
+}
+
+#[test]
+fn a_delay_that_is_stated_later_shows_a_clock_to_be_slow() {
+    let mut night = Night::new(4, 0, true);
+    let clock = |station, _| Some(-20 * i64::from(station == 0));
+    night.run(300, clock);
+    night.state(1, Some(0));
+    night.run(600, clock);
+    assert!(night.flaws(0).1.last() < Some(&300));
+}
+
+#[test]
+fn a_listener_that_is_told_that_a_clock_is_right_keeps_its_frames() {
+    let mut night = Night::new(4, 0, true);
+    for now in 0..900 {
+        if now == 600 {
+            night.assembler.adopt(0, Ruling::Right(night.assembler.evidence(0).1));
+        }
+        send_by_routes(&mut night, 0, &[(0, 0..300), (6, 310..999)]);
+        night.run(1, |station, _| (station > 0).then_some(0));
+    }
+    assert_eq!(night.flaws(0), (Vec::from_iter(300..594), vec![]));
 }
 
 #[test]

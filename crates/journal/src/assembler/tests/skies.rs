@@ -24,6 +24,8 @@ struct Array {
     repeats: bool,
     /// The amplitude of a tone, and of a pulse in every tenth frame, against the noise's 16.
     interference: (f32, f32),
+    /// The antenna whose delay is not stated, if the others' are.
+    unstated: Option<Station>,
     lateness: i64,
     length: i64,
 }
@@ -36,6 +38,7 @@ const BRIGHT: Array = Array {
     sets_at: i64::MAX,
     repeats: false,
     interference: (0.0, 0.0),
+    unstated: None,
     lateness: 30,
     length: 8 * SECOND,
 };
@@ -72,6 +75,9 @@ impl Array {
         let (origin, mut on_the_way) = (DUSK as u64 * length, BTreeMap::<i64, Vec<_>>::new());
         let (mut right, mut journals) = (BTreeSet::new(), vec![vec![]; self.stations.into()]);
         assembler.start_at(origin);
+        for station in (0..self.stations).filter(|&it| self.unstated.is_some_and(|other| other != it)) {
+            assembler.follow(station, Statement { id: 1, delay: Some(Duration::ZERO) }, None);
+        }
         for now in 0..self.length + 4 * SECOND {
             for station in 0..self.stations {
                 let Some((delay, error)) = plan(station, now) else { continue };
@@ -251,6 +257,78 @@ fn a_signal_that_repeats_does_not_vouch_for_a_step_just_after_an_outage() {
         _ => Some((0, -20 * i64::from(station == 0 && sent >= 350))),
     });
     assert_eq!(wrong, []);
+}
+
+/// So it is at a capture that restarts, and is told to measure one of two antennas again.
+#[test]
+fn an_antenna_that_was_taken_on_trust_does_not_vouch_for_one_with_the_same_step() {
+    let array = Array { stations: 5, unstated: Some(1), length: 14 * SECOND, ..BRIGHT };
+    let [_, wrong] = array.flaws(|station, _| Some((0, -20 * i64::from(station < 2))));
+    assert_eq!(wrong.iter().find(|it| it.0 == 0), None);
+}
+
+fn assert_none_is_wrong(plan: impl Fn(i64) -> Fate) {
+    let [_, wrong] = BRIGHT.flaws(|station, sent| if station == 0 { plan(sent) } else { Some((0, 0)) });
+    assert!(wrong.is_empty(), "saved at a wrong time");
+}
+
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_clock_that_is_wrong_when_first_heard_is_never_saved() {
+    assert_none_is_wrong(|_| Some((0, -20)));
+}
+
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_by_under_the_jitter_is_never_saved() {
+    assert_none_is_wrong(|sent| Some((0, 2 * i64::from(sent >= FIRST))));
+}
+
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_back_behind_a_loss_is_never_saved() {
+    assert_none_is_wrong(|sent| {
+        (!(FIRST..FIRST + 10).contains(&sent)).then_some((0, -10 * i64::from(sent >= FIRST)))
+    });
+}
+
+#[test]
+#[should_panic(expected = "saved at a wrong time")]
+fn a_step_back_just_as_its_route_gets_quicker_is_never_saved() {
+    assert_none_is_wrong(|sent| Some(if sent < FIRST { (20, 0) } else { (0, -20) }));
+}
+
+/// A listener that is held up loses all antennas' packets at once, as its socket overflows. That comes before the twins
+/// part, at that moment, or after it.
+#[test]
+fn a_listener_that_overflows_still_tells_a_step_from_a_delay() {
+    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+    let mut bad = vec![];
+    for seed in (0..120).chain((500_000..).take(more)) {
+        let (mut random, mut deaf) = (fastrand::Rng::with_seed(seed), vec![]);
+        let mut from = random.i64(150..450);
+        for _ in 0..random.u8(1..4) {
+            deaf.push(from..from + [random.i64(4..30), random.i64(30..250)][random.usize(..2)]);
+            from = deaf[deaf.len() - 1].end + random.i64(30..100);
+        }
+        let (case, before, hole, after, step) = TWINS[seed as usize % 4];
+        let step = step * i64::from(random.bool());
+        let (plan, array) =
+            (across_a_hole(before, hole, after, step), Array { length: from + SECOND, ..BRIGHT });
+        let [mut lost, wrong] = array.flaws(|station, sent| {
+            let fate = if station == 0 { plan(sent) } else { Some((0, 0)) };
+            fate.filter(|(delay, _)| !deaf.iter().any(|it| it.contains(&(sent + delay))))
+        });
+        // Between an overflow and a step, there may be too few samples to tell on which side of the step they are.
+        lost.retain(|it| step == 0 || it.0 > 0 || !(FIRST - array.lateness..FIRST).contains(&it.1));
+        let [lost, wrong] = [lost, wrong].map(|it| (it.len(), it.first().copied()));
+        if lost.0 + wrong.0 > 0 {
+            bad.push(format!(
+                "seed {seed}: lost {lost:?}, wrong {wrong:?}; {case}, {step}, deaf in {deaf:?}"
+            ));
+        }
+    }
+    assert!(bad.is_empty(), "{} nights failed:\n{}", bad.len(), bad.join("\n"));
 }
 
 /// A sender whose lag wanders and drops runs of packets from the first or later, and whose clock may step and be set

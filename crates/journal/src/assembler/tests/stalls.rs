@@ -80,6 +80,11 @@ impl Plan {
 
 /// No frame is at a wrong time, and none that came in time is a gap, unless its clock steps in that night.
 fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
+    check_but_for(|plan, _| plan.step != 0, change);
+}
+
+/// `is_excused` says which of the first antenna's frames may be gaps.
+fn check_but_for(is_excused: fn(&Plan, i64) -> bool, change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
     let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
     // These have rare coincidences.
     let rare = [249, 315, 699, 783, 896, 1085, 1346, 1388, 1469, 2603, 500468];
@@ -89,7 +94,7 @@ fn check(change: impl Fn(&mut Plan, &mut fastrand::Rng)) {
         let mut plan = Plan::new(&mut random);
         change(&mut plan, &mut random);
         let [mut lost, wrong] = plan.flaws(&mut random);
-        lost.retain(|&(station, _)| station > 0 || plan.step == 0);
+        lost.retain(|&(station, number)| station > 0 || !is_excused(&plan, number));
         if !lost.is_empty() || !wrong.is_empty() {
             let [lost, wrong] = [lost, wrong].map(|it| (it.len(), it.first().copied()));
             bad.push(format!("seed {seed}: lost {lost:?}, wrong {wrong:?}, {plan:?}"));
@@ -111,6 +116,14 @@ fn a_lossy_sender_that_stalls_loses_no_frame_that_came_in_time() {
 #[test]
 fn a_step_within_a_backlog_is_never_saved() {
     check(with_step);
+}
+
+#[test]
+fn a_step_within_a_backlog_costs_no_more_than_the_lateness_around_it() {
+    let is_near = |plan: &Plan, number| {
+        plan.step != 0 && (plan.fault.start - plan.lateness..plan.fault.end + plan.lateness).contains(&number)
+    };
+    check_but_for(is_near, with_step);
 }
 
 #[test]
