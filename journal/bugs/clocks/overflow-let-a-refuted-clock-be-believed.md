@@ -1,7 +1,7 @@
 # An overloaded listener believed a refuted clock, and lost right frames
 
 `clock-rule/sky_tells_a_step_from_a_delay` failed three times in six on a loaded machine. A developer (a model) took that for a socket that overflows, so that all antennas break off at once.
-In the assembler's tests, 31 of 120 such nights failed in the same two ways.
+With its listeners paused in turn (`--paused`), the script then saved 360 frames wrong on an idle machine. In the assembler's tests, 31 of 120 such nights failed.
 
 **Causes.**
 
@@ -16,3 +16,5 @@ In the assembler's tests, 31 of 120 such nights failed in the same two ways.
 For captures, `a_remeasured_clock_does_not_vouch_for_one_that_has_stepped_alike`.
 
 **Cost.** 0.3 MB more for each antenna. The faintest fringes take twice as long. A refuted clock on a wandering lag needs a fringe or `--remeasure` to be heard again.
+
+**Left.** Up to five frames between a break and an overflow are too few for the sky. In 600 fresh nights, three lost them, and one saved one wrong.

@@ -3,6 +3,7 @@ Each has a twin whose clock steps, and whose packets come at just the same momen
 
 Right: no frame with a right timestamp is zeros, and none is saved at a wrong time.
 Control: no delay changes and no clock steps. With `--noise` there is no sky, and no program can pass.
+With `--paused` each listener in turn stands still until its socket has overflowed.
 """
 
 import functools
@@ -102,6 +103,11 @@ with Cluster(3, rate=RATE * WIDTH) as cluster:
     )
     cluster.senders.append(antennas)
     cluster.submit("night", routes, start, SECONDS)
+    for listener, second in [(0, 1.5), (1, 4.5), (2, 7.5), (0, 10.5)] * ("--paused" in sys.argv):
+        sleep_until(start + second)
+        cluster.signal(signal.SIGSTOP, listener)
+        time.sleep(2.9)
+        cluster.signal(signal.SIGCONT, listener)
     require(cluster.finishes("night", 60), "the night did not finish")
     require(antennas.worst_delay < 0.1, "the sender was late")
 
