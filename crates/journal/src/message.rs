@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::assembler::{Belief, Choice, Objection};
+use crate::assembler::{Belief, Choice, Objection, Ruling};
 use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
@@ -95,6 +95,10 @@ pub enum Request {
     Epochs { station: Station },
     /// The first samples among these positions that its listener has doubted.
     Aside { station: Station, within: Range<u64> },
+    /// For which of those has the operator vouched?
+    Accepted,
+    /// Other listeners have seen more of the station's clock.
+    Rule { station: Station, ruling: Ruling },
 }
 
 /// Who has answered a greeting.
@@ -211,6 +215,8 @@ pub enum Reply {
     Epochs(Member, BTreeMap<u64, u64>),
     /// With their position.
     Aside(u64, Bytes),
+    /// With the stations that it still doubts.
+    Accepted(BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>),
 }
 
 /// A station's gaps, from the position that was asked about.
