@@ -148,6 +148,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [What later products need](decisions/freeing-and-stated-positions.md): freeing stops at a whole integration, positions come back as stated, and a band may begin at 0 Hz.
 - [Products as they come](decisions/products-as-they-come.md): a span is a folder, and is freed only while that folder is there.
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
+- [Listening without the store](decisions/listening-without-the-store.md): each disk has a copy of the map.
 - [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
 - [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
 - [Sizing beforehand](decisions/sizing-beforehand.md): a plan is the leader's own placement of the declared graph, and a few fitted constants.

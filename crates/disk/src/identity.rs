@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow, ensure};
 
@@ -12,6 +13,8 @@ const LABEL: &str = "disk";
 const STAGED_LABEL: &str = "disk.new";
 /// The names of the store that it serves, one to a line. A copy of a store has the same cluster, but none of these.
 const STORE: &str = "store";
+/// What its worker needs in order to listen while that store is out of reach.
+const MAP: &str = "map";
 
 /// Locks a directory, labels it if it is new, and returns it with its id.
 pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
@@ -21,18 +24,19 @@ pub fn claim(path: &Path, cluster: &str) -> Result<(File, u64)> {
     directory.try_lock().context("another worker is using it")?;
     let (label, prefix) = (path.join(LABEL), label_start(cluster));
     if !label.try_exists()? {
-        let is_left_over = [STAGED_LABEL, STORE].iter().all(|name| is_note_or_absent(&path.join(name)));
+        let is_left_over = [STAGED_LABEL, STORE].iter().all(|name| is_note_or_absent(&path.join(name)))
+            && !path.join(MAP).try_exists()?;
         ensure!(is_unused(path)? && is_left_over, "it is neither empty nor a worker's disk");
         let id = getrandom::u64().map_err(|error| anyhow!("no random numbers: {error}"))?;
-        write(path, LABEL, &format!("{prefix}{id}\n"))?;
+        write(path, LABEL, format!("{prefix}{id}\n").as_bytes())?;
     }
     let id = fs::read_to_string(&label)?.strip_prefix(&prefix).and_then(|id| id.trim_end().parse().ok());
     Ok((directory, id.context("it is a disk of another cluster, or of a newer kahn")?))
 }
 
-fn write(path: &Path, name: &str, text: &str) -> Result<()> {
+fn write(path: &Path, name: &str, bytes: &[u8]) -> Result<()> {
     let mut staged = File::create(path.join(STAGED_LABEL))?;
-    staged.write_all(text.as_bytes())?;
+    staged.write_all(bytes)?;
     staged.sync_all()?;
     fs::rename(path.join(STAGED_LABEL), path.join(name))?;
     Ok(path.ancestors().flat_map(File::open).take(2).try_for_each(|directory| directory.sync_all())?)
@@ -65,16 +69,33 @@ pub fn check_store(path: &Path, is_copy: bool, is_own: impl Fn(&[String]) -> boo
 
 /// Notes the names of the store that this process's disk serves.
 pub fn note_store(path: &Path, names: &[String]) -> Result<()> {
-    let text = names.join("\n");
-    if fs::read_to_string(path.join(STORE)).is_ok_and(|known| known == text) {
+    note(path, STORE, names.join("\n").as_bytes())
+}
+
+/// Notes what this process's disk is to listen by, should its next worker find the store out of reach.
+pub fn note_map(path: &Path, bytes: &[u8]) -> Result<()> {
+    note(path, MAP, bytes)
+}
+
+/// What [`note_map`] has noted.
+pub fn noted_map(path: &Path) -> Option<Vec<u8>> {
+    fs::read(path.join(MAP)).ok()
+}
+
+fn note(path: &Path, name: &str, bytes: &[u8]) -> Result<()> {
+    // They are staged under one name.
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock().expect("no holder panics");
+    if fs::read(path.join(name)).is_ok_and(|known| known == bytes) {
         return Ok(());
     }
-    write(&std::path::absolute(path)?, STORE, &text)
+    write(&std::path::absolute(path)?, name, bytes)
 }
 
 /// Takes the label off this process's disk if it holds nothing, so that any cluster may use it.
 pub fn release_if_unused(path: &Path) -> Result<()> {
     if is_unused(path)? {
+        _ = fs::remove_file(path.join(MAP));
         fs::remove_file(path.join(LABEL))?;
     }
     Ok(())
@@ -94,7 +115,7 @@ fn label_start(cluster: &str) -> String {
 fn is_unused(path: &Path) -> Result<bool> {
     let entries = path.read_dir()?.collect::<Result<Vec<_>, _>>()?;
     Ok(entries.iter().all(|entry| {
-        ["lost+found", STAGED_LABEL, LABEL, STORE].iter().any(|name| entry.file_name() == *name)
+        ["lost+found", STAGED_LABEL, LABEL, STORE, MAP].iter().any(|name| entry.file_name() == *name)
     }))
 }
 

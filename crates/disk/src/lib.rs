@@ -29,7 +29,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 
 use self::direct::Buffer;
-pub use self::identity::{check_store, note_store, release_if_unused, remove};
+pub use self::identity::{check_store, note_map, note_store, noted_map, release_if_unused, remove};
 use self::segment::{Segment, Usage};
 
 /// What is left to others on the file system.

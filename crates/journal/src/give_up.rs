@@ -1,5 +1,7 @@
 //! The operator's word that what is out of reach is gone for good.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
 use std::ops::Range;
 
 use anyhow::{Result, bail, ensure};
@@ -32,12 +34,29 @@ pub async fn give_up_absent(cluster: &impl Cluster, station: Station, blocks: Ra
     Ok(())
 }
 
-/// Those of these blocks that were released, and of which no machine that answers has a copy.
+/// Released blocks of which no machine that answers has a copy.
+pub struct Missing {
+    /// Which.
+    pub blocks: Range<Block>,
+    /// A machine that may have them, and doesn't answer. Without one they are gone.
+    pub silent: Option<SocketAddr>,
+}
+
+/// What [`find_missing`] finds, for one who does without the silent.
 pub async fn find_lost(
     cluster: &impl Cluster,
     station: Station,
     blocks: Range<Block>,
 ) -> Result<Vec<Range<Block>>> {
+    Ok(find_missing(cluster, station, blocks).await?.into_iter().map(|it| it.blocks).collect())
+}
+
+/// The runs of these blocks that are missing, in order.
+pub async fn find_missing(
+    cluster: &impl Cluster,
+    station: Station,
+    blocks: Range<Block>,
+) -> Result<Vec<Missing>> {
     let (history, mut lost) = (cluster.history(station).await?, Vec::new());
     let Some(last) = history.last() else { return Ok(lost) };
     for (holder, greeting) in
@@ -58,12 +77,12 @@ pub async fn find_lost(
         let request = Request::Holdings { station, epoch: epoch.id, within: within.clone() };
         let keepers = keepers(&history, index);
         let answers = join_all(keepers.iter().map(|&keeper| ask(cluster, keeper, request.clone()))).await;
-        let mut held = Vec::new();
+        let (mut held, mut silent) = (Vec::new(), None);
         for (keeper, answer) in keepers.iter().zip(answers) {
             match answer {
                 Ok(Reply::Holdings(runs)) => held.extend(runs),
                 _ if last.addresses().contains(keeper) => bail!("{keeper} has stopped answering"),
-                _ => {}
+                _ => silent = Some(*keeper),
             }
         }
         held.sort_by_key(|run| run.start);
@@ -72,15 +91,15 @@ pub async fn find_lost(
         held.retain(|run| run.start < end);
         let mut from = within.start;
         for run in held.into_iter().chain(std::iter::once(end..end)) {
-            lost.extend((from < run.start).then_some(from..run.start));
+            lost.extend((from < run.start).then_some(Missing { blocks: from..run.start, silent }));
             from = from.max(run.end);
         }
     }
     Ok(lost)
 }
 
-/// The stretches in doubt, among these blocks, that may have been released though no disk that answers says so. `lost` is
-/// what [`find_lost`] has found.
+/// The stretches in doubt, among these blocks, that may have been released though no disk that answers says so, and that
+/// the present holders have not heard whole. `lost` is what [`find_lost`] has found.
 pub async fn find_unwitnessed(
     cluster: &impl Cluster,
     station: Station,
@@ -91,10 +110,34 @@ pub async fn find_unwitnessed(
     for (epoch, tail) in tails_in_doubt(cluster, station, &history, &blocks).await {
         // Disks that lack the released blocks before it are old.
         if tail.fenced.is_empty() || lost.iter().any(|run| run.end == epoch.start) {
-            stretches.push(epoch.start..epoch.first_sealed);
+            let (within, holders) = (epoch.start..epoch.first_sealed, history[history.len() - 1].addresses());
+            let heard = join_all(holders.map(|it| heard_whole(cluster, (it, station), within.clone()))).await;
+            let mut from = within.start;
+            for block in BTreeSet::from_iter(heard.into_iter().flatten()).into_iter().chain([within.end]) {
+                stretches.extend((from < block).then_some(from..block));
+                from = block + 1;
+            }
         }
     }
     Ok(stretches)
+}
+
+/// The blocks among these of which a machine says that it has a whole draft.
+async fn heard_whole(
+    cluster: &impl Cluster,
+    (machine, station): (SocketAddr, Station),
+    Range { start: mut from, end }: Range<Block>,
+) -> Vec<Block> {
+    let mut blocks = Vec::new();
+    while from < end
+        && let Ok(Reply::Drafts(drafts)) =
+            ask(cluster, machine, Request::Drafts { station, term: None, from, until: from }).await
+        && let Some((last, _)) = drafts.digests.last_key_value()
+    {
+        blocks.extend(drafts.digests.keys().filter(|&&block| block < end && drafts.whole(block).is_some()));
+        from = last + 1;
+    }
+    blocks
 }
 
 /// The epochs that leave in doubt whether the one before released some of these blocks, with what its holders say.

@@ -1,6 +1,7 @@
 //! What holders are asked, and what they answer. Every request can be repeated.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -95,6 +96,8 @@ pub enum Request {
     Epochs { station: Station },
     /// The first samples among these positions that its listener has doubted.
     Aside { station: Station, within: Range<u64> },
+    /// Copy these released blocks from a machine, unless newer ones would have to make room.
+    Copy { station: Station, epoch: u64, blocks: Range<Block>, from: SocketAddr },
 }
 
 /// Who has answered a greeting.
@@ -143,6 +146,8 @@ pub struct Drafts {
     pub choice: Option<Choice>,
     /// When its worker started.
     pub started: Block,
+    /// How many blocks ago that was, whatever its clocks say.
+    pub uptime: u64,
     /// Whether its time has been far from its machine's date for seconds.
     pub is_astray: bool,
     /// The first few from the block that was asked for.
@@ -240,6 +245,8 @@ pub struct HolderStatus {
     pub capacity_bytes: u64,
     /// How much of that it cannot free, since a job keeps it.
     pub kept_bytes: u64,
+    /// The first block of the last segment that it has taken from an expendable job.
+    pub expended_to: Block,
     /// What its stations add in a second.
     pub bytes_per_second: u64,
     /// The stations that it has held.

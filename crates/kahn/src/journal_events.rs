@@ -18,6 +18,9 @@ const LONGEST_REST: Duration = Duration::from_secs(120);
 /// How long a report may keep a command that has done its work.
 const LINGER: Duration = Duration::from_secs(2);
 
+/// The usual cause of a capture's gaps.
+pub const NO_PACKETS: &str = "no packets came for that time";
+
 /// Gives `capturing`'s losses to the job as events, which get rarer while losses go on.
 pub async fn with_gap_events<T>(
     client: &Client,
@@ -42,7 +45,7 @@ pub async fn with_gap_events<T>(
                 () = gather => {}
                 () = done.notified() => is_done = true,
             }
-            report_gaps(&mut client, (job, sources), journal, "no packets came for that time").await;
+            report_gaps(&mut client, (job, sources), journal, NO_PACKETS).await;
         }
     };
     let mut report = pin!(report);
@@ -66,6 +69,9 @@ pub async fn report_gaps(
     let Losses { dropped_packets, cause, .. } = journal.losses().take().unwrap_or_default();
     let cause = cause.unwrap_or_else(|| usual_cause.into());
     let progress = journal.stored_progress(&job.submission.folder).await.unwrap_or_default();
+    if dropped_packets == 0 && progress.values().all(|progress| progress.gap_bytes == 0) {
+        return;
+    }
     let is_first = |client: &Client| {
         client.job(name).is_ok_and(|job| !sources.iter().any(|source| job.gaps_told.contains_key(source)))
     };

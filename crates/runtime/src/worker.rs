@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use kahn_core::io::{Action, Input};
 use kahn_core::{Node, NodeConfig};
-use kahn_ingest::{Array, DiskSettings, HOLDER_GREETING, Journal, Service};
+use kahn_ingest::{Array, DiskSettings, HOLDER_GREETING, Journal, Memo, Service};
 use kahn_process::Registry;
 use kahn_process::engine::JobRun;
 use kahn_protocol::budget::Budget;
@@ -37,6 +37,8 @@ use crate::{machine, memory, timings};
 
 /// Under the 30 s after which service managers commonly kill.
 const TERMINATION_GRACE: Duration = Duration::from_secs(25);
+/// A listener waits no longer for its store before it goes by the map on its disk.
+const OPENING_TIME: Duration = Duration::from_millis(500);
 const RELIEF_RETRY: Duration = Duration::from_secs(5);
 /// With nothing but output to see to, the node rests this many times as long as it has just worked.
 const REST_PER_WORK: u32 = 30;
@@ -93,13 +95,9 @@ pub fn run_worker(config: WorkerConfig, registry: Registry) -> Result<()> {
 }
 
 /// A listener cannot choose what it is sent, so its antennas come before any job.
-async fn budget(config: &WorkerConfig, journal: &Journal, address: SocketAddr) -> Result<Budget> {
+fn budget(config: &WorkerConfig, needed: u64, address: SocketAddr) -> Result<Budget> {
     let (memory, threads) = (config.memory, config.threads);
-    if config.disk.is_none() {
-        return Ok(Budget::for_worker(memory, threads));
-    }
     let usual = config.antenna_memory.unwrap_or(Service::memory(memory));
-    let needed = Service::needed_memory(journal, address).await?;
     let budget = Budget::setting_aside(needed.clamp(usual, memory), memory, threads);
     if needed > usual {
         let why = format!("the antennas that the map gives {address} need {} MiB", needed.div_ceil(1 << 20));
@@ -142,11 +140,41 @@ async fn release_disk_if_hidden(config: &WorkerConfig, store: &Store) {
     }
 }
 
+/// A holder that was started before its store answered.
+struct Early {
+    holder: Service,
+    budget: Budget,
+    /// An address that refuses connections is taken to have no listener, so this one stays silent.
+    _port: tokio::net::TcpListener,
+}
+
+async fn listen_early(config: &WorkerConfig) -> Result<Option<Early>> {
+    let (Some(disk), address) = (&config.disk, kahn_transport::advertised_address(config.listen)) else {
+        return Ok(None);
+    };
+    let Some(memo) = Memo::read(&disk.directory, &config.store, address) else { return Ok(None) };
+    let budget = budget(config, memo.needed_memory(address), address)?;
+    let _port = tokio::net::TcpListener::bind(config.listen).await?;
+    let holder = Service::start_by(memo, disk.clone(), (config.listen, address), budget.set_aside()).await?;
+    tracing::info!("until the store answers, this worker listens by the map on its disk");
+    Ok(Some(Early { holder, budget, _port }))
+}
+
+/// A worker may be started before its store, or while that is down. Antennas do not wait for that.
+async fn open_store(config: &WorkerConfig) -> Result<(Store, Option<(Service, Budget)>)> {
+    let mut opening = std::pin::pin!(Patience::await_store(|| Store::open(&config.store)));
+    if let Ok(store) = tokio::time::timeout(OPENING_TIME, &mut opening).await {
+        return Ok((store?, None));
+    }
+    let warn = |error: &_| tracing::warn!("cannot listen until the store answers: {error:#}");
+    let (store, early) = tokio::join!(opening, async { listen_early(config).await.inspect_err(warn) });
+    Ok((store?, early.ok().flatten().map(|early| (early.holder, early.budget))))
+}
+
 async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
-    let store = tokio::select! {
-        // A worker may be started before its store, or while that is down.
-        store = Patience::await_store(|| Store::open(&config.store)) => store?,
+    let (store, early) = tokio::select! {
+        opened = open_store(&config) => opened?,
         _ = terminations.recv() => return Ok(()),
     };
     let credentials = store.credentials();
@@ -159,13 +187,22 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     tracing::info!("worker {id:x} listens on {}", contact.address);
     let journal = Journal::with_room(store.clone(), config.memory / READS_PART);
     let addresses = (listener.local_addr(), contact.address);
-    let budget = Arc::new(budget(&config, &journal, contact.address).await?);
+    let (early, early_budget) = early.unzip();
+    let budget = Arc::new(match early_budget {
+        Some(budget) => budget,
+        None if config.disk.is_none() => Budget::for_worker(config.memory, config.threads),
+        None => budget(&config, Service::needed_memory(&journal, contact.address).await?, contact.address)?,
+    });
     memory::configure(config.memory, budget.clone());
     let holder = match config.disk.clone() {
         Some(disk) => {
             let directory = disk.directory.clone();
             check_disk(&directory, &store)?;
-            let holder = Service::start(&journal, disk, addresses, budget.set_aside()).await?;
+            let holder = match early {
+                Some(holder) => holder,
+                None => Service::start(&journal, disk, addresses, budget.set_aside()).await?,
+            };
+            holder.join(&journal, &config.store).await?;
             // A disk that is full must still serve what it has.
             if let Err(error) = kahn_disk::note_store(&directory, &store.names()) {
                 tracing::warn!("cannot note in {} which store it serves: {error:#}", directory.display());

@@ -9,4 +9,9 @@ A job that is not expendable went on after about 18 s or less.
 
 **Cause** (read). An expendable job reads through `Unnoticed`, so its block is never awaited. Its claims are not in `kept_bytes` either, so the deadline never comes. Nor does it fail, since a block that is not released is never found overwritten.
 
+**Fix.** Such a job fails once the antenna's listeners have overwritten expendable samples from after the block that it waits for. It could no longer have finished.
+Letting it give the listener up was rejected, since that decides gaps for every job.
+
+**Cost.** A holder's status has one more field.
+
 **Test.** `faults/expendable_job_waits_for_a_hung_listener_for_ever`.

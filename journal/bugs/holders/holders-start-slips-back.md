@@ -17,9 +17,8 @@ reading the two clocks only makes it earlier. It is taken anew if the listener's
 
 **Cost.** The block in which a listener started now nearly always counts as one that it missed. Before, that depended on the moment of the question.
 
-**Left.** A listener that has heard no antenna since its start has only its date to go by. If that is slow, it seems to have been running, and deaf, for so much longer.
-The absent one is then waited for only while it shows life, as beside any deaf listener, which the fault model states. Such a listener cannot simply count as not running:
-if its only antenna is dead, every lost listener would need `give-up`. This is by reading, and has no test.
+**A slow date.** A listener that had heard no antenna since its start had only its date to go by. If that was slow, it seemed to have been running, and a stretch that only a lost listener had heard became a gap.
+It now tells its uptime too, and the owner counts that back from the others' time. The drill is `a_restarted_listener_with_a_slow_date_does_not_pass_for_one_that_was_running`.
 
 **Tests.** `a_later_silence_does_not_end_the_wait_for_the_only_listener_that_was_running` and `a_listener_tells_the_same_start_whatever_it_has_heard_since` both fail without the fix.
 

@@ -5,5 +5,7 @@
 - **Promise:** A drained worker exits 0 if its jobs fit on the others (docs/promises.md), three others answer and two have its samples (docs/live.md). "A job keeps no samples beyond its end."
 - **Cause:** `scarce_blocks` (crates/ingest/src/array/leaving.rs) passes `kept.start..released` to `scarce_of`, which there bounds only the last epoch. So it counts blocks beyond the job's end, which `copy_history` rightly never copies.
   By reading, it also counts those between two jobs' stretches, since it joins their claims into one range. SIGTERM waits the same 20 s.
-- **Half a fix:** Only the blocks that some job keeps are counted now. It is still open: the 20 kept blocks count as scarce too, so the stand-in seems never to copy a stretch that has ended. That is not traced.
-- **Test:** `tests/bugs/tools/drain_waits_for_copies_of_samples_that_no_job_keeps.py`.
+- **A second cause,** traced with prints: the stand-in never copied the 20 kept blocks, since it never began its duty for the station. A question about drafts made the station's shelf without waking the task that starts duties.
+  Only the next record in the array's log did. A running job writes one every second, which hid it. With none, a stand-in neither copied nor watched its owner.
+- **Fix:** Whatever makes a shelf wakes that task. The drain has the blocks that no job keeps [copied too](drain-between-nights-hands-no-samples-on.md).
+- **Test:** `tools/drain_waits_for_copies_of_samples_that_no_job_keeps`.

@@ -6,5 +6,7 @@
 - **Promise:** A night's `--start` "may be as far back as the disks reach" (docs/nights.md). Only a job "whose start is gone is refused" (docs/promises.md).
 - **Cause:** `overwritten_until` (crates/ingest/src/array/mod.rs) uses `find_lost` (crates/journal/src/give_up.rs). That is made for `give-up`, and takes a former holder that doesn't answer to have nothing.
   By reading, `Bystander::is_gone` does the same, so a dump may say "the disks no longer hold it" for what is only out of reach.
-- **Suggested fix:** Have `find_lost` say which keepers were silent. If one that is still in the map was, accept the job, or exit 1 and name that worker.
-- **Test:** `tests/bugs/tools/paused_holders_samples_are_called_overwritten.py`.
+- **Fix:** `find_missing` names a machine that may have the blocks and is silent. `submit` then exits 1 and names it, and so does `dump`, after its 10 s. Only `give-up` and expendable jobs do without the silent.
+  Accepting the job was rejected: if that worker is gone for good, the job would wait and keep all later samples.
+- **Cost:** A start that is too early gives exit 1, and not 2, if a former holder is away.
+- **Test:** `tools/paused_holders_samples_are_called_overwritten`.

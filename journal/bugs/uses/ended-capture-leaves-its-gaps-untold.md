@@ -9,6 +9,8 @@
 **Cause.** Read. `with_gap_events` (`crates/kahn/src/journal_events.rs`) rests for up to 120 s between events, and reports the remainder only when the capture returns. A signal ends it at once.
 Only another capture of those sources would tell the rest. `stop` calls `report_gaps` only for sources that fall short in lockstep.
 
-**Suggested fix.** Have the leader, or at least `stop`, report what `gaps_told` lacks of every captured source before the job ends. That also covers a kill.
+**Fix.** `stop` reports what the events lack of every source in the store, once it has ended their streams. That covers a capture that was killed too.
 
-**Test.** `uses/ended_capture_leaves_its_gaps_untold`, expected to fail.
+**Left.** Until the job is stopped, or another capture runs, only `status` counts those gaps.
+
+**Test.** `uses/ended_capture_leaves_its_gaps_untold`.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use kahn_journal::assembler::Rate;
-use kahn_journal::{BLOCK_TIME, Block, Cluster, Epoch, Reader, Reply, Request, Station, find_lost};
+use kahn_journal::{
+    BLOCK_TIME, Block, Cluster, Epoch, Missing, Reader, Reply, Request, Station, find_missing,
+};
 use tokio::time::{Instant, sleep};
 
 use super::Array;
@@ -37,8 +39,8 @@ pub struct Bystander {
     reader: Reader,
     /// The positions that are still to be read.
     left: Range<u64>,
-    /// The blocks that are known to be gone.
-    gone: Vec<Range<Block>>,
+    /// The blocks that no machine which answers had, when they were last asked.
+    missing: Vec<Missing>,
     failing_since: Option<Instant>,
 }
 
@@ -77,7 +79,7 @@ impl Array {
             rate: Rate(sample_rate),
             reader: Reader::new(station, None),
             left: 2 * samples.start..2 * samples.end,
-            gone: Vec::new(),
+            missing: Vec::new(),
             failing_since: None,
         }
     }
@@ -114,14 +116,18 @@ impl Bystander {
             sleep(BLOCK_TIME).await;
         }
         loop {
-            if let Some(run) = self.gone.iter().find(|run| run.contains(&block)) {
+            if let Some(Missing { blocks, silent: None }) = self.missing_at(block) {
+                let end = blocks.end;
                 self.failing_since = None;
-                return (run.end, Held::Missing("the disks no longer hold it".into()));
+                return (end, Held::Missing("the disks no longer hold it".into()));
             }
             let cause = match self.reader.read(&self.cluster, block).await {
                 Ok(Some(samples)) => {
                     self.failing_since = None;
-                    return (block + 1, if samples.is_empty() { Held::Gap } else { Held::Samples(samples) });
+                    return (
+                        block + 1,
+                        if samples.is_empty() { self.emptiness(block).await } else { Held::Samples(samples) },
+                    );
                 }
                 Ok(None) => "its holders have not released it".into(),
                 Err(_) if self.is_gone(block).await => continue,
@@ -130,16 +136,40 @@ impl Bystander {
             if self.failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
                 // A new one has no pause to make up for.
                 self.reader = Reader::new(self.station, None);
-                return (block + SKIPPED, Held::Missing(cause));
+                return match self.missing_at(block) {
+                    Some(Missing { blocks, silent: Some(worker) }) => {
+                        (blocks.end, Held::Missing(format!("{worker} may hold it, and doesn't answer")))
+                    }
+                    _ => (block + SKIPPED, Held::Missing(cause)),
+                };
             }
         }
     }
 
+    /// Why a released block has no samples.
+    async fn emptiness(&self, block: Block) -> Held {
+        let is_lost = async {
+            let array = &self.cluster.0;
+            array.renew_lease().await?;
+            let lost = &array.log().await?.view().state.lost;
+            anyhow::Ok(lost.get(&self.station).into_iter().flatten().any(|run| run.contains(&block)))
+        };
+        match is_lost.await {
+            Ok(false) => Held::Gap,
+            Ok(true) => Held::Missing("its disks were given up".into()),
+            Err(error) => Held::Missing(format!("{error:#}")),
+        }
+    }
+
+    fn missing_at(&self, block: Block) -> Option<&Missing> {
+        self.missing.iter().find(|run| run.blocks.contains(&block))
+    }
+
     async fn is_gone(&mut self, block: Block) -> bool {
         let blocks = block..self.rate.block(self.left.end) + 1;
-        self.gone = find_lost(&self.cluster, self.station, blocks).await.unwrap_or_default();
+        self.missing = find_missing(&self.cluster, self.station, blocks).await.unwrap_or_default();
         let history = self.cluster.history(self.station).await.unwrap_or_default();
-        self.gone.extend(history.first().map(|first| 0..first.start));
-        self.gone.iter().any(|run| run.contains(&block))
+        self.missing.extend(history.first().map(|first| Missing { blocks: 0..first.start, silent: None }));
+        self.missing_at(block).is_some_and(|run| run.silent.is_none())
     }
 }

@@ -148,7 +148,7 @@ impl Array {
         }
     }
 
-    async fn renew_lease(&self) -> Result<()> {
+    pub(super) async fn renew_lease(&self) -> Result<()> {
         let asked_at = Instant::now();
         let mut until = self.0.lease.lock().await;
         if *until <= asked_at {

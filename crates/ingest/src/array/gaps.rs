@@ -328,7 +328,8 @@ mod tests {
             |block: Block| decode(&encode(&(7u16, block, 1u8, epoch.id, None::<u32>, released))).unwrap();
         let found = held.map(|block| (seal(block), Place { segment: 0, offset: 0, length: 0 }));
         let disk = Disk::open(&folder.path().join("disk"), "c", Some(1 << 30), |_, _| {}).unwrap();
-        let (machine, plan) = (Machine::new(address, array.clone(), disk), log.view().state.plan());
+        let (machine, plan) = (Machine::new(address, disk), log.view().state.plan());
+        machine.join(array.clone());
         let holder = Arc::new(Holder::new(machine, address, 1 << 20, plan, found));
         assert!(array.0.links.here.set((address, holder.clone())).is_ok());
         if has_history {

@@ -1,20 +1,17 @@
 //! Giving up the samples that a job waits for, on the operator's word.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_journal::{Block, Doubt, Epoch, Station, find_lost, find_unwitnessed, give_up_absent, give_up_lost};
+use kahn_journal::{Doubt, Epoch, Station, find_lost, find_unwitnessed, give_up_absent, give_up_lost};
 use kahn_protocol::ledger::{Stretches, length};
 
 use super::Array;
 use super::jobs::Jobs;
-use super::map::Bound;
+use super::map::{self, Bound, Change, Runs};
 use super::survey::CALLS_AT_ONCE;
 use crate::Refused;
-
-type Runs = BTreeMap<Station, Vec<Range<Block>>>;
 
 impl Array {
     /// A station of the job that waits for the workers' date, which no giving up changes.
@@ -53,16 +50,34 @@ impl Array {
         Ok(length(stretches(&job, &lost).values().flatten()))
     }
 
+    /// The array's log has them first, so a job that is bound meanwhile is told there or here.
     async fn report_lost(&self, lost: &Runs) -> Result<()> {
-        let (reports, jobs) =
-            (Jobs::new(self.0.links.store.clone()), self.log().await?.view().state.jobs.clone());
+        let (log, reports) = (self.log().await?, Jobs::new(self.0.links.store.clone()));
+        let decide = |array: &map::Array| {
+            let mut news = lost.clone();
+            news.retain(|station, runs| {
+                runs.retain(|run| !array.lost.get(station).is_some_and(|known| known.contains(run)));
+                !runs.is_empty()
+            });
+            Ok((!news.is_empty()).then_some(Change::Lost(news)))
+        };
+        log.change(decide).await?;
+        let jobs = log.view().state.jobs.clone();
         for (folder, job) in &jobs {
-            let stretches = stretches(job, lost);
-            reports
-                .report(folder, &job.binding, |job| job.newly_lost(&stretches, "its disks were given up"))
-                .await?;
+            reports.report_given_up(folder, job, lost).await?;
         }
         Ok(())
+    }
+}
+
+impl Jobs {
+    /// Tells a job what it keeps of these blocks, unless it knows.
+    pub(super) async fn report_given_up(&self, folder: &str, job: &Bound, lost: &Runs) -> Result<()> {
+        let stretches = stretches(job, lost);
+        if length(stretches.values().flatten()) == 0 {
+            return Ok(());
+        }
+        self.report(folder, &job.binding, |job| job.newly_lost(&stretches, "its disks were given up")).await
     }
 }
 

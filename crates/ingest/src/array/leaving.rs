@@ -1,14 +1,13 @@
-//! Whether the jobs' antennas can do without a worker.
+//! Whether the antennas can do without a worker.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Block, Epoch, Reply, Request, Station, backlog};
+use kahn_journal::{Block, Epoch, Kept, Reply, Request, Station, backlog, hand_over, keepers};
 use tokio::time::{Instant, sleep};
 
 use super::Array;
@@ -23,7 +22,8 @@ const COPIES_LEFT: usize = 2;
 const STATIONS_AT_ONCE: usize = 16;
 
 impl Array {
-    /// Returns once others have the samples that a worker keeps for jobs. Fails if jobs could not go on without it.
+    /// Returns once others have a worker's samples: those that jobs keep, and the rest as far back as the others' disks
+    /// reach. Fails if an antenna could not be held without it.
     /// Those that are `going` too don't count.
     pub async fn await_relief(&self, worker: SocketAddr, going: &[SocketAddr]) -> Result<()> {
         let (mut least, mut moved_at, mut complaints) = (usize::MAX, Instant::now(), Complaints::default());
@@ -44,48 +44,53 @@ impl Array {
 
     async fn scarce_blocks(&self, worker: SocketAddr, going: &[SocketAddr]) -> Result<usize> {
         let Some(map) = self.map().await? else { return Ok(0) };
-        let mut kept = BTreeMap::<Station, Range<Block>>::new();
-        for job in self.log().await?.view().state.jobs.values() {
-            let Some(needed) = job.needed else { continue };
-            let from = job.binding.rate().block(job.binding.origin() + needed);
-            let end = job.binding.blocks(u64::MAX).end;
-            for &station in job.binding.stations.values() {
-                let kept = kept.entry(station).or_insert(from..end);
-                *kept = from.min(kept.start)..end.max(kept.end);
-            }
-        }
         // A worker that is slow to answer may still keep samples, so the stations' logs say whether it can.
-        let mut histories = self.histories(kept.keys().copied().collect()).await?;
-        let asked = map.machines().into_iter().chain([worker]).filter(|_| !kept.is_empty());
+        let mut histories = self.histories(map.routes.keys().copied().collect()).await?;
+        let asked = map.machines().into_iter().chain([worker]).filter(|_| !map.routes.is_empty());
         let mut others = self.ask_holders(BTreeSet::from_iter(asked), 0..0).await;
         let stations = by_station(&others);
         let own = others.remove(&worker);
         let has_heard = |station: &Station| own.as_ref().is_some_and(|it| it.stations.contains_key(station));
-        histories.retain(|it, history| kahn_journal::keepers(history, 0).contains(&worker) || has_heard(it));
+        histories.retain(|it, history| keepers(history, 0).contains(&worker) || has_heard(it));
         let has_disk = own.is_some() || !histories.is_empty();
         others.retain(|other, _| !going.contains(other));
         if has_disk && map.machines().contains(&worker) {
             ensure!(
                 others.len() >= 3,
-                "jobs' antennas need three workers with a disk, and the map has only {} others that answer",
+                "the antennas need three workers with a disk, and the map has only {} others that answer",
                 others.len()
             );
-            for (station, route) in map.routes.iter().filter(|(station, _)| kept.contains_key(station)) {
+            for (station, route) in &map.routes {
                 if route.listeners.contains(&worker)
                     && !route.listeners.iter().any(|it| others.contains_key(it))
                 {
-                    bail!("a job reads station {station}, and no other of its listeners answers");
+                    bail!(
+                        "it listens to station {station}, and no other of its listeners answers; map that to others first"
+                    );
                 }
             }
         }
-        let counts = histories.iter().map(async |(station, history)| match stations.get(station) {
-            Some(known) => {
-                let (kept, released) = (kept[station].clone(), known.released);
-                self.scarce_of((worker, going), *station, history, kept.start..released).await
-                    + backlog(&self.0.links, (worker, *station), history, (kept, released)).await as usize
-            }
-            // Nobody says how far it has come.
-            None => 1,
+        let kept = &self.log().await?.view().state.kept();
+        let counts = histories.iter().map(async |(&station, history)| {
+            // Nobody may say how far it has come.
+            let Some(released) = stations.get(&station).map(|known| known.released) else { return 1 };
+            let scarce = self.scarce_of((worker, going), station, history, (kept, released)).await;
+            let (needed, spent): (Vec<_>, Vec<_>) = scarce.into_iter().partition(|&it| kept.contains(it));
+            let mut takers =
+                Vec::from_iter(history.last().into_iter().flat_map(|it| it.holders.map(|it| it.address)));
+            takers.retain(|it| *it != worker && !going.contains(it));
+            let links = &self.0.links;
+            let left = match needed.is_empty() && takers.len() >= COPIES_LEFT {
+                true if !spent.is_empty() => {
+                    tracing::warn!(
+                        "{worker} hands on {} blocks of station {station} that no job keeps",
+                        spent.len()
+                    );
+                    hand_over(links, (worker, station), history, &spent, &takers).await
+                }
+                _ => needed.len() + spent.len(),
+            };
+            left + backlog(links, (worker, station), history, released).await as usize
         });
         Ok(stream::iter(counts)
             .buffer_unordered(STATIONS_AT_ONCE)
@@ -95,18 +100,18 @@ impl Array {
             .sum())
     }
 
+    /// A worker's released blocks that too few others have, in order. If it doesn't answer, it is taken to have the kept
+    /// ones. It asks itself again before it leaves.
     async fn scarce_of(
         &self,
         (worker, going): (SocketAddr, &[SocketAddr]),
         station: Station,
         history: &[Epoch],
-        kept: Range<Block>,
-    ) -> usize {
-        let (mut scarce, claims) =
-            (0, self.0.log.get().map(|log| log.view().state.kept()).unwrap_or_default());
+        (kept, released): (&Kept, Block),
+    ) -> Vec<Block> {
+        let mut scarce = Vec::new();
         for (index, epoch) in history.iter().enumerate() {
-            let within = epoch.first_sealed.max(kept.start)
-                ..history.get(index + 1).map_or(kept.end, |next| next.start);
+            let within = epoch.first_sealed..history.get(index + 1).map_or(released, |next| next.start);
             let holdings = |holder| {
                 let request = Request::Holdings { station, epoch: epoch.id, within: within.clone() };
                 async move {
@@ -114,20 +119,21 @@ impl Array {
                     Some(runs)
                 }
             };
-            if within.is_empty() || !kahn_journal::keepers(history, index).contains(&worker) {
+            let keepers = keepers(history, index);
+            if within.is_empty() || !keepers.contains(&worker) {
                 continue;
             }
-            let own = holdings(worker).await.unwrap_or(vec![within.clone()]);
-            let others = kahn_journal::keepers(history, index)
-                .into_iter()
-                .filter(|it| *it != worker && !going.contains(it) && !own.is_empty());
+            let own = match holdings(worker).await {
+                Some(runs) => Vec::from_iter(runs.into_iter().flatten()),
+                None => {
+                    (within.start.max(kept.first())..within.end).filter(|&it| kept.contains(it)).collect()
+                }
+            };
+            let others =
+                keepers.into_iter().filter(|it| *it != worker && !going.contains(it) && !own.is_empty());
             let others = Vec::from_iter(join_all(others.map(holdings)).await.into_iter().flatten().flatten());
             let copies = |block: &Block| others.iter().filter(|run| run.contains(block)).count();
-            scarce += own
-                .into_iter()
-                .flatten()
-                .filter(|it| claims.contains(*it) && copies(it) < COPIES_LEFT)
-                .count();
+            scarce.extend(own.into_iter().filter(|it| copies(it) < COPIES_LEFT));
         }
         scarce
     }

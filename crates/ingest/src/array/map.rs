@@ -172,6 +172,10 @@ pub struct Logged {
 }
 
 impl Bound {
+    pub fn new(binding: Binding) -> Self {
+        Self { binding: binding.into(), needed: Some(0), logged: Logged::default() }
+    }
+
     /// The positions whose gaps no event has yet.
     pub fn unlogged(&self) -> Range<u64> {
         let end = self.binding.length.unwrap_or(u64::MAX / 4);
@@ -222,7 +226,7 @@ pub struct Array {
     /// The folders of the jobs whose samples give way to others'.
     pub expendable: BTreeSet<String>,
     /// See [`Plan::statements`].
-    statements: BTreeMap<Station, Statement>,
+    pub statements: BTreeMap<Station, Statement>,
     /// As the workers named them when a map was last made.
     pub domains: Arc<Domains>,
     /// The most workers that any map has named.
@@ -230,8 +234,12 @@ pub struct Array {
     /// By the job's folder. A snapshot of format 2 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     halts: BTreeMap<String, Halt>,
+    /// The blocks that were given up. A snapshot of format 3 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    pub lost: Runs,
 }
 
+pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
 type Dropped = BTreeMap<Station, BTreeMap<SocketAddr, Block>>;
 
@@ -281,15 +289,17 @@ pub enum Change {
     /// With its date.
     MapAt(AntennaMap, Block),
     Halt(String, Halt),
+    /// They are added.
+    Lost(Runs),
 }
 
 impl State for Array {
     type Change = Change;
-    const FORMAT: u8 = 3;
+    const FORMAT: u8 = 4;
 
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else {
-            return decode_as(if let [2, ..] = bytes { 2 } else { Self::FORMAT }, bytes);
+            return decode_as(if let [format @ (2 | 3), ..] = *bytes { format } else { Self::FORMAT }, bytes);
         };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
         let map = map.map(|map| Arc::new(AntennaMap::from(map)));
@@ -298,7 +308,7 @@ impl State for Array {
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
-        decode_as(if let [format @ (1 | 2), ..] = *bytes { format } else { Self::FORMAT }, bytes)
+        decode_as(if let [format @ 1..=3, ..] = *bytes { format } else { Self::FORMAT }, bytes)
     }
 
     fn apply(&mut self, change: Change) {
@@ -310,10 +320,7 @@ impl State for Array {
                 self.follow(map);
             }
             Change::Bind(folder, binding) => {
-                self.jobs.insert(
-                    folder,
-                    Bound { binding: binding.into(), needed: Some(0), logged: Logged::default() },
-                );
+                self.jobs.insert(folder, Bound::new(binding));
             }
             Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
             Change::End(folder, length) => {
@@ -334,6 +341,9 @@ impl State for Array {
             Change::State(statements) => self.statements.extend(statements),
             Change::Domains(domains) => self.domains = domains.into(),
             Change::Halt(folder, halt) => _ = self.halts.insert(folder, halt),
+            Change::Lost(runs) => runs
+                .into_iter()
+                .for_each(|(station, runs)| self.lost.entry(station).or_default().extend(runs)),
             Change::Forget(folder) => {
                 self.halts.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
@@ -408,6 +418,16 @@ mod tests {
         let mut array = Array::from_snapshot(&[2, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7]).unwrap();
         assert!(array.expendable.contains("a") && array.most_machines == 7);
         array.apply(Array::from_record(&[2, 10, 1, b'a', 0]).unwrap());
+        assert!(array.expendable.is_empty());
+    }
+
+    #[test]
+    fn the_third_format_is_read() {
+        // The same, and one halt: of job `a`, over, with no place, a hole from block 5 to 9, and no next one.
+        let snapshot = [3, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7, 1, 1, b'a', 0, 0, 1, 5, 9, 0];
+        let mut array = Array::from_snapshot(&snapshot).unwrap();
+        assert!(array.halt("a").outside_holes(0..20) == [0..5, 9..20] && array.lost.is_empty());
+        array.apply(Array::from_record(&[3, 10, 1, b'a', 0]).unwrap());
         assert!(array.expendable.is_empty());
     }
 }

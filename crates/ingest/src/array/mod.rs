@@ -27,19 +27,20 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Cluster, Reader, Station, find_lost};
+use kahn_journal::{Cluster, Reader, Station, find_missing};
 use kahn_retry::Domains;
 use kahn_store::Store;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 pub use self::bystander::{Bystander, Held};
+use self::jobs::Jobs;
 pub use self::links::HOLDER_GREETING;
 use self::links::Links;
 pub use self::map::{AntennaMap, Binding, Route};
-use self::map::{Bound, Change};
+use self::map::{Bound, Change, Runs};
 pub use self::proposal::Proposal;
-pub use self::service::{DiskSettings, Service, is_missing_frames};
+pub use self::service::{DiskSettings, Memo, Service, is_missing_frames};
 use self::survey::CALLS_AT_ONCE;
 pub use self::survey::DiskStatus;
 use crate::Refused;
@@ -130,21 +131,26 @@ impl Array {
         fits(binding, &*self.map().await?.ok_or(Refused(NO_MAP.into()))?)
     }
 
-    /// The Unix second from which the workers hold the rest of what a binding reads, if they no longer hold all of it.
+    /// The Unix second from which the workers that answer hold the rest of what a binding reads, if they do not hold all of
+    /// it. With it comes one that may have the beginning, unless some of that is surely gone.
     /// Nothing is known of a station whose holders are not at work.
-    pub async fn overwritten_until(&self, binding: &Binding) -> Option<u64> {
-        let find = |&station: &Station| find_lost(&self.0.links, station, binding.blocks(u64::MAX));
+    pub async fn missing_until(&self, binding: &Binding) -> Option<(u64, Option<SocketAddr>)> {
+        let find = |&station: &Station| find_missing(&self.0.links, station, binding.blocks(u64::MAX));
         let found = stream::iter(binding.stations.values()).map(find).buffer_unordered(CALLS_AT_ONCE);
-        let runs = found.collect::<Vec<_>>().await.into_iter().flatten().flatten();
-        runs.map(|run| run.end.div_ceil(10)).max()
+        let runs = Vec::from_iter(found.collect::<Vec<_>>().await.into_iter().flatten().flatten());
+        let silent = runs.iter().map(|run| run.silent).min()?;
+        let ends =
+            runs.iter().filter(|run| run.silent.is_some() == silent.is_some()).map(|run| run.blocks.end);
+        Some((ends.max()?.div_ceil(10), silent))
     }
 
+    /// What was given up earlier is in the job's events before it can read anything.
     pub(crate) async fn bind(&self, folder: &str, binding: Binding) -> Result<()> {
         ensure!(
             (1..=u32::MAX.into()).contains(&binding.start),
             Refused("the start must be in Unix seconds".into())
         );
-        let decide = |array: &map::Array| {
+        let decide = |array: &map::Array, told: &Runs| {
             if let Some(job) = array.jobs.get(folder) {
                 let is_same = Binding { length: binding.length, ..Binding::clone(&job.binding) } == binding;
                 ensure!(
@@ -154,9 +160,18 @@ impl Array {
                 return Ok(None);
             }
             fits(&binding, array.map.as_ref().ok_or(Refused(NO_MAP.into()))?)?;
-            Ok(Some(Change::Bind(folder.into(), binding.clone())))
+            Ok((array.lost == *told).then(|| Change::Bind(folder.into(), binding.clone())))
         };
-        self.log().await?.change(decide).await
+        let (log, mut told) = (self.log().await?, Runs::new());
+        loop {
+            log.change(|array| decide(array, &told)).await?;
+            if self.known_binding(folder).is_some() {
+                return Ok(());
+            }
+            told = log.view().state.lost.clone();
+            let jobs = Jobs::new(self.0.links.store.clone());
+            jobs.report_given_up(folder, &Bound::new(binding.clone()), &told).await?;
+        }
     }
 
     /// Says whether the samples that a bound job keeps are overwritten before any other job loses one.

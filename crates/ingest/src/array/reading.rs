@@ -89,6 +89,14 @@ impl Array {
         readers.entry(station).or_insert_with(|| Reader::new(station, here).into()).clone()
     }
 
+    /// Whether a station's listeners have overwritten expendable samples from after a block. That may not be released yet.
+    async fn is_overtaken(&self, station: Station, block: Block) -> bool {
+        let map = self.map().await.ok().flatten();
+        let listeners = map.and_then(|map| Some(map.routes.get(&station)?.listeners.clone()));
+        let holders = self.ask_holders(listeners.unwrap_or_default(), 0..0).await;
+        holders.values().map(|it| it.expended_to).min() > Some(block)
+    }
+
     /// Gives up at the first "not yet" after `patience`.
     async fn await_block(
         &self,
@@ -103,7 +111,7 @@ impl Array {
         let (started, links) = (Instant::now(), &self.0.links);
         let is_overwritten = || async {
             let lost = find_lost(links, station, block..block + 1).await;
-            lost.is_ok_and(|runs| !runs.is_empty())
+            lost.is_ok_and(|runs| !runs.is_empty()) || self.is_overtaken(station, block).await
         };
         loop {
             let read = match is_expendable {

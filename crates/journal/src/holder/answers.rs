@@ -10,7 +10,7 @@ use super::change::DOUBT_AFTER;
 use super::owner::SLOW;
 use super::shelf::{Entry, Shelf};
 use super::{Holder, Label, State, space};
-use crate::block::FAR;
+use crate::block::{FAR, blocks};
 use crate::message::{Drafts, Hello, Listing, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
 use crate::world::PATIENCE;
@@ -58,6 +58,9 @@ impl<W: World> Holder<W> {
                 Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
             Request::Aside { station, within } => self.read_aside(station, within).await,
+            Request::Copy { station, epoch, blocks, from } => {
+                self.take_over(station, epoch, blocks, from).await?
+            }
             Request::Amended { station } => self.read_history(station).await.map(|_| Reply::Done)?,
             Request::Why { station, block } => {
                 let why = self.lock().shelves.get_mut(&station).and_then(|shelf| {
@@ -152,6 +155,7 @@ impl<W: World> Holder<W> {
                 Some(1..) => shelf.started,
                 _ => shelf.started.max(self.start_by(self.world.date())),
             },
+            uptime: blocks(self.started.elapsed()),
             heard_before: shelf.heard_before(from),
             is_astray: shelf.astray_since.is_some_and(|since| since.elapsed() > DEAF_AFTER),
             others: shelf.others(&digests),
@@ -308,6 +312,7 @@ impl<W: World> Holder<W> {
         HolderStatus {
             capacity_bytes: capacity - space::reserve(capacity),
             kept_bytes: state.space.kept_bytes(capacity, &state.plan.kept),
+            expended_to: state.space.expended_to,
             bytes_per_second: state.bytes_per_second(capacity),
             stations: state.shelves.iter().map(|(&station, shelf)| (station, status(shelf))).collect(),
         }

@@ -97,7 +97,7 @@ impl<W: World> Holder<W> {
             Some(End::Unknown { over_at, .. }) if dropped.is_none() => Some(over_at),
             _ => None,
         };
-        let epoch = begin(&mut next, &hearing, over_at, self.later_start(&hearing), date);
+        let epoch = self.begin(&mut next, &hearing, over_at, date);
         if epoch.first_sealed == 0 {
             // Some listener has yet to learn the time.
             sleep(LEARNING_TIME).await;
@@ -315,37 +315,42 @@ impl<W: World> Holder<W> {
         }
         outcome
     }
-}
 
-/// Says where the last of these epochs begins to seal, and what the blocks before that are. With `over_at`, the one
-/// before it may have released blocks until then. A job with a `later_start` must not wait for what lies before that.
-fn begin(
-    history: &mut [Epoch],
-    hearing: &Hearing,
-    over_at: Option<Instant>,
-    later_start: Option<Block>,
-    date: Block,
-) -> Epoch {
-    let (last, start, present) = (history.len() - 1, hearing.from, hearing.present().unwrap_or(date));
-    (history[last].began, history[last].absent) = (present, hearing.absent.clone());
-    let is_awaited = hearing.lacks_some(start) && hearing.awaited(history, start).is_some();
-    let (first_sealed, doubt) = match over_at {
-        Some(at) => {
-            // A listener that hears nothing is seconds behind.
-            let present = if date < present + FAR { present.max(date) } else { present };
-            let then = present.saturating_sub(blocks(at.elapsed()));
-            (then.max(start) + SKEW, Some(Doubt::Tail))
+    /// Says where the last of these epochs begins to seal, and what the blocks before that are. With `over_at`, the one
+    /// before it may have released blocks until then.
+    fn begin(
+        &self,
+        history: &mut [Epoch],
+        hearing: &Hearing,
+        over_at: Option<Instant>,
+        date: Block,
+    ) -> Epoch {
+        let (last, start, present) = (history.len() - 1, hearing.from, hearing.present().unwrap_or(date));
+        (history[last].began, history[last].absent) = (present, hearing.absent.clone());
+        let is_awaited = hearing.lacks_some(start) && hearing.awaited(history, start).is_some();
+        let later_start = self.later_start(history, hearing);
+        let (first_sealed, doubt) = match over_at {
+            Some(at) => {
+                // A listener that hears nothing is seconds behind.
+                let present = if date < present + FAR { present.max(date) } else { present };
+                let then = present.saturating_sub(blocks(at.elapsed()));
+                (then.max(start) + SKEW, Some(Doubt::Tail))
+            }
+            None if is_awaited => {
+                hearing.resumes_after(start).map_or((start, None), |it| (it, Some(Doubt::Frames)))
+            }
+            None if later_start.is_some() || hearing.expected(history, start).is_some() => {
+                later_start.map_or((start, None), |it| (it, Some(Doubt::Frames)))
+            }
+            None => (hearing.silent_until(), None),
+        };
+        let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };
+        if over_at.is_none() && epoch.leaps(date) {
+            Epoch { doubt: Some(Doubt::Future), ..epoch }
+        } else {
+            epoch
         }
-        None if is_awaited => {
-            hearing.resumes_after(start).map_or((start, None), |it| (it, Some(Doubt::Frames)))
-        }
-        None if hearing.expected(history, start).is_some() => {
-            later_start.map_or((start, None), |it| (it, Some(Doubt::Frames)))
-        }
-        None => (hearing.silent_until(), None),
-    };
-    let epoch = Epoch { first_sealed, doubt, ..history[last].clone() };
-    if over_at.is_none() && epoch.leaps(date) { Epoch { doubt: Some(Doubt::Future), ..epoch } } else { epoch }
+    }
 }
 
 /// The owner of the last two epochs, if they had the same holders and neither has released anything. It answers

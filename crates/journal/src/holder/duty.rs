@@ -1,20 +1,23 @@
 //! What a machine does for one station: own it, watch its owner, or ask to be taken back.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join, join_all};
+use anyhow::Result;
+use futures_util::future::{BoxFuture, join, join_all, try_join_all};
 use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::owner::{DEAF, Ending, Owner, SLOW};
 use super::{Holder, State, WINDOW};
 use crate::epoch::{epoch_of, keepers, next_doubt};
+use crate::leaving::{COPIES_AT_ONCE, COPYING_TIME};
 use crate::message::{Purpose, Term};
 use crate::planted::{Bug, planted};
 use crate::world::SILENCE;
-use crate::{BLOCK_TIME, Block, Epoch, Notice, Reply, Request, Station, World};
+use crate::{Block, Epoch, Notice, Reply, Request, Station, World};
 
 /// Holders try a change one after another, since racing only wastes work.
 const TURN: Duration = Duration::from_millis(150);
@@ -25,8 +28,6 @@ const LONGEST_EXILE: Duration = Duration::from_secs(300);
 const OWNERS_TRIAL: Duration = Duration::from_secs(10);
 const SLOWEST_PACE: f64 = 0.8;
 const IDLE: Duration = Duration::from_secs(3600);
-/// One at a time, each would wait for a sync of its own.
-const COPIES_AT_ONCE: u64 = 4;
 const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
 
 impl<W: World> Holder<W> {
@@ -276,6 +277,28 @@ impl<W: World> Holder<W> {
                 }
             }
         };
-        join(copy, sleep(BLOCK_TIME / 2 * COPIES_AT_ONCE as u32)).await.0
+        join(copy, sleep(COPYING_TIME)).await.0
+    }
+
+    /// See [`Request::Copy`]. It is boxed, since it is an answer that makes calls, and a call may be an answer.
+    pub(super) fn take_over(
+        &self,
+        station: Station,
+        epoch: u64,
+        blocks: Range<Block>,
+        from: SocketAddr,
+    ) -> BoxFuture<'_, Result<Reply>> {
+        Box::pin(async move {
+            let lacking = Vec::from_iter(blocks.filter(|&block| !self.has_sealed(station, block, epoch)));
+            let Some(&first) = lacking.first() else { return Ok(Reply::Done) };
+            if !self.lock().has_room_for_spent(self.world.capacity(), first) {
+                return Ok(Reply::Full);
+            }
+            let from = [from];
+            let copies =
+                try_join_all(lacking.iter().map(|&block| self.copy_of(station, epoch, block, &from)));
+            let records = join(copies, sleep(COPYING_TIME)).await.0?.into_iter().flatten().collect();
+            self.store(station, epoch, 0, records, Purpose::History).await
+        })
     }
 }

@@ -227,9 +227,14 @@ impl<W: World> Holder<W> {
         listeners
     }
 
-    /// Where a job begins that needs none of the blocks that are being heard about, if that time is over.
-    pub(super) fn later_start(&self, hearing: &Hearing) -> Option<Block> {
-        self.lock().plan.kept.next_start(hearing.from).filter(|&start| start <= hearing.over())
+    /// Where a job begins that should not wait for the blocks that are being heard about, if that time is over. Those
+    /// either wait for a listener, or are a long backlog that no job keeps.
+    pub(super) fn later_start(&self, history: &[Epoch], hearing: &Hearing) -> Option<Block> {
+        let kept = &self.lock().plan.kept;
+        let start = kept.next_start(hearing.from).filter(|&start| start <= hearing.over())?;
+        let is_backlog =
+            hearing.silent_until() + FAR < start && kept.within(hearing.from..start).next().is_none();
+        (is_backlog || hearing.expected(history, hearing.from).is_some()).then_some(start)
     }
 
     /// Those that a map has dropped, and that may have heard this block.
@@ -273,7 +278,13 @@ impl<W: World> Holder<W> {
         }
         hearing.drop_outvoted();
         let listening = hearing.voices.iter().filter(|voice| listeners.contains(&voice.address));
-        hearing.started = listening.map(|voice| voice.drafts.started).min().unwrap_or(0);
+        // One that has heard nothing has only its date to go by, which may be slow.
+        let now = hearing.present().or(hearing.drafts().map(|it| it.started + it.uptime).max()).unwrap_or(0);
+        let started = |it: &Drafts| match it.over {
+            Some(1..) => it.started,
+            _ => it.started.max(now.saturating_sub(it.uptime)),
+        };
+        hearing.started = listening.map(|voice| started(&voice.drafts)).min().unwrap_or(0);
         hearing.borrowed_time = self.lock().borrowed_time;
         // With no listener to tell the time, no block would ever be awaited, and so none given up.
         if listeners.iter().all(|it| missed.contains(it)) {

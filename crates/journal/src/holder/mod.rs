@@ -116,6 +116,7 @@ pub struct Plan {
 struct State {
     plan: Plan,
     shelves: BTreeMap<Station, Shelf>,
+    has_new_station: Arc<Notify>,
     space: Space,
     /// Oldest first.
     held_up_at: [Option<Instant>; starvation::HOLD_UPS],
@@ -133,7 +134,10 @@ struct State {
 
 impl State {
     fn shelf(&mut self, station: Station) -> &mut Shelf {
-        self.shelves.entry(station).or_default()
+        self.shelves.entry(station).or_insert_with(|| {
+            self.has_new_station.notify_one();
+            Shelf::default()
+        })
     }
 
     fn add_version(&mut self, station: Station, block: Block, Content { digest, samples }: Content) {
@@ -159,7 +163,6 @@ pub struct Holder<W> {
     census: tokio::sync::Mutex<reach::Census>,
     can_wait_until: tokio::sync::Mutex<Option<Instant>>,
     wants_sync: Notify,
-    has_new_station: Notify,
 }
 
 impl<W: World> Holder<W> {
@@ -174,6 +177,7 @@ impl<W: World> Holder<W> {
         let mut state = State {
             plan: plan.clone(),
             shelves: BTreeMap::new(),
+            has_new_station: Arc::default(),
             space: Space::new(memory),
             held_up_at: Default::default(),
             ticked_at: Instant::now(),
@@ -187,18 +191,9 @@ impl<W: World> Holder<W> {
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
         let (me, started) =
             (Member { address, process: world.random(), disk: Some(world.disk()) }, Instant::now());
-        let (census, can_wait_until, wants_sync, has_new_station) = Default::default();
-        let holder = Self {
-            world,
-            me,
-            memory,
-            started,
-            state: state.into(),
-            census,
-            can_wait_until,
-            wants_sync,
-            has_new_station,
-        };
+        let (census, can_wait_until, wants_sync) = Default::default();
+        let holder =
+            Self { world, me, memory, started, state: state.into(), census, can_wait_until, wants_sync };
         holder.follow(plan);
         holder
     }
@@ -222,7 +217,6 @@ impl<W: World> Holder<W> {
         }
         state.plan = plan;
         state.shelves.values().for_each(|shelf| shelf.changed.notify_waiters());
-        self.has_new_station.notify_one();
     }
 
     /// Whose frames of a station its listener last kept, and with what delay, in this life or an earlier one.
@@ -318,13 +312,14 @@ impl<W: World> Holder<W> {
     /// Writes, seals and changes epochs. It never returns, and dropping it is as safe as a crash.
     pub async fn run(&self) {
         let (mut served, mut duties) = (BTreeSet::new(), FuturesUnordered::new());
+        let has_new_station = self.lock().has_new_station.clone();
         let serve = async {
             loop {
                 let stations = Vec::from_iter(self.lock().shelves.keys().copied());
                 duties.extend(stations.into_iter().filter(|&it| served.insert(it)).map(|it| self.serve(it)));
                 tokio::select! {
                     biased;
-                    () = self.has_new_station.notified() => {}
+                    () = has_new_station.notified() => {}
                     Some(()) = duties.next() => {}
                 }
             }
@@ -360,9 +355,6 @@ impl<W: World> Holder<W> {
     /// Changes a station's shelf, and wakes whoever waits on it.
     fn change_shelf<T>(&self, station: Station, change: impl FnOnce(&mut Shelf) -> T) -> T {
         let mut state = self.lock();
-        if !state.shelves.contains_key(&station) {
-            self.has_new_station.notify_one();
-        }
         state.shelf(station).changed.notify_waiters();
         change(state.shelf(station))
     }

@@ -202,18 +202,22 @@ impl<W: World> Owner<'_, W> {
                         && expected(block).or(hearing.awaited(history, block)).is_some())
         };
         let until = (from..limit).find(is_open).unwrap_or(limit);
+        let is_in_the_way =
+            || self.holder.later_start(history, &hearing).is_some_and(|it| self.is_awaited(it));
         if until == from {
             let (awaited, expected) = (hearing.awaited(history, from), expected(from));
             let listener = awaited.or(expected).filter(|_| from < hearing.over());
             // Each lost packet would otherwise need an epoch of its own.
             let resumes = match awaited {
                 Some(_) => hearing.resumes_after(from).is_some(),
-                None => self.holder.later_start(&hearing).is_some_and(|start| self.is_awaited(start)),
+                None => is_in_the_way(),
             };
             let is_sure = expected.is_none() && (hearing.over() > 0 || hearing.drafted().next().is_none());
             let awaits = |listener| Round::Awaits { listener, resumes, may_pass: awaited.is_none() };
             let latest = hearing.resumes_after(from).and(hearing.latest());
             return Ok(listener.map_or(Round::Open { is_sure, latest }, awaits));
+        } else if self.until.is_none() && expected(from).is_none() && is_in_the_way() {
+            return Err(Ending::Change(None));
         }
         let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
         let is_long_silence = silent_until > from + LONGEST_SEALED_SILENCE;

@@ -27,16 +27,19 @@ impl Epoch {
 }
 
 impl<W: World> Holder<W> {
-    /// Works on the doubts that jobs wait for. It never returns; the history changes instead.
+    /// Works on the doubts that jobs wait for, and on one other in turn, since a dump or a later job may want that. It
+    /// never returns; the history changes instead.
     pub(super) async fn settle(&self, station: Station, history: &[Epoch]) {
+        let doubts = || (0..history.len()).filter(|&index| history[index].doubt.is_some());
+        let is_kept = |&index: &usize| {
+            self.lock().plan.kept.within(history[index].start..history[index].first_sealed).next().is_some()
+        };
+        let mut turns = doubts().rev().cycle();
         loop {
-            for (index, epoch) in history.iter().enumerate() {
-                let is_kept =
-                    || self.lock().plan.kept.within(epoch.start..epoch.first_sealed).next().is_some();
-                if epoch.doubt.is_some() && is_kept() {
-                    // Readers say what a stretch waits for.
-                    _ = self.settle_some(station, history, index).await;
-                }
+            let other = turns.next().filter(|it| !is_kept(it));
+            for index in doubts().filter(is_kept).chain(other) {
+                // Readers say what a stretch waits for.
+                _ = self.settle_some(station, history, index).await;
             }
             sleep(RETRY_AFTER).await;
         }

@@ -330,6 +330,16 @@ impl Shelf {
         self.named_in.filter(|epoch| !self.fenced.contains(epoch))
     }
 
+    /// The segments that have entries of the blocks around its owner's next.
+    pub fn segments_at_work(&self) -> impl Iterator<Item = u32> {
+        self.held_in().map(|epoch| self.released_in(epoch)).into_iter().flat_map(|next| {
+            let (first, end) = (next.saturating_sub(WINDOW), next + WINDOW + 1);
+            let versions = self.versions.range((first, 0)..(end, 0)).filter_map(|(_, it)| it.place);
+            let seals = self.seals.range((first, 0)..(end, 0)).map(|(_, it)| it.segment);
+            versions.map(|place| place.segment).chain(seals)
+        })
+    }
+
     pub fn released_in(&self, epoch: u64) -> Block {
         self.released.get(&epoch).copied().unwrap_or(0)
     }

@@ -2,7 +2,7 @@
 //!
 //! The design is explained in `journal/decisions/full-disks.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -55,6 +55,8 @@ pub struct Space {
     entries: u64,
     most_entries: u64,
     pub unwritten_bytes: u64,
+    /// See [`HolderStatus::expended_to`](crate::HolderStatus::expended_to).
+    pub expended_to: Block,
     queue: Vec<(Label, Bytes)>,
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
     failed_at: Option<Instant>,
@@ -93,6 +95,11 @@ impl Space {
     /// Whether there is room without the reserve, which takes only what other holders have drafted.
     pub fn has_room(&self, capacity: u64) -> bool {
         self.free_bytes(capacity) > reserve(capacity)
+    }
+
+    /// Whether it must overwrite something before it takes so many more bytes.
+    fn is_short(&self, capacity: u64, more: u64) -> bool {
+        self.free_bytes(capacity) <= 2 * reserve(capacity) + more
     }
 
     /// How long the last batch took, or the one under way has taken if that is longer.
@@ -170,14 +177,20 @@ impl State {
         self.shelves.iter().filter(|(station, _)| self.plan.listeners.contains_key(station)).map(|it| it.1)
     }
 
-    /// The oldest of the least worthy segments. Those that owners are at work in stay, whether or not a job reads them.
-    fn next_to_free(&self) -> Option<u32> {
-        let next_blocks = self.mapped_shelves().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
-        let next_blocks = Vec::from_iter(next_blocks);
-        let is_past = |segment: &Segment| !next_blocks.iter().any(|block| segment.reach().contains(block));
-        let past = self.space.segments.iter().filter(|(_, segment)| is_past(segment));
-        let (worth, number) = past.map(|(&number, it)| (it.worth(&self.plan.kept), number)).min()?;
-        (worth < Worth::Kept).then_some(number)
+    /// The oldest of the least worthy segments. Those with the entries that owners are at work on stay, whether or not a
+    /// job reads them. Their spans of blocks would not do: an owner that is behind adds old blocks to every new segment.
+    fn next_to_free(&self) -> Option<(Worth, u32)> {
+        let at_work = BTreeSet::from_iter(self.mapped_shelves().flat_map(Shelf::segments_at_work));
+        let past = self.space.segments.iter().filter(|(number, _)| !at_work.contains(number));
+        past.map(|(&number, it)| (it.worth(&self.plan.kept), number)).min().filter(|it| it.0 < Worth::Kept)
+    }
+
+    /// Whether it can take a block that no job keeps, and overwrite nothing for it that is newer or that one does.
+    pub fn has_room_for_spent(&self, capacity: u64, block: Block) -> bool {
+        let is_older = |(worth, number)| worth == Worth::Spent && self.space.segments[&number].newest < block;
+        // A disk that goes round has up to a segment free.
+        let sizes = self.space.segments.values().map(|it| self.space.share(capacity, it.bytes, it.entries));
+        !self.space.is_short(capacity, sizes.max().unwrap_or(0)) || self.next_to_free().is_some_and(is_older)
     }
 
     /// Spares the disk a draft that was repaired before its turn came. The `repaired` version has all of its frames.
@@ -211,7 +224,7 @@ impl State {
         segment.entries += 1;
         self.space.entries += 1;
         self.space.written_bytes += bytes;
-        self.shelves.entry(label.station).or_default().add_written(label, place);
+        self.shelf(label.station).add_written(label, place);
     }
 }
 
@@ -276,12 +289,15 @@ impl<W: World> Holder<W> {
         loop {
             let number = {
                 let state = &mut *self.lock();
-                let is_short = state.space.free_bytes(capacity) <= 2 * reserve(capacity);
-                let Some(number) = is_short.then(|| state.next_to_free()).flatten() else { return };
+                let is_short = state.space.is_short(capacity, 0);
+                let Some((worth, number)) = is_short.then(|| state.next_to_free()).flatten() else { return };
                 let State { space, shelves, .. } = state;
                 let segment = space.segments.remove(&number).expect("it was just found");
                 space.written_bytes -= segment.bytes;
                 space.entries -= segment.entries;
+                if worth == Worth::Expendable {
+                    space.expended_to = segment.oldest;
+                }
                 shelves.values_mut().for_each(|shelf| shelf.free(number, segment.newest));
                 number
             };

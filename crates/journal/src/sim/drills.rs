@@ -42,6 +42,13 @@ impl Drill {
         Self { job: Job::start(&sim, dusk, trims), sim, dusk }
     }
 
+    /// The job reads and keeps nothing.
+    fn have_no_job(&self) {
+        self.sim.lock().keep = Block::MAX;
+        let job = self.job.clone();
+        tokio::spawn(async move { job.pause(Duration::from_secs(9999)).await });
+    }
+
     async fn at(&self, second: u64) {
         sleep_until(self.dusk + Duration::from_secs(second)).await;
     }
@@ -120,7 +127,7 @@ impl Drill {
     async fn backlog(&self, machine: usize) -> u64 {
         let history = self.sim.lock().logs[&0].clone();
         let read = self.sim.lock().read[0];
-        backlog(&Node::apart(&self.sim), (address(machine), 0), &history, (0..Block::MAX, read)).await
+        backlog(&Node::apart(&self.sim), (address(machine), 0), &history, read).await
     }
 
     /// Checks that nothing was invented or has changed, and that the holders list just the gaps that were read.
@@ -195,6 +202,56 @@ async fn three_empty_disks_make_the_job_wait_until_they_are_given_up() {
     assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 10);
     drill.job.give_up().await;
     drill.assert_whole(16..100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_new_disks_have_heard_is_not_called_lost() {
+    let drill = Drill::new(1, 3, &[0, 1, 2]);
+    drill.job.pause(Duration::from_secs(20)).await;
+    drill.stop(&[0, 1, 2]);
+    drill.wipe(&[0, 1, 2]);
+    drill.start(&[0, 1, 2]);
+    drill.at(40).await;
+    let lost = crate::find_unwitnessed(&Node::apart(&drill.sim), 0, 0..Block::MAX, &[]).await.unwrap();
+    drill.job.give_up().await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(
+        drill.job.flaws(0, 0..40) as u64,
+        5 * lost.iter().map(|run| run.end - run.start.max(FIRST_BLOCK)).sum::<u64>()
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stretch_that_no_job_keeps_is_settled_once_its_disks_are_back() {
+    let drill = Drill::new(1, 4, &[0, 1, 2]);
+    drill.have_no_job();
+    drill.at(5).await;
+    drill.stop(&[0, 1, 2]);
+    drill.start(&[0, 1]);
+    drill.at(20).await;
+    let has_doubt = || drill.sim.lock().logs[&0].iter().any(|epoch| epoch.doubt.is_some());
+    assert!(has_doubt());
+    drill.start(&[2]);
+    drill.at(28).await;
+    assert!(!has_doubt());
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Changed")]
+async fn what_holders_release_after_a_map_has_dropped_them_unheard_never_changes() {
+    let drill = Drill::new(1, 6, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.cut(&[0, 1, 2], 999, false);
+    drill.stop(&[3, 4, 5]);
+    for machine in 0..3 {
+        let machines = &mut drill.sim.lock().machines;
+        (machines[machine].is_unmapped, machines[machine].has_old_plan, machines[machine + 3].loss) =
+            (true, true, 0.5);
+    }
+    drill.sim.lock().listeners.values_mut().for_each(|all| *all = (0..6).collect());
+    drill.start(&[3, 4, 5]);
+    drill.at(60).await;
+    drill.job.replay().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -426,19 +483,33 @@ async fn frames_that_only_a_restarting_listener_has_wait_for_it() {
     drill.assert_whole(0..10).await;
 }
 
+/// The disks have room for 320 s of drafts.
 #[tokio::test(start_paused = true)]
 async fn a_listener_that_dies_behind_a_cut_is_waited_for_until_it_is_given_up() {
-    let drill = Drill::new(1, 5, &[0, 1, 2]);
-    drill.at(5).await;
-    drill.leave_frames_to(2);
-    drill.cut(&[2], 999, false);
-    drill.at(30).await;
-    drill.stop(&[2]);
-    drill.at(60).await;
-    assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 70);
-    drill.job.give_up().await;
-    drill.job.catch_up().await.unwrap();
-    drill.job.compare_listed_gaps().await.unwrap();
+    for has_operator in [true, false] {
+        let drill = Drill::start_job(1, 5, &[0, 1, 2], !has_operator);
+        if !has_operator {
+            drill.stop(&[0, 1]);
+            drill.sim.lock().machines[..2].iter_mut().for_each(|it| it.capacity = 900_000);
+            drill.start(&[0, 1]);
+        }
+        drill.at(5).await;
+        drill.leave_frames_to(2);
+        drill.cut(&[2], 999, false);
+        drill.at(30).await;
+        drill.stop(&[2]);
+        drill.at(60).await;
+        assert!(drill.sim.lock().read[0] < FIRST_BLOCK + 70);
+        if has_operator {
+            drill.job.give_up().await;
+        } else {
+            drill.end_losses();
+            drill.at(400).await;
+            drill.assert_whole(61..400).await;
+        }
+        drill.job.catch_up().await.unwrap();
+        drill.job.compare_listed_gaps().await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -671,6 +742,20 @@ async fn a_wrong_date_makes_no_gap_while_answers_about_it_are_late() {
     drill.at(20).await;
     drill.job.catch_up().await.unwrap();
     assert_eq!([0, 1].map(|station| drill.job.flaws(station, 1..19)), [0, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "they were only in memory")]
+async fn frames_that_wait_for_answers_about_the_date_outlast_a_restart() {
+    let drill = with_a_mistimed_lone_antenna();
+    drill.sim.lock().ahead[0] = Some(Duration::from_secs(1));
+    drill.cut(&[3, 4, 5], 30, false);
+    drill.at(20).await;
+    drill.stop(&[3, 4, 5]);
+    drill.start(&[3, 4, 5]);
+    drill.at(40).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(drill.job.flaws(1, 1..19), 0, "they were only in memory");
 }
 
 /// The check of gaps must not excuse one by what befalls a disk after it was sealed.

@@ -32,7 +32,29 @@ impl State {
         holders.any(|it| self.room(machine_at(it), Duration::ZERO, Instant::now()) < BRIM)
     }
 
-    /// Notes the blocks that are sealed while that is so, and all of them that listen have only their reserves left.
+    /// Whether that is so, and no spares can help it.
+    pub fn waits_for_room(&self, station: Station) -> bool {
+        self.lacks_room(station) && !self.has_spares_for(station)
+    }
+
+    /// Whether the full ones could be replaced by machines that have had room for a while, and leave a listener.
+    fn has_spares_for(&self, station: Station) -> bool {
+        let Some(last) = self.logs.get(&station).and_then(|it| it.last()) else { return false };
+        let (holders, now) = (last.addresses().map(machine_at), Instant::now());
+        let (full, others): (Vec<_>, Vec<_>) =
+            holders.iter().partition(|&&it| self.room(it, Duration::ZERO, now) < BRIM);
+        let is_spare = |it: &usize| {
+            let machine = &self.machines[*it];
+            !holders.contains(it)
+                && machine.life.is_some()
+                && self.room(*it, ROUND_TIME, now) > machine.capacity as i64 / 4 + BRIM
+        };
+        let spares = Vec::from_iter((0..self.machines.len()).filter(is_spare));
+        spares.len() >= full.len()
+            && others.iter().chain(&spares).any(|it| self.listeners[&station].contains(it))
+    }
+
+    /// Notes the blocks that are sealed while a holder's disk is that full, and all of them that listen have only their reserves left.
     pub fn note_lack_of_room(&mut self, request: &Request) {
         let Request::Seal { station, epoch, records, .. } = request else { return };
         let mut epochs = self.logs[station].iter().rev();
@@ -82,7 +104,7 @@ impl State {
     }
 
     /// Whether a block may wait for a destroyed machine: as one that may have a missing disk of an epoch that left no
-    /// witness, as a listener with which the antenna may have been lost, or as a silent one beside a frame that the others lack.
+    /// witness, or as a listener with which the antenna may have been lost.
     pub fn needs_the_operator(&self, station: Station, block: Block) -> bool {
         let (history, listeners) = (&self.logs[&station], &self.listeners[&station]);
         let machine = |holder: &Member| &self.machines[machine_at(holder.address)];
@@ -100,16 +122,21 @@ impl State {
                 drafts.iter().any(|it| left.contains(&it.machine) && it.was_left(then))
             })
         };
-        let left_lack_some = (0..RATE.positions(0).end as u32).step_by(8).any(|offset| {
-            let mut drafts = self.drafted.get(&(station, block)).into_iter().flatten();
-            !drafts.any(|it| left.contains(&it.machine) && it.had(offset, Instant::now()))
-        });
-        let may_live = |it: &usize| !left.contains(it) && self.machines[*it].is_silent;
-        left_lack_some && listeners.iter().any(may_live)
-            || has_no_witness(ended.unwrap_or(&history[index]))
+        has_no_witness(ended.unwrap_or(&history[index]))
             || left.len() < listeners.len()
                 && (2 * left.len() < listeners.len()
                     || left.iter().all(has_restarted)
                     || (block - 9..=block + 1).any(is_silent))
+    }
+
+    /// Whether a block has a frame that only a destroyed listener may have, whose address is silent.
+    pub fn awaits_a_silent_listener(&self, station: Station, block: Block) -> bool {
+        let (gone, left): (Vec<usize>, Vec<_>) =
+            self.listeners[&station].iter().partition(|&&it| self.machines[it].is_gone);
+        let left_lack_some = (0..RATE.positions(0).end as u32).step_by(8).any(|offset| {
+            let mut drafts = self.drafted.get(&(station, block)).into_iter().flatten();
+            !drafts.any(|it| left.contains(&it.machine) && it.had(offset, Instant::now()))
+        });
+        left_lack_some && gone.iter().any(|&it| self.machines[it].is_silent)
     }
 }

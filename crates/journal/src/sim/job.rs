@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::drafts::Drafted;
-use super::world::{Life, Node, Sim};
+use super::world::{LARGE_DISK, Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 
 /// After a repair, the job has this long to read all that was heard by then.
 const CATCH_UP: Duration = Duration::from_secs(15);
-/// A disk that is too small for the job holds it up until the listeners' have filled too, which takes less than this.
+/// With no spare, a disk that is too small for the job holds it up until the listeners' have filled too, which takes less than this.
 const FILLING: Duration = Duration::from_secs(300);
 
 /// A promise that was broken, at a station and a block since dusk.
@@ -139,7 +139,7 @@ impl Job {
         let latest = deadline + FILLING;
         for station in 0..STATIONS {
             while self.seen().blocks[station].len() < present {
-                if self.sim.lock().lacks_room(station as Station) {
+                if self.sim.lock().waits_for_room(station as Station) {
                     deadline = deadline.max(latest.min(Instant::now() + CATCH_UP));
                 }
                 if Instant::now() > deadline {
@@ -151,18 +151,32 @@ impl Job {
         Ok(())
     }
 
-    /// The operator steps in only where the docs say that the job waits for that.
+    /// The operator steps in only where the docs say that the job waits for that. A wait for a silent listener must end by
+    /// itself, if the disks can fill.
     pub async fn catch_up_without_the_destroyed(&self) -> Result<(), Broken> {
-        let Err(stuck) = self.catch_up().await else { return Ok(()) };
-        let is_behind = |&(station, block): &(Station, Block)| {
-            let state = self.sim.lock();
+        let (can_fill, filled_at) =
+            (self.sim.lock().machines[0].capacity < LARGE_DISK, Instant::now() + FILLING);
+        let mut has_waited = false;
+        loop {
+            let Err(stuck) = self.catch_up().await else { return Ok(()) };
+            let (state, mut needs_the_operator) = (self.sim.lock(), false);
             // With a full disk, a silence is released only in steps of 100 blocks.
-            block + 100 + 100 * u64::from(state.lacks_room(station)) < state.date()
-        };
-        let read = self.sim.lock().read;
-        for (station, block) in (0..).zip(read).filter(is_behind).chain([stuck.place()]) {
-            if !self.sim.lock().needs_the_operator(station, block) {
-                return Err(Broken::Stuck(station.into(), (block - FIRST_BLOCK) as usize));
+            let is_behind = |&(station, block): &(Station, Block)| {
+                block + 100 + 100 * u64::from(state.lacks_room(station)) < state.date()
+            };
+            // The deadline may have come just before the end of the last try.
+            let has_just_ended = std::mem::take(&mut has_waited);
+            for (station, block) in (0..).zip(state.read).filter(is_behind).chain([stuck.place()]) {
+                let is_awaiting = state.awaits_a_silent_listener(station, block);
+                has_waited |= is_awaiting;
+                if state.needs_the_operator(station, block) || is_awaiting && !can_fill {
+                    needs_the_operator = true;
+                } else if !(is_awaiting || has_just_ended) || Instant::now() > filled_at {
+                    return Err(Broken::Stuck(station.into(), (block - FIRST_BLOCK) as usize));
+                }
+            }
+            if needs_the_operator {
+                break;
             }
         }
         self.give_up().await;

@@ -326,7 +326,7 @@ macro_rules! is_caught {
         fn $test() {
             PLANTED.set(Some(Bug::$bug));
             // Other bugs may only confuse the check of gaps, which is not to catch them.
-            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::Vigil);
+            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::Vigil | Bug::CutOff);
             let is_telling = |broken: &Broken| makes_gaps == matches!(broken, Broken::FalseGap(..));
             let first = setting("KAHN_FROM").unwrap_or($seed);
             let caught = (first..first + 400).find_map(|seed| Some((seed, run(seed).err().filter(is_telling)?)));
@@ -353,6 +353,7 @@ is_caught! {
     believing_a_restarted_holder: Witness 20,
     asking_no_listener_but_the_holders: AskHolders 8,
     taking_the_absent_for_lost: Vigil 17,
+    calling_a_lost_listeners_stretch_a_silence: CutOff 0,
     ignoring_the_mark: Mark 964,
     reading_any_epoch: EpochFromLog 3541,
     a_replaced_holder_that_deletes: KeepOnLeaving 42,

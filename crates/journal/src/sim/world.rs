@@ -75,8 +75,12 @@ pub struct Machine {
     pub cannot_call: bool,
     /// Whether a firewall refuses all connections between it and other machines. It still reaches the log.
     pub is_walled_off: bool,
-    /// Whether it learns nothing of what jobs keep.
+    /// A fault: no new plan reaches it, so it learns nothing of what jobs keep. Every check still holds for it.
     pub has_old_plan: bool,
+    /// Whether the map has dropped it. Antennas may still send to it.
+    pub is_unmapped: bool,
+    /// How many blocks its date is behind the others'.
+    pub date_lag: u64,
     pub sign: Sign,
     /// The blocks in whose time it was down.
     pub lifeless: BTreeSet<Block>,
@@ -192,7 +196,9 @@ impl State {
     }
 
     pub fn plan(&self) -> Plan {
-        let addresses = |machines: &Vec<usize>| machines.iter().copied().map(address).collect();
+        let is_mapped = |it: &usize| !self.machines[*it].is_unmapped;
+        let addresses =
+            |machines: &Vec<usize>| machines.iter().copied().filter(is_mapped).map(address).collect();
         let listeners =
             self.listeners.iter().map(|(&station, machines)| (station, addresses(machines))).collect();
         Plan {
@@ -200,7 +206,7 @@ impl State {
             listeners,
             dropped: self.dropped.clone(),
             statements: self.statements.clone(),
-            machines: (0..self.machines.len()).map(address).collect(),
+            machines: addresses(&(0..self.machines.len()).collect()),
             domains: self.domains.clone(),
             kept: self
                 .claims
@@ -381,7 +387,7 @@ impl Cluster for Node {
 
     fn date(&self) -> Block {
         let state = self.sim.lock();
-        state.date() + state.date_error
+        state.date() + state.date_error - state.machines.get(self.index).map_or(0, |it| it.date_lag)
     }
 }
 

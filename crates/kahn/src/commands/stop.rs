@@ -13,7 +13,7 @@ use kahn_process::Registry;
 use super::JobArgument;
 use super::instrument_of;
 use crate::exit::{self, Exit};
-use crate::journal_events::report_gaps;
+use crate::journal_events::{NO_PACKETS, report_gaps};
 use crate::terminal::{confirm, counted, note, print, state_name};
 
 #[derive(Args)]
@@ -90,10 +90,13 @@ impl Stop {
     /// Zeros have no weight in an observation, but any other network would take them for data. Ending short may
     /// leave the other sources' input unused. Neither can be undone, so the user chooses.
     async fn end_silent_streams(&self, client: &Client, shortfalls: &Shortfalls) -> Result<()> {
+        let (name, journal) = (&self.job.name, Journal::new(client.store().clone()));
+        // A capture that was ended has not told of its last gaps.
+        let sources = Vec::from_iter(client.job(name)?.submission.live_sources.iter().map(|it| it.1.clone()));
+        report_gaps(&mut client.clone(), (name, &sources), &journal, NO_PACKETS).await;
         if shortfalls.is_empty() {
             return Ok(());
         }
-        let name = &self.job.name;
         let fills = self.fill_gaps
             || !self.end_short && instrument_of(&client.network(client.job(name)?).await?).is_some();
         let outcome = if fills { "are a gap" } else { "are missing" };
@@ -108,8 +111,6 @@ impl Stop {
         let lengths =
             shortfalls.iter().map(|(source, short)| (source.clone(), if fills { short.position } else { 0 }));
         client.end_streams_at(name, &lengths.collect()).await?;
-        let (journal, sources) =
-            (Journal::new(client.store().clone()), Vec::from_iter(shortfalls.keys().cloned()));
         report_gaps(
             &mut client.clone(),
             (name, &sources),

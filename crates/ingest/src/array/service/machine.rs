@@ -9,14 +9,17 @@ use anyhow::Result;
 use bytes::Bytes;
 use kahn_disk::{Disk, Entry};
 use kahn_journal::{
-    Block, Cluster, Drops, Epoch, Label, Notice, Place, Reply, Request, Sign, Station, World,
+    Block, Cluster, Drops, Epoch, Label, Notice, Place, Reply, Request, Sign, Station, World, blocks,
 };
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::SetOnce;
 
+use super::Memo;
 use super::news::News;
 use crate::array::Array;
 use crate::array::jobs::Jobs;
-use crate::array::links::Signs;
+use crate::array::links::{Links, Signs};
+use crate::packets::moment;
 use crate::replica::encode;
 
 /// The disk has threads of its own, since a call to the store or a name server can hold one for any time. Reads have
@@ -31,16 +34,35 @@ fn disk_threads(count: usize) -> Runtime {
 
 pub struct Machine {
     address: SocketAddr,
-    array: Array,
+    /// All that needs the store or another machine waits for this.
+    joined: SetOnce<(Array, Arc<Jobs>)>,
     pub(super) disk: Arc<Disk>,
-    pub(super) jobs: Arc<Jobs>,
     pub(super) news: Arc<News>,
 }
 
 impl Machine {
-    pub fn new(address: SocketAddr, array: Array, disk: Disk) -> Self {
-        let jobs = Jobs::new(array.0.links.store.clone()).into();
-        Self { address, array, disk: disk.into(), jobs, news: Arc::default() }
+    pub fn new(address: SocketAddr, disk: Disk) -> Self {
+        Self { address, joined: SetOnce::new(), disk: disk.into(), news: Arc::default() }
+    }
+
+    pub fn join(&self, array: Array) -> Arc<Jobs> {
+        let jobs = Arc::new(Jobs::new(array.0.links.store.clone()));
+        assert!(self.joined.set((array, jobs.clone())).is_ok(), "it joins once");
+        jobs
+    }
+
+    /// Memos reach the disk in order, and nothing waits for them.
+    pub(super) fn note(&self, memo: Memo) {
+        let disk = self.disk.clone();
+        WRITER.spawn_blocking(move || {
+            if let Err(error) = memo.write(disk.path()) {
+                tracing::warn!("cannot note the map in {}: {error:#}", disk.path().display());
+            }
+        });
+    }
+
+    async fn links(&self) -> &Links {
+        &self.joined.wait().await.0.0.links
     }
 
     async fn on_disk<T: Send + 'static>(
@@ -59,11 +81,11 @@ pub fn from_disk(kahn_disk::Place { segment, offset, length }: kahn_disk::Place)
 
 impl Cluster for Machine {
     async fn call(&self, to: SocketAddr, request: Request) -> Result<Reply> {
-        self.array.0.links.call(to, request).await
+        self.links().await.call(to, request).await
     }
 
     async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
-        self.array.0.links.history(station).await
+        self.links().await.history(station).await
     }
 
     async fn amend(
@@ -71,23 +93,23 @@ impl Cluster for Machine {
         station: Station,
         change: impl Fn(&mut Vec<Epoch>) + Send + Sync,
     ) -> Result<Vec<Epoch>> {
-        self.array.0.links.amend(station, change).await
+        self.links().await.amend(station, change).await
     }
 
     fn date(&self) -> Block {
-        self.array.0.links.date()
+        blocks(moment().date)
     }
 }
 
 impl World for Machine {
     async fn mark(&self, station: Station) -> Result<Block> {
-        self.jobs.mark(&self.array, station).await
+        let (array, jobs) = self.joined.wait().await;
+        jobs.mark(array, station).await
     }
 
     async fn sign(&self, silences: BTreeMap<Station, Range<Block>>) -> Result<()> {
-        self.array
-            .0
-            .links
+        self.links()
+            .await
             .signs_of(self.address)
             .await?
             .change(|signs| Ok(Some(Signs(signs.0 + 1, silences.clone()))))
@@ -95,7 +117,7 @@ impl World for Machine {
     }
 
     async fn last_sign(&self, of: SocketAddr) -> Result<Sign> {
-        let log = self.array.0.links.signs_of(of).await?;
+        let log = self.links().await.signs_of(of).await?;
         log.refresh().await?;
         let Signs(count, silences) = log.view().state.clone();
         Ok(Sign { count, silences })
@@ -154,8 +176,6 @@ impl World for Machine {
 mod tests {
     use std::time::Duration;
 
-    use kahn_store::Store;
-
     use super::*;
     use crate::replica::decode;
 
@@ -164,9 +184,8 @@ mod tests {
         let runtime = Builder::new_current_thread().max_blocking_threads(1).enable_all().build().unwrap();
         let folder = tempfile::tempdir().unwrap();
         runtime.block_on(async {
-            let store = Store::open(folder.path().join("store").to_str().unwrap()).await.unwrap();
             let disk = Disk::open(&folder.path().join("disk"), "c", Some(1 << 30), |_, _| {}).unwrap();
-            let machine = Machine::new(([127, 0, 0, 1], 1).into(), Array::new(store), disk);
+            let machine = Machine::new(([127, 0, 0, 1], 1).into(), disk);
             let (_release, hang) = std::sync::mpsc::channel::<()>();
             tokio::task::spawn_blocking(move || hang.recv());
             // The station, the block, and samples that were set aside, with their position and checksum.

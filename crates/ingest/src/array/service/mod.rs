@@ -4,6 +4,7 @@ mod gaps;
 mod lending;
 mod listening;
 mod machine;
+mod memo;
 mod news;
 
 use std::net::SocketAddr;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kahn_disk::Disk;
-use kahn_journal::{Holder, Place};
+use kahn_journal::{Holder, Place, Plan};
 use kahn_transport::Stream;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -22,6 +23,7 @@ use tokio::time::sleep;
 use self::listening::Listening;
 pub use self::listening::is_missing_frames;
 pub use self::machine::Machine;
+pub use self::memo::Memo;
 use super::{AntennaMap, Array};
 use crate::packets::Socket;
 use crate::replica::decode;
@@ -47,7 +49,9 @@ pub struct DiskSettings {
 pub struct Service {
     holder: Arc<Holder<Machine>>,
     runtime: Handle,
-    maps: watch::Receiver<Option<Arc<AntennaMap>>>,
+    address: SocketAddr,
+    cluster: String,
+    maps: watch::Sender<Option<Arc<AntennaMap>>>,
 }
 
 impl Service {
@@ -62,35 +66,51 @@ impl Service {
         Ok(map.map_or(0, |map| map.memory_of(address)))
     }
 
-    /// Opens the disk, and takes packets at `listen`. The map knows this worker by its `address`. From then on,
-    /// `journal` reads from this holder first.
+    /// Opens the disk, and takes packets at `listen`. The map knows this worker by its `address`. It must then
+    /// [join](Service::join).
     pub async fn start(
         journal: &Journal,
         settings: DiskSettings,
+        addresses: (SocketAddr, SocketAddr),
+        memory: u64,
+    ) -> Result<Self> {
+        let look = || async {
+            let state = &journal.array().log().await?.view().state;
+            Ok((state.plan(), state.map.clone()))
+        };
+        let known = journal.troubles.persist(look).await?;
+        Self::listen(settings, journal.store.cluster_id().into(), known, addresses, memory).await
+    }
+
+    /// The same without the store. Until it joins, it only keeps what it hears.
+    pub async fn start_by(
+        memo: Memo,
+        settings: DiskSettings,
+        addresses: (SocketAddr, SocketAddr),
+        memory: u64,
+    ) -> Result<Self> {
+        Self::listen(settings, memo.cluster.clone(), (memo.plan(), Some(memo.map)), addresses, memory).await
+    }
+
+    async fn listen(
+        settings: DiskSettings,
+        cluster: String,
+        (plan, map): (Plan, Option<Arc<AntennaMap>>),
         (listen, address): (SocketAddr, SocketAddr),
         memory: u64,
     ) -> Result<Self> {
         let socket = Socket::bind(listen, &[]).with_context(|| format!("cannot take packets at {listen}"))?;
-        let (array, cluster) = (journal.array().clone(), journal.store.cluster_id().to_owned());
-        let (disk, found) = tokio::task::spawn_blocking(move || open(&settings, &cluster)).await??;
-        let plan = journal.troubles.persist(|| async { Ok(array.log().await?.view().state.plan()) }).await?;
-        let machine = Machine::new(address, array.clone(), disk);
-        let holder = Arc::new(Holder::new(machine, address, memory / 2, plan, found));
-        ensure!(array.0.links.here.set((address, holder.clone())).is_ok(), "it has a disk already");
-
-        let (maps, map) = watch::channel(array.log().await?.view().state.map.clone());
-        let listening = Listening::new(holder.clone(), address, socket, map.clone());
+        let label = cluster.clone();
+        let (disk, found) = tokio::task::spawn_blocking(move || open(&settings, &label)).await??;
+        let holder = Arc::new(Holder::new(Machine::new(address, disk), address, memory / 2, plan, found));
+        let maps = watch::Sender::new(map);
+        let listening = Listening::new(holder.clone(), address, socket, maps.subscribe());
         std::thread::Builder::new().name("listen".into()).spawn(|| listening.run())?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime =
             runtime.max_blocking_threads(STORE_THREADS).thread_name("store").enable_all().build()?;
-        let service = Self { holder: holder.clone(), runtime: runtime.handle().clone(), maps: map };
-        let Machine { jobs, news, .. } = holder.world();
-        runtime.spawn(news.clone().pass_on(array.clone(), jobs.clone()));
-        runtime.spawn(jobs.clone().release_spent(array.clone()));
-        runtime.spawn(gaps::keep_logging(array.clone(), jobs.clone(), address));
-        runtime.spawn(gaps::keep_reviewing_halts(array.clone(), address));
-        runtime.spawn(follow(array, holder.clone(), maps));
+        let service =
+            Self { holder: holder.clone(), runtime: runtime.handle().clone(), address, cluster, maps };
         let thread = std::thread::Builder::new().name("journal".into()).stack_size(crate::STACK_BYTES);
         thread.spawn(move || {
             // What the listener has read waits in memory for this thread and the disk's.
@@ -100,9 +120,58 @@ impl Service {
         Ok(service)
     }
 
+    /// Has it follow the store, which its worker knows by this `location`, and work with the other holders. From then on,
+    /// `journal` reads from this holder first.
+    pub async fn join(&self, journal: &Journal, location: &str) -> Result<()> {
+        let (Self { holder, runtime, address, .. }, array) = (self, journal.array().clone());
+        ensure!(
+            self.cluster == journal.store.cluster_id(),
+            "{} cannot be this worker's disk: it is a disk of another cluster",
+            self.directory().display()
+        );
+        let log = journal.troubles.persist(|| array.log()).await?;
+        let plan = log.view().state.plan();
+        holder.follow(plan);
+        ensure!(array.0.links.here.set((*address, holder.clone())).is_ok(), "it has a disk already");
+        let jobs = holder.world().join(array.clone());
+        runtime.spawn(holder.world().news.clone().pass_on(array.clone(), jobs.clone()));
+        runtime.spawn(jobs.clone().release_spent(array.clone()));
+        runtime.spawn(gaps::keep_logging(array.clone(), jobs, *address));
+        runtime.spawn(gaps::keep_reviewing_halts(array.clone(), *address));
+        runtime.spawn(self.clone().follow(array, location.into()));
+        Ok(())
+    }
+
+    /// Keeps the holder's plan, the listener's map and the disk's memo up to date.
+    async fn follow(self, array: Array, location: String) {
+        let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
+        let mut last = None::<Memo>;
+        loop {
+            let (index, plan, memo) = {
+                let view = log.view();
+                (view.index, view.state.plan(), Memo::of(&location, &self.cluster, &view.state))
+            };
+            self.holder.follow(plan);
+            if let Some(memo) = memo.filter(|memo| last.as_ref() != Some(memo)) {
+                let is_restated = last.replace(memo.clone()).map(|last| last.statements).unwrap_or_default()
+                    != memo.statements;
+                self.maps.send_if_modified(|known| {
+                    known.replace(memo.map.clone()).as_ref() != Some(&memo.map) || is_restated
+                });
+                self.holder.world().note(memo);
+            }
+            while log.view().index == index {
+                if let Err(error) = log.await_news(WATCH_FOR, POLL_EVERY).await {
+                    complaints.make(format_args!("cannot read the map of antennas: {error:#}"));
+                    sleep(RETRY_AFTER).await;
+                }
+            }
+        }
+    }
+
     /// The map that it follows, now and after each change.
     pub fn maps(&self) -> watch::Receiver<Option<Arc<AntennaMap>>> {
-        self.maps.clone()
+        self.maps.subscribe()
     }
 
     /// Serves a connection that began with [`HOLDER_GREETING`](super::HOLDER_GREETING).
@@ -126,27 +195,6 @@ fn open(settings: &DiskSettings, cluster: &str) -> Result<(Disk, Vec<(kahn_journ
     );
     let opened = disk.and_then(|disk| Ok((disk, found?)));
     opened.with_context(|| format!("{} cannot be this worker's disk", settings.directory.display()))
-}
-
-/// Keeps the holder's plan and the listener's map up to date.
-async fn follow(array: Array, holder: Arc<Holder<Machine>>, maps: watch::Sender<Option<Arc<AntennaMap>>>) {
-    let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
-    let mut statements = Default::default();
-    loop {
-        let (index, plan, map) = {
-            let view = log.view();
-            (view.index, view.state.plan(), view.state.map.clone())
-        };
-        let is_restated = std::mem::replace(&mut statements, plan.statements.clone()) != plan.statements;
-        holder.follow(plan);
-        maps.send_if_modified(|known| std::mem::replace(known, map.clone()) != map || is_restated);
-        while log.view().index == index {
-            if let Err(error) = log.await_news(WATCH_FOR, POLL_EVERY).await {
-                complaints.make(format_args!("cannot read the map of antennas: {error:#}"));
-                sleep(RETRY_AFTER).await;
-            }
-        }
-    }
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use super::*;
 use crate::Claim;
 use crate::sim::world::{LARGE_DISK, machine_at};
+use crate::sim::{RATE, frame, setting};
 
 /// What a second of both antennas takes of a disk.
 const SECOND: u64 = 3360;
@@ -10,14 +11,23 @@ const SECOND: u64 = 3360;
 impl Drill {
     /// The job's checkpoint is `lag` seconds behind what it has read. With none, it keeps all of the night.
     fn with_disks<const MACHINES: usize>(capacities: [u64; MACHINES], lag: Option<u64>) -> Self {
-        let drill = Self::start_job(1, MACHINES, &[0, 1, 2], lag.is_some());
-        drill.stop(&[0, 1, 2]);
+        Self::seeded_with_disks(1, capacities, lag)
+    }
+
+    fn seeded_with_disks<const MACHINES: usize>(
+        seed: u64,
+        capacities: [u64; MACHINES],
+        lag: Option<u64>,
+    ) -> Self {
+        let drill = Self::start_job(seed, MACHINES, &[0, 1, 2], lag.is_some());
+        let all = Vec::from_iter(0..MACHINES);
+        drill.stop(&all);
         {
             let state = &mut *drill.sim.lock();
             state.machines.iter_mut().zip(capacities).for_each(|(it, capacity)| it.capacity = capacity);
             state.checkpoint_lag = 10 * lag.unwrap_or(0);
         }
-        drill.start(&[0, 1, 2]);
+        drill.start(&all);
         drill
     }
 
@@ -90,7 +100,11 @@ async fn a_stand_in_that_frees_nothing_is_replaced() {
     drill.cut_from_the_log(stand_in, 999);
     drill.at(400).await;
     drill.assert_whole(0..400).await;
-    assert!(drill.sim.lock().logs[&0].len() < 8);
+    let history = drill.sim.lock().logs[&0].clone();
+    assert!(
+        history.len() < 8 && !history.last().unwrap().addresses().contains(&address(stand_in)),
+        "{stand_in} {history:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -111,16 +125,31 @@ async fn full_listeners_do_not_take_turns_beside_spares_with_room() {
     assert!(epochs < 45, "{epochs}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn disks_that_are_too_small_for_a_jobs_checkpoints_cost_gaps_and_not_the_night() {
-    for seconds in [[90, 100, 110], [90, 250, 250], [175, 180, 190]] {
-        let drill = Drill::with_disks(seconds.map(|it| it * SECOND), Some(140));
+/// The disks hold so many seconds, and the job keeps 140.
+async fn assert_gaps_and_not_the_night_are_lost(seconds: [u64; 3]) {
+    for seed in 0..setting("KAHN_SEEDS").unwrap_or(4) {
+        let drill = Drill::seeded_with_disks(seed, seconds.map(|it| it * SECOND), Some(140));
         drill.at(1500).await;
         drill.job.check_sizes().unwrap();
         drill.job.check_gaps().unwrap();
         let whole = (600..1200).filter(|&second| drill.job.flaws(0, second..second + 1) == 0).count();
-        assert!(whole > 60, "{whole} s of 600 with disks of {seconds:?} s");
+        assert!(whole > 60, "{whole} s of 600 at seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_too_small_for_a_jobs_checkpoints_cost_gaps_and_not_the_night() {
+    assert_gaps_and_not_the_night_are_lost([90, 100, 110]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_disk_that_is_too_small_costs_gaps_and_not_the_night() {
+    assert_gaps_and_not_the_night_are_lost([90, 250, 250]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_that_are_just_too_small_cost_gaps_and_not_the_night() {
+    assert_gaps_and_not_the_night_are_lost([175, 180, 190]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -167,4 +196,65 @@ async fn what_the_present_holders_have_overwritten_can_be_given_up() {
     drill.start(&[0]);
     drill.at(120).await;
     drill.assert_whole(0..120).await;
+}
+
+/// Slow disks keep the owners at under half of the sky's pace.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_that_no_job_keeps_costs_a_later_job_nothing() {
+    let drill = Drill::with_disks([60 * SECOND; 3], None);
+    drill.have_no_job();
+    drill.sim.lock().machines.iter_mut().for_each(|it| it.sync_time = milliseconds(1200));
+    drill.at(300).await;
+    drill.claim(302, 307, false);
+    let (reader, node) = (Reader::new(0, None), Node::apart(&drill.sim));
+    for block in FIRST_BLOCK + 3020..FIRST_BLOCK + 3070 {
+        let samples = loop {
+            assert!(drill.dusk.elapsed().as_secs() < 345, "the job waits for the backlog");
+            if let Ok(Some(samples)) = reader.read(&node, block).await {
+                break samples;
+            }
+        };
+        let sent = RATE.positions(block).step_by(8).flat_map(|position| frame(position, 1));
+        assert_eq!(samples, Vec::from_iter(sent));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn samples_that_no_job_keeps_are_handed_on_as_far_as_no_newer_ones_go_for_them() {
+    for (capacity, first_held) in [(LARGE_DISK, 1), (60 * SECOND, 88)] {
+        let drill = Drill::with_disks([LARGE_DISK, LARGE_DISK, LARGE_DISK, capacity], Some(1));
+        drill.at(100).await;
+        drill.kill(&[2], false);
+        drill.at(105).await;
+        let (history, blocks) = (drill.sim.lock().logs[&0].clone(), FIRST_BLOCK + 10..FIRST_BLOCK + 990);
+        let (node, blocks) = (Node::apart(&drill.sim), Vec::from_iter(blocks));
+        assert_eq!(crate::hand_over(&node, (address(0), 0), &history, &blocks, &[address(3)]).await, 0);
+        let holder = drill.sim.lock().machines[3].life.as_ref().unwrap().holder.clone();
+        let has = |second: u64| holder.has_sealed(0, FIRST_BLOCK + 10 * second, history[0].id);
+        assert!(
+            (first_held..99).all(has) && has(1) == (first_held == 1),
+            "{:?}",
+            (1..99).find(|&it| has(it))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the disks were full")]
+async fn a_night_that_stays_behind_loses_no_sample() {
+    let drill = Drill::with_disks([60 * SECOND; 3], Some(100));
+    drill.at(120).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(drill.job.flaws(0, 0..120), 0, "the disks were full");
+}
+
+/// The claim is what a job had heard when it stopped. The simulation has no store to move that to.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backlog has kept its room")]
+async fn a_stopped_jobs_backlog_costs_a_running_one_nothing() {
+    let drill = Drill::with_disks([60 * SECOND; 3], Some(15));
+    drill.claim(0, 40, false);
+    drill.at(120).await;
+    drill.job.catch_up().await.unwrap();
+    assert_eq!(drill.job.flaws(0, 0..120), 0, "the backlog has kept its room");
 }

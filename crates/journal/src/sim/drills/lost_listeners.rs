@@ -228,6 +228,24 @@ async fn a_later_silence_does_not_end_the_wait_for_the_only_listener_that_was_ru
     }
 }
 
+/// Two listeners are down for 0.6 s, and the third is lost with what it has heard meanwhile. One of the two is then deaf.
+#[tokio::test(start_paused = true)]
+async fn a_restarted_listener_with_a_slow_date_does_not_pass_for_one_that_was_running() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.cut(&[2], 7, false);
+    drill.kill(&[0, 1], false);
+    drill.sim.lock().machines[1].loss = 1.0;
+    drill.sim.lock().machines[1].date_lag = 36_000;
+    sleep_until(drill.dusk + milliseconds(5600)).await;
+    drill.start(&[0, 1]);
+    drill.at(6).await;
+    drill.kill(&[2], false);
+    drill.at(40).await;
+    drill.start(&[2]);
+    drill.assert_whole(1..40).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_listener_tells_the_same_start_whatever_it_has_heard_since() {
     for date_error in [0, 50, 36_000] {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use kahn_client::bad_input;
 use kahn_ingest::{Binding, Journal};
 use kahn_kinds::{Live, LiveAntenna};
@@ -82,7 +82,17 @@ impl Sources {
     /// Refuses sources whose samples are gone. Their job would wait for good, and keep the later ones.
     pub async fn check_start(&self, journal: &Journal) -> Result<()> {
         let Some(start) = self.antenna.start else { return Ok(()) };
-        let Some(from) = journal.array().overwritten_until(&self.binding(start)).await else { return Ok(()) };
+        let Some((from, silent)) = journal.array().missing_until(&self.binding(start)).await else {
+            return Ok(());
+        };
+        if let Some(worker) = silent {
+            bail!(
+                "{worker} may hold samples from {} that the workers in reach lack, and doesn't answer. Try again once it is back. \
+                 If it is gone for good, start at {} (Unix second {from}) or later",
+                local_time(start as f64),
+                local_time(from as f64)
+            );
+        }
         let held_from = journal.array().disk_status().await?.and_then(|disks| disks.held_from);
         let from = held_from.unwrap_or(from).max(from);
         Err(bad_input(format!(
