@@ -96,6 +96,8 @@ pub enum Request {
     Epochs { station: Station },
     /// The first samples among these positions that its listener has doubted.
     Aside { station: Station, within: Range<u64> },
+    /// For which of those has the operator vouched?
+    Accepted,
     /// Copy these released blocks from a machine, unless newer ones would have to make room.
     Copy { station: Station, epoch: u64, blocks: Range<Block>, from: SocketAddr },
 }
@@ -216,6 +218,8 @@ pub enum Reply {
     Epochs(Member, BTreeMap<u64, u64>),
     /// With their position.
     Aside(u64, Bytes),
+    /// With the stations that it still doubts.
+    Accepted(BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>),
 }
 
 /// A station's gaps, from the position that was asked about.

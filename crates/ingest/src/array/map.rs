@@ -14,6 +14,7 @@ use kahn_retry::Domains;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
+use super::accepted::Stored;
 use super::halts::Halt;
 use crate::Refused;
 use crate::lane::unless_absent;
@@ -234,6 +235,9 @@ pub struct Array {
     /// By the job's folder. A snapshot of format 2 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     halts: BTreeMap<String, Halt>,
+    /// By the job's folder: the index of what it reads in place of gaps. A snapshot of format 3 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    pub accepted: BTreeMap<String, Stored>,
     /// The blocks that were given up. A snapshot of format 3 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     pub lost: Runs,
@@ -289,6 +293,7 @@ pub enum Change {
     /// With its date.
     MapAt(AntennaMap, Block),
     Halt(String, Halt),
+    BindAccepted(String, Binding, Stored),
     /// They are added.
     Lost(Runs),
 }
@@ -322,6 +327,10 @@ impl State for Array {
             Change::Bind(folder, binding) => {
                 self.jobs.insert(folder, Bound::new(binding));
             }
+            Change::BindAccepted(folder, binding, index) => {
+                self.accepted.insert(folder.clone(), index);
+                self.apply(Change::Bind(folder, binding));
+            }
             Change::Need(folder, needed) => _ = self.jobs.entry(folder).and_modify(|job| job.needed = needed),
             Change::End(folder, length) => {
                 let Some(job) = self.jobs.get_mut(&folder) else { return };
@@ -346,6 +355,7 @@ impl State for Array {
                 .for_each(|(station, runs)| self.lost.entry(station).or_default().extend(runs)),
             Change::Forget(folder) => {
                 self.halts.remove(&folder);
+                self.accepted.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
             }
             Change::Release(folder) => self.apply(Change::Need(folder, None)),
@@ -426,7 +436,11 @@ mod tests {
         // The same, and one halt: of job `a`, over, with no place, a hole from block 5 to 9, and no next one.
         let snapshot = [3, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7, 1, 1, b'a', 0, 0, 1, 5, 9, 0];
         let mut array = Array::from_snapshot(&snapshot).unwrap();
-        assert!(array.halt("a").outside_holes(0..20) == [0..5, 9..20] && array.lost.is_empty());
+        assert!(
+            array.halt("a").outside_holes(0..20) == [0..5, 9..20]
+                && array.lost.is_empty()
+                && array.accepted.is_empty()
+        );
         array.apply(Array::from_record(&[3, 10, 1, b'a', 0]).unwrap());
         assert!(array.expendable.is_empty());
     }

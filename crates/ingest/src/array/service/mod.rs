@@ -136,6 +136,7 @@ impl Service {
         let jobs = holder.world().join(array.clone());
         runtime.spawn(holder.world().news.clone().pass_on(array.clone(), jobs.clone()));
         runtime.spawn(jobs.clone().release_spent(array.clone()));
+        runtime.spawn(array.clone().keep_copying_doubted(holder.clone(), jobs.clone(), *address));
         runtime.spawn(gaps::keep_logging(array.clone(), jobs, *address));
         runtime.spawn(gaps::keep_reviewing_halts(array.clone(), *address));
         runtime.spawn(self.clone().follow(array, location.into()));
