@@ -3,6 +3,7 @@
 mod inbox;
 mod peer;
 mod recorder;
+mod rival;
 mod routes;
 
 use std::collections::BTreeMap;
@@ -129,8 +130,10 @@ impl Capture {
             streams.sort_by_key(|stream| stream.source);
             let writer = journal.troubles.persist(|| journal.writer(folder, lane)).await?;
             let (inbox, losses) = (inbox.clone(), journal.losses.clone());
-            let lateness = self.lateness;
-            Recorder { inbox, losses, writer, streams, origin, end, lateness, probed_at: None }.run().await
+            let (lateness, memory) = (self.lateness, self.memory / self.stations.len() as u64);
+            Recorder { inbox, losses, writer, streams, origin, end, lateness, memory }
+                .run(self.peer.is_some())
+                .await
         };
         tokio::select! {
             outcome = try_join_all(lanes.into_iter().map(record)) => outcome.map(drop),

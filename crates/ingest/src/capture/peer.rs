@@ -18,7 +18,7 @@ const SETTLE_EVERY: Duration = Duration::from_millis(20);
 const BYTES_PER_QUESTION: u64 = 4 << 20;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A peer that cannot be asked gets this long to commit what it has by itself.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
 struct Question {
@@ -37,13 +37,17 @@ struct Answer {
     arrears: Duration,
     /// The first of the frames that have come, and that it has yet to judge.
     awaited: Option<u64>,
+    /// How far frames are overdue by its own time, which a longer route puts behind.
+    overdue: Option<u64>,
 }
 
 impl Answer {
     /// The position from which the peer may have more than it gave, if frames were `overdue` so far when it was asked.
     fn final_to(&self, overdue: u64, rate: Rate) -> u64 {
         let unread = overdue.saturating_sub(rate.bytes(self.arrears));
-        cut_short_at(&self.frames).into_iter().chain(self.awaited).fold(unread, u64::min)
+        // One whose time stands, or is far behind, must not hold the stream up for good.
+        let unheard = self.overdue.map(|it| it.max(overdue.saturating_sub(rate.bytes(GIVE_UP_AFTER))));
+        cut_short_at(&self.frames).into_iter().chain(self.awaited).chain(unheard).fold(unread, u64::min)
     }
 }
 
@@ -72,7 +76,7 @@ pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<
         let held = received.stream(question.station);
         let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
         let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
-        Ok(Answer { frames: first_frames(frames), arrears, awaited })
+        Ok(Answer { frames: first_frames(frames), arrears, awaited, overdue: received.overdue() })
     };
     wire::serve(listener, find).await
 }

@@ -27,7 +27,7 @@ pub struct Lane {
     pub troubles: Troubles,
     room: Arc<ReadingRoom>,
     /// The name of its log, and the folder of its objects.
-    name: String,
+    pub name: String,
     pub contents: Arc<Replica<Contents>>,
     /// The page that was read last.
     page: Mutex<Option<(ObjectId, Arc<[Batch]>)>>,

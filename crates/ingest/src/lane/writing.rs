@@ -74,12 +74,6 @@ impl Writer {
         Ok(staged)
     }
 
-    /// Returns once the store has taken an object. No batch names it, so it is swept up like one that lost a race.
-    pub async fn probe(&self) -> Result<()> {
-        let piece = Piece { source: 0, offset: 0, content: Content::Bytes(vec![0].into()) };
-        self.stage(vec![piece]).await.map(drop)
-    }
-
     async fn upload(&self, Staged { batch, chunks, .. }: &Staged) -> Result<()> {
         if chunks.is_empty() {
             return Ok(());

@@ -278,11 +278,16 @@ impl Shelf {
         self.undecided.remove(&key);
     }
 
-    /// Forgets the entries in a segment, none of which is after `newest`.
+    /// Forgets the entries in a segment, none of which is after `newest`. As a witness, it must still list its last seals.
     pub fn free(&mut self, segment: u32, newest: Block) {
         let is_in = |place: Place| place.segment == segment;
         self.versions.extract_if(..(newest + 1, 0), |_, version| version.place.is_some_and(is_in)).count();
-        self.seals.extract_if(..(newest + 1, 0), |_, seal| seal.segment == segment).count();
+        let held = self.held_in().map(|epoch| (self.released_in(epoch), epoch));
+        let is_last =
+            |&(block, of): &(Block, u64)| held.is_some_and(|(next, epoch)| of == epoch && block >= next);
+        self.seals
+            .extract_if(..(newest + 1, 0), |key, seal| seal.segment == segment && !is_last(key))
+            .count();
         self.aside.retain(|_, (_, place)| !is_in(*place));
     }
 

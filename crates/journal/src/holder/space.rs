@@ -29,6 +29,8 @@ pub const ENTRY_BYTES: u64 = 64;
 /// About what an entry takes in memory.
 const INDEX_BYTES: u64 = 72;
 const LEAST_SEGMENTS: u64 = 8;
+/// An owner that keeps up is at work in the open segment, or the one before.
+const RECENT_SEGMENTS: usize = 2;
 /// Two minutes of ten antennas.
 const MOST_RESERVED_BYTES: u64 = 6 << 30;
 
@@ -177,12 +179,22 @@ impl State {
         self.shelves.iter().filter(|(station, _)| self.plan.listeners.contains_key(station)).map(|it| it.1)
     }
 
-    /// The oldest of the least worthy segments. Those with the entries that owners are at work on stay, whether or not a
-    /// job reads them. Their spans of blocks would not do: an owner that is behind adds old blocks to every new segment.
+    /// The oldest of the least worthy segments. One with entries that an owner is at work on stays, unless that owner has
+    /// fallen behind among blocks that no job keeps.
     fn next_to_free(&self) -> Option<(Worth, u32)> {
         let at_work = BTreeSet::from_iter(self.mapped_shelves().flat_map(Shelf::segments_at_work));
-        let past = self.space.segments.iter().filter(|(number, _)| !at_work.contains(number));
-        past.map(|(&number, it)| (it.worth(&self.plan.kept), number)).min().filter(|it| it.0 < Worth::Kept)
+        let recent = self.space.segments.keys().rev().take(RECENT_SEGMENTS).min();
+        let may_go = |(worth, number): &(Worth, u32)| match worth {
+            Worth::Spent => !at_work.contains(number) || Some(number) < recent,
+            Worth::Expendable => !at_work.contains(number),
+            Worth::Kept => false,
+        };
+        self.space
+            .segments
+            .iter()
+            .map(|(&number, it)| (it.worth(&self.plan.kept), number))
+            .filter(may_go)
+            .min()
     }
 
     /// Whether it can take a block that no job keeps, and overwrite nothing for it that is newer or that one does.
@@ -213,6 +225,25 @@ impl State {
             self.space.unwritten_bytes -= queue.remove(at).1.len() as u64;
             self.shelf(station).forget((block, draft));
         }
+    }
+
+    /// Queues the newest drafts of a batch that has failed again, up to so many bytes. Owners can fetch them meanwhile.
+    fn try_again(&mut self, labels: Vec<Label>, most_bytes: u64) {
+        let mut again = Vec::new();
+        for label in labels.into_iter().rev() {
+            let Entry::Version(digest) = &label.entry else { continue };
+            let (key, has_room) = ((label.block, digest.checksum), self.space.unwritten_bytes < most_bytes);
+            let shelf = self.shelf(label.station);
+            // The withdrawal of an undecided one may have failed with it.
+            match shelf.in_memory(key).filter(|_| has_room && !shelf.undecided.contains_key(&key)) {
+                Some(samples) => {
+                    self.space.unwritten_bytes += samples.len() as u64;
+                    again.push((label, samples));
+                }
+                None => shelf.forget(key),
+            }
+        }
+        self.space.queue.splice(..0, again.into_iter().rev());
     }
 
     pub fn add_written(&mut self, label: Label, place: Place) {
@@ -272,11 +303,7 @@ impl<W: World> Holder<W> {
             }
             Err(why) => {
                 state.space.failed_at = Some(Instant::now());
-                for Label { station, block, entry } in labels {
-                    if let Entry::Version(digest) = entry {
-                        state.shelf(station).forget((block, digest.checksum));
-                    }
-                }
+                state.try_again(labels, self.memory / 2);
                 self.world.notice(station, Notice::DiskFailing(why.clone()));
             }
         }

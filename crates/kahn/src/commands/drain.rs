@@ -48,8 +48,11 @@ impl Drain {
             })?;
             counted_on = Some(staying);
         };
+        // A log that was restored without its last changes of holders would look for the samples on this worker.
+        client.confirm_changes().await?;
         note(format!("draining {address}: it exits once other workers have its jobs"));
         kahn_runtime::drain(client.store(), worker).await?;
+        client.confirm_changes().await?;
         confirm(format!("worker {address} has left"));
         Ok(())
     }

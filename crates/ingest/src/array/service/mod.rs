@@ -135,6 +135,7 @@ impl Service {
         ensure!(array.0.links.here.set((*address, holder.clone())).is_ok(), "it has a disk already");
         let jobs = holder.world().join(array.clone());
         runtime.spawn(holder.world().news.clone().pass_on(array.clone(), jobs.clone()));
+        runtime.spawn(holder.world().news.clone().keep_copying_logs(array.clone()));
         runtime.spawn(jobs.clone().release_spent(array.clone()));
         runtime.spawn(array.clone().keep_copying_doubted(holder.clone(), jobs.clone(), *address));
         runtime.spawn(gaps::keep_logging(array.clone(), jobs, *address));

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use kahn_journal::{Drops, Notice, Station};
 use kahn_protocol::ledger::{EventKind, Job, JobState};
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::Complaints;
@@ -17,6 +18,8 @@ use crate::array::map::Bound;
 const SHORTEST_REST: Duration = Duration::from_secs(1);
 /// All holders may have news at once, and their appends must not crowd the leader's out.
 const REST_PER_MACHINE: Duration = Duration::from_millis(100);
+/// All may change holders at once, and a process's first copy is of all the logs.
+const COPY_REST_PER_MACHINE: Duration = Duration::from_millis(500);
 const LONGEST_REST: Duration = Duration::from_secs(120);
 /// A change of holders fails once or twice in passing.
 const STALLS_BEFORE_EVENT: u32 = 6;
@@ -38,11 +41,14 @@ struct Pending {
 }
 
 #[derive(Default)]
-pub struct News(Mutex<Pending>);
+pub struct News {
+    pending: Mutex<Pending>,
+    has_changed_holders: Notify,
+}
 
 impl News {
     fn lock(&self) -> MutexGuard<'_, Pending> {
-        self.0.lock().expect("no holder panics")
+        self.pending.lock().expect("no holder panics")
     }
 
     pub fn take(&self, me: SocketAddr, station: Station, notice: Notice) {
@@ -50,6 +56,7 @@ impl News {
         let happened = stations.entry(station).or_default();
         let alarm = match notice {
             Notice::Changed(epoch) => {
+                self.has_changed_holders.notify_one();
                 let ([owner, second, third], block) =
                     (epoch.holders.map(|it| it.address), epoch.first_sealed);
                 happened.stall = None;
@@ -98,6 +105,24 @@ impl News {
 
     pub fn take_drops(&self, station: Station) -> Drops {
         self.lock().drops.remove(&station).unwrap_or_default()
+    }
+
+    /// Has the store's copy of the logs name the holders that this machine has chosen. A job that stands still makes no copy.
+    pub async fn keep_copying_logs(self: Arc<Self>, array: Array) {
+        let (log, mut rest) = (array.log().await.expect("it is open"), SHORTEST_REST);
+        loop {
+            self.has_changed_holders.notified().await;
+            let machines = log.view().state.machines() as u32;
+            sleep(rest.max(COPY_REST_PER_MACHINE * machines).mul_f64(0.5 + fastrand::f64())).await;
+            rest = match array.0.links.store.copy_logs().await {
+                Ok(()) => SHORTEST_REST,
+                Err(error) => {
+                    tracing::debug!(%error, "the store has no copy of the last change of holders");
+                    self.has_changed_holders.notify_one();
+                    LONGEST_REST.min(2 * rest)
+                }
+            };
+        }
     }
 
     /// Events get rarer while troubles go on, so that the log's traffic stays small.
