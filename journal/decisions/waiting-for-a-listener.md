@@ -43,4 +43,4 @@ With large disks that can be hours, in which an unattended night gives no alerts
 ## What is left
 
 - A listener that both refuses connections and cannot reach the store passes for dead.
-- What a listener brings back after it was given up, or after it was down for 4 s, stays on its disk until the room is needed. No command exports it.
+- What a listener brings back after it was given up, or after it was down for 4 s, is [not always kept](../bugs/holders/late-frames-cannot-be-exported.md).

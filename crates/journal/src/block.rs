@@ -55,6 +55,13 @@ impl Digest {
     pub(crate) fn gap_bytes(&self) -> u32 {
         self.gaps.iter().map(|gap| gap.end - gap.start).sum()
     }
+
+    /// What lies between the gaps.
+    pub(crate) fn frames(&self) -> Vec<Range<u32>> {
+        let starts = [0].into_iter().chain(self.gaps.iter().map(|gap| gap.end));
+        let ends = self.gaps.iter().map(|gap| gap.start).chain([self.length]);
+        starts.zip(ends).map(|(start, end)| start..end).filter(|it| !it.is_empty()).collect()
+    }
 }
 
 /// One version of a block.

@@ -5,6 +5,7 @@ Found by `antennas/full_index_never_frees_the_open_segment` on starved cores: si
 - **How it showed:** With no job, the disks were "full of samples that jobs keep". The next night saved nothing.
 - **Cause:** The logs show the owners at about a third of the sky's pace. A segment stayed if its span of blocks had an owner's next one. But an owner that is behind adds old records to every new segment, so all stayed.
   And the night's blocks came only after the backlog.
-- **Fix:** Only the segments that have entries near an owner's next block stay. An owner passes over a backlog of more than 10 s that no job keeps, if a job waits behind it. That stretch is in doubt, and is sealed later.
+- **Fix:** Only the segments that have entries near an owner's next block stay, and if no job keeps them, only the two newest. Keeping all such ones failed: a hundred owners, each at its own distance, still held every segment.
+  An owner passes over a backlog of more than 10 s that no job keeps, if a job waits behind it. That stretch is in doubt, and is sealed later.
 - **Tests:** That script, and the drill `a_backlog_that_no_job_keeps_costs_a_later_job_nothing`.
 - **Left:** A job that keeps the backlog still loses samples once the disks are full: `a_night_that_stays_behind_loses_no_sample` is expected to fail.

@@ -12,4 +12,6 @@ So the first capture takes "I have none yet" for "I never will", and commits eac
 
 **Test.** `inputs/capture_gives_up_what_its_peer_has_yet_to_hear`.
 
-Open.
+**Fix.** The answer says how far frames are overdue by the peer's own time, and no gap goes beyond that. A peer that is over 3 s behind is not waited for further.
+
+**Cost.** A gap is committed as much later as the peer's route is longer, or by 2 s if the peer hears nothing.

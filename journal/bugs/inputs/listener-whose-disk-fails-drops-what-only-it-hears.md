@@ -12,4 +12,6 @@ The listener still answers, so no gap waits for it. It stays in the map, and giv
 
 **Test.** `inputs/listener_whose_disk_fails_drops_what_only_it_hears`.
 
-Open.
+**Fix.** The newest drafts of a failed batch stay in memory, where owners can fetch them, and go into the next batch. They may take half of the room for drafts that wait for the disk.
+
+**Left.** They die with that worker, and older ones are dropped if the owner is held up for longer than they last.

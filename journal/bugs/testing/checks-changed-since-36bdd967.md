@@ -11,8 +11,6 @@ Each was read by a tester (a model) who had not changed it, unless the row says 
 | `shard/tests/lives/world.rs` | its leader commits a checkpoint each second, which floors need to pass an ending | Needed, but it commits even one that it has abandoned, so it could hide a stall that only a commit clears |
 | `a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasured` | its two clocks step by different amounts | The old one was not wrong. Two antennas that step alike now vouch for each other, and nothing tests that |
 | the holders' planted bug `CutOff` | a drill catches it, and not the search of seeds | The drill is valid, but the seeds no longer show that they reach that rule |
-| `holders/dead_antenna_lets_a_hung_listener_stop_the_night`, and four drills of absent listeners | they demand a wait with no loss, which is the new rule | Stricter on loss, looser on time. One tests only `give-up`, and not an end by itself |
-| the holders' excuse `needs_the_operator` | one more clause: a destroyed, silent listener, and bytes that no survivor has | Narrow, and it excuses only a wait. But the seeds then never try the deadline in that case. Another excuse was removed |
 | `known/sky_clears_*` | three scripts that send noise run under a sky too. Their noise forms stay as expected failures | The test of twins compares arrivals and timestamps, and not samples. None has the starved sender's swinging lag |
 | `frozen.rs` and `frozen.txt` | one sum changed. Versions must rise only for kinds that would replay an earlier network differently | The sum is justified. The solver broke even the new rule, and has since got a key in the network. The RFI filter still does, for a bright wide pulse |
 | `timed.txt` | gains three `sky_clears_*`, `clock-rule/sky_tells_a_step_from_a_delay` and `antennas/full_index_never_frees_the_open_segment` | **Not checked by another.** All are new. The last two fail on starved cores, which the known issues list |
@@ -37,6 +35,19 @@ Each was read by a tester (a model) who had not changed it, unless the row says 
 | three expected failures of the simulators | they pass, and are ordinary tests | Stricter |
 | the 171 scripts of 36bdd967's testers | copied, formatted and linted | Their syntax trees differ in nothing that they judge |
 | `leads/first_worker_before_the_mount_makes_another_cluster` | shares its set-up with a new expected failure | **Not checked by another** |
+
+## The holders' checks, made strict again
+
+These were changed by the developer (a model) who read them, and have not been checked by another.
+
+| check | now |
+| --- | --- |
+| a job catches up in 15 s | A full disk adds its 300 s only while no spare with room could take that holder's place |
+| the excuse for a destroyed, silent listener | It holds only with disks that cannot fill. With small ones the wait must end by itself |
+| `a_listener_that_dies_behind_a_cut_is_waited_for_until_it_is_given_up` | It also runs with no operator, and must then end by itself and lose no later frame. The script of the dead antenna demands that already |
+| the drill of disks that are too small | It runs four seeds for each set of sizes, or `KAHN_SEEDS`. Eight gave 176 whole seconds or more, where over 60 are asked |
+| the drills of full disks | Their spares' disks had no limit, since only three machines were restarted with their sizes. So the stand-in that frees nothing never filled, and was never replaced. Now it must be |
+| `has_old_plan` in `sim/job.rs` | It exempts no machine from any check. It is that drill's fault: the loop that it is in hands plans out, and this machine gets none. Without it the stand-in would free its disk, and the drill would show nothing |
 
 ## New tests with margins
 

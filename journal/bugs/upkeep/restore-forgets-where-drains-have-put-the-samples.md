@@ -7,7 +7,6 @@
 - **Promise:** "The copy has all that a command or `feed --acks` has acknowledged" (docs/backups.md). "A drain waits until two others have the worker's samples" (docs/live.md).
 - **Cause:** The stations' logs, which name each epoch's holders, are copied to the store only when something is freed or confirmed. A job that is stopped or waits frees nothing.
   `Drain::run` (crates/kahn/src/commands/drain.rs) calls no `confirm_changes`, and holders that replace a dead one copy nothing either. The restored log names only the former holders.
-- **Suggested fix:** Confirm in `drain`, before the worker goes and after. Have an owner copy the logs soon after a change of holders.
-- **Test:** `tests/bugs/upkeep/restore_forgets_where_drains_have_put_the_samples.py`.
-
-Open.
+- **Fix:** `drain` confirms the logs before the worker goes, and after. A machine that has begun an epoch copies the logs within about half a second for each worker of the map, and tries again until that works.
+- **Cost:** A drain exits 1 while S3 is down. Each holder that changes an epoch makes a copy of the logs.
+- **Test:** `upkeep/restore_forgets_where_drains_have_put_the_samples`.

@@ -12,11 +12,9 @@ That page also says that a missed packet becomes a gap if the other capture is o
 That makes it the lane's writer. `Recorder::run` relieves a writer only when a stream stands still, and the gaps keep it moving. So the capture that hears never writes again, although its frames are 3 s ahead of the gaps.
 By reading, a restart of the hearing capture that takes over 6 s does the same.
 
-**Fix.** A capture commits a gap of which it could not ask its peer only within a second of a put of its own. If that put was held up, or the peer wrote last, the peer first gets a second to write.
+**First fix,** which [signs have replaced](../inputs/deaf-capture-wins-the-race-after-an-outage.md). A capture commits a gap of which it could not ask its peer only within a second of a put of its own. If that put was held up, or the peer wrote last, the peer first gets a second to write.
 And gaps alone no longer count as progress for a capture that holds frames, so it relieves their writer.
 
 **Cost.** One small put a second, while a capture without its peer makes gaps.
-
-**Left.** If the store refuses only the capture that hears, the deaf one writes gaps until it is taken again.
 
 **Test.** `uses/deaf_capture_writes_gaps_over_what_its_peer_hears`.

@@ -100,8 +100,13 @@ impl Array {
     ) {
         let (log, mut complaints) = (self.log().await.expect("it is open"), Complaints::default());
         let mut reached = BTreeMap::<String, BTreeMap<Station, u64>>::new();
+        let mut salvages = 0;
         loop {
             sleep(SECOND).await;
+            let now = holder.salvages();
+            if std::mem::replace(&mut salvages, now) != now {
+                reached.clear();
+            }
             let bound = log.view().state.jobs.clone();
             reached.retain(|folder, _| bound.contains_key(folder));
             for (folder, job) in &bound {

@@ -65,12 +65,15 @@ impl<W: World> Holder<W> {
         self.wants_sync.notify_one();
     }
 
-    pub(super) fn set_aside(&self, state: &mut State, Frame { station, position, samples }: Frame) {
-        if self.has_room_aside(state) {
+    /// Returns whether there was room.
+    pub(super) fn set_aside(&self, state: &mut State, Frame { station, position, samples }: Frame) -> bool {
+        let has_room = self.has_room_aside(state);
+        if has_room {
             let entry = Entry::Aside { position, checksum: crc32fast::hash(&samples) };
             state.space.push(Label { station, block: state.plan.rate.block(position), entry }, samples);
             self.wants_sync.notify_one();
         }
+        has_room
     }
 
     pub(super) fn note_accepted(&self, state: &mut State, station: Station, positions: Range<u64>) {

@@ -61,6 +61,7 @@ mod gaps;
 mod hearing;
 mod owner;
 mod reach;
+mod salvage;
 mod settling;
 mod shelf;
 mod space;
@@ -121,6 +122,8 @@ struct State {
     /// Oldest first.
     held_up_at: [Option<Instant>; starvation::HOLD_UPS],
     ticked_at: Instant,
+    /// See [`Holder::salvages`].
+    salvages: u64,
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
@@ -181,6 +184,7 @@ impl<W: World> Holder<W> {
             space: Space::new(memory),
             held_up_at: Default::default(),
             ticked_at: Instant::now(),
+            salvages: 0,
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
             borrowed_time: None,
@@ -271,7 +275,7 @@ impl<W: World> Holder<W> {
                     );
                 }
             }
-            Heard::SetAside(frame) => self.set_aside(&mut state, frame),
+            Heard::SetAside(frame) => _ = self.set_aside(&mut state, frame),
             Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
             Heard::Astray(present) => {
                 state.astray = Some((Instant::now(), present.wrapping_sub(date) as i64))
@@ -320,11 +324,14 @@ impl<W: World> Holder<W> {
         let serve = async {
             loop {
                 let stations = Vec::from_iter(self.lock().shelves.keys().copied());
-                duties.extend(stations.into_iter().filter(|&it| served.insert(it)).map(|it| self.serve(it)));
+                let new = stations.into_iter().filter(|&it| served.insert(it));
+                duties.extend(
+                    new.map(|it| futures_util::future::join(self.serve(it), self.keep_salvaging(it))),
+                );
                 tokio::select! {
                     biased;
                     () = has_new_station.notified() => {}
-                    Some(()) = duties.next() => {}
+                    Some(_) = duties.next() => {}
                 }
             }
         };

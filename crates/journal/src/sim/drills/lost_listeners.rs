@@ -292,3 +292,45 @@ async fn a_listener_is_given_up_only_just_before_the_wait_would_cost_newer_sampl
         assert_eq!([0, 1].map(|station| drill.job.flaws(station, whole_from..398)), [0, 0], "{was_alone}");
     }
 }
+
+/// The third listener alone hears some frames, is cut off and given up, and comes back at a second. Returns how many frames
+/// are gaps, and how many of those it has not set aside. The others' disks hold 30 s of what no job keeps.
+async fn frames_that_come_too_late(back_at: u64) -> (usize, usize) {
+    let drill = Drill::start_job(1, 5, &[0, 1, 2], true);
+    drill.stop(&[0, 1, 3, 4]);
+    [0, 1, 3, 4].into_iter().for_each(|it| drill.sim.lock().machines[it].capacity = 200_000);
+    drill.start(&[0, 1, 3, 4]);
+    drill.at(5).await;
+    drill.cut(&[2], back_at, false);
+    drill.leave_frames_to(2);
+    drill.at(10).await;
+    drill.end_losses();
+    drill.at(15).await;
+    drill.job.give_up().await;
+    drill.at(back_at + 40).await;
+    let (node, mut within, mut found) = (Node::apart(&drill.sim), 0..u64::MAX, 0);
+    while let Ok(Reply::Aside(position, samples)) =
+        node.call(address(2), Request::Aside { station: 0, within: within.clone() }).await
+    {
+        within.start = position + samples.len() as u64;
+        assert_eq!(
+            samples,
+            Vec::from_iter((position..within.start).step_by(8).flat_map(|it| crate::sim::frame(it, 1)))
+        );
+        found += samples.len() / 8;
+    }
+    let gaps = drill.job.flaws(0, 0..20);
+    (gaps, gaps - found)
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_listener_brings_back_after_it_was_given_up_is_set_aside() {
+    let (gaps, lost) = frames_that_come_too_late(25).await;
+    assert!(gaps > 0 && lost == 0, "{lost} of {gaps}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no holder knew the gaps")]
+async fn what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside() {
+    assert_eq!(frames_that_come_too_late(200).await.1, 0, "no holder knew the gaps");
+}
