@@ -8,7 +8,5 @@
   A worker that does not listen to the station is first asked for `Drafts` with no term (`hear_next`), which makes the shelf through `State::shelf`, with no notice.
   So it acknowledges blocks, but neither copies the past nor watches the owner until `follow` next runs, at a change of the map's log.
   A running job changes that log often. A stopped one whose span is over does not. A `Seal` of an unconfirmed tail comes before `Drafts`, and hides the bug.
-- **Suggested fix:** Notify wherever a shelf is made.
-- **Test:** `tests/bugs/upkeep/stand_in_never_copies_a_stopped_nights_samples.py`.
-
-Open.
+- **Fix:** Whatever makes a shelf notifies.
+- **Test:** `upkeep/stand_in_never_copies_a_stopped_nights_samples`.
