@@ -228,6 +228,24 @@ async fn a_later_silence_does_not_end_the_wait_for_the_only_listener_that_was_ru
     }
 }
 
+/// Two listeners are down for 0.6 s, and the third is lost with what it has heard meanwhile. One of the two is then deaf.
+#[tokio::test(start_paused = true)]
+async fn a_restarted_listener_with_a_slow_date_does_not_pass_for_one_that_was_running() {
+    let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(5).await;
+    drill.cut(&[2], 7, false);
+    drill.kill(&[0, 1], false);
+    drill.sim.lock().machines[1].loss = 1.0;
+    drill.sim.lock().machines[1].date_lag = 36_000;
+    sleep_until(drill.dusk + milliseconds(5600)).await;
+    drill.start(&[0, 1]);
+    drill.at(6).await;
+    drill.kill(&[2], false);
+    drill.at(40).await;
+    drill.start(&[2]);
+    drill.assert_whole(1..40).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_listener_tells_the_same_start_whatever_it_has_heard_since() {
     for date_error in [0, 50, 36_000] {
@@ -273,4 +291,46 @@ async fn a_listener_is_given_up_only_just_before_the_wait_would_cost_newer_sampl
         let whole_from = if given_up.is_empty() { 0 } else { 9 };
         assert_eq!([0, 1].map(|station| drill.job.flaws(station, whole_from..398)), [0, 0], "{was_alone}");
     }
+}
+
+/// The third listener alone hears some frames, is cut off and given up, and comes back at a second. Returns how many frames
+/// are gaps, and how many of those it has not set aside. The others' disks hold 30 s of what no job keeps.
+async fn frames_that_come_too_late(back_at: u64) -> (usize, usize) {
+    let drill = Drill::start_job(1, 5, &[0, 1, 2], true);
+    drill.stop(&[0, 1, 3, 4]);
+    [0, 1, 3, 4].into_iter().for_each(|it| drill.sim.lock().machines[it].capacity = 200_000);
+    drill.start(&[0, 1, 3, 4]);
+    drill.at(5).await;
+    drill.cut(&[2], back_at, false);
+    drill.leave_frames_to(2);
+    drill.at(10).await;
+    drill.end_losses();
+    drill.at(15).await;
+    drill.job.give_up().await;
+    drill.at(back_at + 40).await;
+    let (node, mut within, mut found) = (Node::apart(&drill.sim), 0..u64::MAX, 0);
+    while let Ok(Reply::Aside(position, samples)) =
+        node.call(address(2), Request::Aside { station: 0, within: within.clone() }).await
+    {
+        within.start = position + samples.len() as u64;
+        assert_eq!(
+            samples,
+            Vec::from_iter((position..within.start).step_by(8).flat_map(|it| crate::sim::frame(it, 1)))
+        );
+        found += samples.len() / 8;
+    }
+    let gaps = drill.job.flaws(0, 0..20);
+    (gaps, gaps - found)
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_a_listener_brings_back_after_it_was_given_up_is_set_aside() {
+    let (gaps, lost) = frames_that_come_too_late(25).await;
+    assert!(gaps > 0 && lost == 0, "{lost} of {gaps}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no holder knew the gaps")]
+async fn what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside() {
+    assert_eq!(frames_that_come_too_late(200).await.1, 0, "no holder knew the gaps");
 }
