@@ -149,6 +149,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Products as they come](decisions/products-as-they-come.md): a span is a folder, and is freed only while that folder is there.
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
 - [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
+- [A night keeps its rules](decisions/nights-keep-their-rules.md): what a later release has learnt is left out of its network.
+- [Fluxes before blame](decisions/fluxes-are-fitted-before-antennas-are-blamed.md): a spoilt fit is tried with other fluxes, and a lasting one without its misfits.
 - [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
 - [Sizing beforehand](decisions/sizing-beforehand.md): a plan is the leader's own placement of the declared graph, and a few fitted constants.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.

@@ -12,6 +12,7 @@ from conftest import wait_until
 import kahn
 from kahn.radio import CANDIDATE, Observation, Tap, observation_network
 from kahn.radio.dawn import end_night, write_all
+from kahn.radio.uvh5 import integration_bytes
 
 
 def dawn(job, folder):
@@ -157,3 +158,10 @@ def test_a_night_whose_manifest_an_earlier_release_freed_is_not_stopped(running,
         patch.setattr(running, "status", lambda: status)
         end_night(running, tmp_path)
     assert running.status().stopped_at is None
+
+
+def test_no_file_of_visibilities_is_over_the_limit(night, tmp_path, monkeypatch):
+    limit = 3 * integration_bytes(night.observation.manifest) - 1
+    monkeypatch.setattr("kahn.radio.dawn.UVH5_BYTES", limit)
+    sizes = [path.stat().st_size for path in write_all(night.observation, tmp_path) if path.suffix == ".uvh5"]
+    assert limit / 2 < max(sizes) <= limit

@@ -1,6 +1,7 @@
 """`kahn dump` and the search's dumps: baseband reads the sender's samples at the sender's times."""
 
 import contextlib
+import dataclasses
 import io
 import json
 import random
@@ -17,8 +18,9 @@ from baseband import vdif
 from conftest import ARRAY, wait_until
 
 import kahn
-from kahn.radio import observation_network
+from kahn.radio import Observation, observation_network
 from kahn.radio.dawn import end_night, write_all
+from kahn.radio.dumps import write_dumps
 from kahn.radio.follow import follow
 
 FRAME, FRAMES = 4000, 20
@@ -179,3 +181,33 @@ def test_the_searchs_dumps_have_each_inputs_own_time(empty, tmp_path):
         sent = read(tmp_path / "sent" / path.name)[2][dumped]
         assert np.array_equal(found[dumped.start - first : dumped.stop - first], sent)
         assert (tmp_path / "followed" / path.relative_to(tmp_path / "dawn")).read_bytes() == path.read_bytes()
+
+
+def test_a_dump_that_has_not_ended_is_written_in_parts_and_then_whole(empty, tmp_path):
+    (array := tmp_path / "array.toml").write_text(ARRAY.partition("  { position = [-11")[0] + "]\n")
+    job = empty.run(observation_network(empty, array=array, seconds=4.2, integration=20), workers=1)
+    blocks, block_bytes = Observation(job).dumped_blocks(), 2 * 262_144
+
+    def write(folder, saved=None, freed=0):
+        observation = Observation(job)
+        sinks = observation.status.sinks
+        sinks["dump_1"] = dataclasses.replace(
+            sinks["dump_1"], saved_bytes=(saved or len(blocks)) * block_bytes, freed_bytes=freed * block_bytes
+        )
+        list(write_dumps(observation, tmp_path / folder, is_own=True))
+        pieces = [read(path) for path in sorted(tmp_path.glob(f"{folder}/*/antenna_0.vdif"))]
+        found = {}
+        for start, _, samples in pieces:
+            first = round(((start - Time("2024-01-05T14:00:00")) * 2.5 * units.MHz).to_value(1))
+            found |= {first + at: samples[at] for at in np.flatnonzero(np.nan_to_num(samples)).tolist()}
+        return len(pieces), found
+
+    def dumped(first, end):
+        samples = Observation(job).dump(0, first, end).astype(np.float32).view(np.complex64).ravel()
+        return {blocks[first] * 262_144 + at: samples[at] for at in np.flatnonzero(samples).tolist()}
+
+    assert len(blocks) > 2
+    assert write("parts", 1) == write("parts", 1) == (1, dumped(0, 1))
+    assert write("parts", 2) == (2, dumped(0, 2))
+    assert write("parts") == (1, dumped(0, len(blocks)))
+    assert write("rest", freed=len(blocks) - 1) == (1, dumped(len(blocks) - 1, len(blocks)))

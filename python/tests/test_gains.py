@@ -10,6 +10,7 @@ from pyuvdata.utils import uvcalibrate
 import kahn
 from kahn.radio import Observation, observation_network
 from kahn.radio.calfits import write_calfits
+from kahn.radio.imaging import waterfall
 from kahn.radio.uvh5 import write_uvh5
 
 FLUX, BLOCKS = 0.5, 24
@@ -138,3 +139,25 @@ def test_gains_that_do_not_fit_are_refused(calibrator, empty, tmp_path):
             network(empty, tmp_path, f"{array}gains = {{ path = '{path}' }}")
     with pytest.raises(kahn.BadInput, match="line 3: `flagged_y`"):
         network(empty, tmp_path, SKY, flag="perhaps")
+
+
+def test_a_held_gain_that_is_wrong_leaves_the_beams(calibrator, tmp_path):
+    table = calibrator.table.copy()
+    table.gain_array[2] *= 1j
+    table.write_calfits(tmp_path / "wrong.calfits")
+    observation, _ = scan(tmp_path, f"{SKY}gains = {{ path = 'wrong.calfits', hold = true }}", 3)
+    for qualities in observation.gain_qualities()[..., 1:]:
+        for is_used in qualities["beam_weight"] > 0, qualities["error"] < 0.1:
+            assert is_used.mean(axis=1).round().tolist() == [1, 1, 1, 1, 0, 0, 1, 1, 1, 1]
+
+
+def test_a_waterfall_has_unit_noise_with_either_polarisation_out(tmp_path):
+    dark = SKY.replace(SOURCES, "").replace(
+        'antennas = "antennas.csv"',
+        "antennas = [{ position = [0, 0, 0], flagged = FLAGS }, { position = [9, 0, 0], flagged = FLAGS }]",
+    )
+    for flags in "[false, false]", "[false, true]", "[true, false]":
+        (folder := tmp_path / flags).mkdir()
+        observation, _ = scan(folder, dark.replace("FLAGS", flags), 1)
+        power = waterfall(observation, 0, 0.3, 0).power[:, 1:]
+        assert power[power != 0].std() == pytest.approx(1, abs=0.06), flags

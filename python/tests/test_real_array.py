@@ -65,7 +65,7 @@ def read_products(job, directory, positions):
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     data = UVData.from_file(directory / "night.uvh5", strict_uvw_antpos_check=True)
     assert data.get_pols() == ["xx", "yy", "xy", "yx"]
-    assert list(data.telescope.antenna_names) == [f"Süd {n}" for n in range(len(positions))]
+    assert list(data.telescope.antenna_names) == [rf"S\xfcd {n}" for n in range(len(positions))]
     assert list(data.telescope.antenna_numbers) == [500 - 3 * n for n in range(len(positions))]
     assert np.allclose(data.telescope.get_enu_antpos(), positions, atol=1e-3)
     return data

@@ -47,6 +47,13 @@ pub struct Given {
     pub prior: bool,
 }
 
+impl Given {
+    /// Whether any of so many inputs has a gain. Those that lack one are then left out of the beams.
+    pub(crate) fn has_any(&self, inputs: usize) -> bool {
+        self.lacking.len() < inputs
+    }
+}
+
 impl GivenGains {
     pub(crate) fn of_input(&self, input: usize, channels: usize) -> PackedGains {
         PackedGains(self.gains.0[input * channels..][..channels].into())

@@ -51,7 +51,7 @@ use kahn_process::prelude::*;
 use kahn_process::{Error, Registry};
 pub use observation::{
     Changes, HeardAntenna, Instrument, Labels, Manifest, Observation, RecordingFormat, Sending, Site,
-    StormTruth, Truth, Tuning,
+    StormTruth, Truth, Tuning, as_begun,
 };
 pub use packet_inputs::PacketInputs;
 pub use search::Search;

@@ -12,4 +12,4 @@ The state gained a third variant, so the two that 36bdd967 stored read as they d
 
 **Test:** `tests/bugs/products/bright_wide_pulses_are_not_dumped_with_64_channels.py`, and `a_pulse_of_several_blocks_is_cleared_and_bursts_as_long_are_not`. The NumPy model of the filter has the new rule.
 
-**Cost:** An unfinished job of 36bdd967 fails its replay if such a pulse lies between its last checkpoint and the end of its saved output.
+**Cost:** At first an unfinished job of 36bdd967 [failed its replay](upgraded-night-does-not-resume.md) after such a pulse.

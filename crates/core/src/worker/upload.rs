@@ -19,7 +19,7 @@ use kahn_protocol::ledger::{
     Copies, Extent, SavedObject, Segment, SinkPosition, output_folder, output_object,
 };
 use kahn_protocol::lives::Tenure;
-use kahn_protocol::plan::{Beyond, ShardPlan, WorkerPlan};
+use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
@@ -110,6 +110,9 @@ pub(super) struct Uploads {
     output: Unsent<Written>,
     /// The sinks whose objects are deleted as they age, and so are shared with no other.
     tails: Vec<ProcessId>,
+    /// The sinks whose tokens are short enough for the log. They tend to be kept when the others are freed, so they share
+    /// an object with those only if the log has their bytes too.
+    terse: BTreeSet<ProcessId>,
     /// How many sinks end in `output`.
     endings: usize,
     /// Output and pieces take turns, so that a backlog of one doesn't stop the other.
@@ -121,13 +124,14 @@ pub(super) struct Uploads {
     in_order: VecDeque<Upload>,
 }
 
-fn tails(shard: &ShardPlan) -> impl Iterator<Item = ProcessId> {
-    let is_tail = |&end: &u32| matches!(shard.ends[end as usize].beyond, Beyond::Store { is_tail: true, .. });
-    shard
-        .processes
-        .iter()
-        .filter(move |process| process.outputs.iter().any(is_tail))
-        .map(|process| process.id)
+/// The processes that have such an output.
+fn writers(plan: &WorkerPlan, is_such: fn(&EndPlan) -> bool) -> impl Iterator<Item = ProcessId> {
+    plan.shards.iter().flat_map(move |shard| {
+        let has = move |process: &&ProcessPlan| {
+            process.outputs.iter().any(|&end| is_such(&shard.ends[end as usize]))
+        };
+        shard.processes.iter().filter(has).map(|process| process.id)
+    })
 }
 
 impl Uploads {
@@ -143,7 +147,11 @@ impl Uploads {
             pacing: Pacing::new(&plan.workers, plan.index),
             window: Window::default(),
             output: Unsent::default(),
-            tails: plan.shards.iter().flat_map(tails).collect(),
+            tails: writers(plan, |end| matches!(end.beyond, Beyond::Store { is_tail: true, .. })).collect(),
+            terse: BTreeSet::from_iter(writers(plan, |end| {
+                matches!(end.beyond, Beyond::Store { .. })
+                    && Copies::have_room([end.footprint.sizes.largest as u64])
+            })),
             endings: 0,
             was_output_last: false,
             open: None,
@@ -395,6 +403,14 @@ impl Uploads {
         if self.output.is_empty() {
             self.pacing.note_sent(io);
         }
+        let terse = sinks.iter().filter(|(sink, _)| self.terse.contains(sink));
+        if !Copies::have_room(terse.map(|(_, (_, pack))| pack.len)) {
+            let terse = sinks.extract_if(.., |sink, _| self.terse.contains(sink)).map(|(_, it)| it).collect();
+            if sinks.is_empty() {
+                return self.put_output(io, run, requests, terse, ended);
+            }
+            self.put_output(io, run, requests, terse, vec![]);
+        }
         let (mut large, mut small): (Vec<_>, Vec<_>) =
             sinks.into_values().partition(|(_, pack)| pack.len > LARGEST_GATHERED);
         if !large.is_empty() && (1..=LARGEST_GATHERED).contains(&small.iter().map(|(_, pack)| pack.len).sum())
@@ -417,11 +433,14 @@ impl Uploads {
         let (segments, packs): (Vec<_>, Vec<_>) = sinks.into_iter().unzip();
         let (mut pack, copies) = (Pack::default(), Copies::of(&segments, |place| packs[place].to_vec()));
         packs.into_iter().for_each(|bytes| pack.append(bytes));
+        let is_kept =
+            |(place, it): (usize, &Segment)| self.terse.contains(&it.sink) && copies.get(place, it).is_none();
+        let class = if segments.iter().enumerate().any(is_kept) { " terse" } else { "" };
         let output =
             (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments, copies });
         let news = News::Output(output, ended);
         let name = output_object(&self.output_folder, self.worker, io.number());
-        let gathering = self.pacing.gather_output(self.output_folder.clone(), pack.len);
+        let gathering = self.pacing.gather_output(self.output_folder.clone() + class, pack.len);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering };
         self.put(io, run, requests, pack, request, Some(news));
     }

@@ -19,8 +19,6 @@ pub async fn export(
     let job = client.job(name)?;
     let instrument = super::observe::instrument(&client.network(job).await?);
     let instrument = instrument.ok_or_else(|| bad_input("the job is not an observation"))?;
-    let needed = job.sinks.iter().map(|(&id, sink)| (id, instrument.needed_after(&sink.name, freed)));
-    let needed = needed.collect();
     let in_products = job.sinks.iter().filter(|(_, sink)| instrument.is_in_products(&sink.name));
     let in_products = Vec::from_iter(in_products.map(|(&id, sink)| (id, sink.position.bytes)));
     sinks.sinks.retain(|id| !job.sinks[id].is_tail() && !instrument.is_in_products(&job.sinks[id].name));
@@ -30,6 +28,7 @@ pub async fn export(
     if freed.is_none() {
         return archived.check();
     }
+    let needed = super::observe::needed_by_products(&client, name, freed).await?;
     archived.offsets.extend(in_products);
     client.free(name, archived.keeping(&needed)).await.map(drop)
 }

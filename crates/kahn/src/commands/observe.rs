@@ -6,9 +6,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytemuck::Pod;
 use clap::Args;
-use kahn_client::ledger::Job;
 use kahn_client::{Client, Cursor, Selection, bad_input};
-use kahn_network::{ByteSize, Network, ProcessId};
+use kahn_network::{ByteSize, Graph, Network, ProcessId};
 use kahn_process::Registry;
 use kahn_radio::elements::{Candidate, Quality, Sample};
 use kahn_radio::units::SOLUTION_DELAY;
@@ -144,15 +143,42 @@ pub fn instrument(network: &Network) -> Option<Instrument> {
     Instrument::deserialize(&instrument_of(network)?.params).ok()
 }
 
-/// If the job is an observation: for each sink, the offset from which later products need its output.
-pub async fn needed_by_products(client: &Client, job: &Job) -> Result<BTreeMap<ProcessId, u64>> {
-    let saved = Vec::from_iter(job.sinks.values().map(|sink| (sink.name.as_str(), sink.position.bytes)));
-    if saved.iter().all(|&(sink, _)| sink != "manifest") {
+/// If the job is an observation: for each sink, the offset from which later products need its output, once they have been
+/// made of so many `integrations`, or of all that are saved.
+pub async fn needed_by_products(
+    client: &Client,
+    name: &str,
+    integrations: Option<u64>,
+) -> Result<BTreeMap<ProcessId, u64>> {
+    let job = client.job(name)?;
+    let lengths = Vec::from_iter(job.sinks.values().map(|sink| (sink.name.as_str(), sink.position.bytes)));
+    if lengths.iter().all(|&(sink, _)| sink != "manifest") {
         return Ok(BTreeMap::new());
     }
+    let Some(instrument) = instrument(&client.network(job).await?) else { return Ok(BTreeMap::new()) };
     let has_ended = job.sinks.values().all(|sink| sink.ending.is_some());
-    let needed = instrument(&client.network(job).await?).map(|it| it.needed_from(&saved, has_ended));
-    Ok(job.sinks.keys().copied().zip(needed.unwrap_or_default()).collect())
+    // Verdicts that are freed or damaged date no dump.
+    let verdicts = if has_ended { None } else { saved::<u8>(client, name, "verdicts", 0).await.ok() };
+    let dumped = verdicts.map(|verdicts| verdicts.iter().filter(|&&verdict| verdict > 0).count() as u64);
+    Ok(job
+        .sinks
+        .keys()
+        .copied()
+        .zip(instrument.needed_from(&lengths, integrations, dumped, has_ended))
+        .collect())
+}
+
+/// If an earlier release has begun this observation: the network that it made, and its graph.
+pub async fn as_begun(
+    client: &Client,
+    network: &Network,
+    registry: &Registry,
+) -> Result<Option<(Network, Graph)>> {
+    let Some(job) = instrument_of(network).and(client.ledger().jobs.get(&network.name)) else {
+        return Ok(None);
+    };
+    let begun = kahn_radio::as_begun(network.clone(), &client.network(job).await?);
+    Ok((begun != *network).then(|| begun.resolve(registry).ok()).flatten().map(|graph| (begun, graph)))
 }
 
 /// What an observation's antennas sample.

@@ -186,7 +186,7 @@ impl Export {
             sinks.sinks.retain(|sink| !job.sinks[sink].is_tail());
             sinks.bytes.start = self.range.offset.map_or(0, |offset| offset.0);
             #[cfg(feature = "radio")]
-            let needed = super::observe::needed_by_products(&client, job).await?;
+            let needed = super::observe::needed_by_products(&client, &self.job.name, None).await?;
             #[cfg(not(feature = "radio"))]
             let needed = Default::default();
             let Freed { exported, lingering } =

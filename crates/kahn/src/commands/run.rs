@@ -99,6 +99,10 @@ impl Switches {
         let starts_at = Sources::of(network)?.and_then(|sources| sources.job_start());
         let mut options =
             JobOptions { workers, detect: !self.no_detection, balance: !self.no_balancing, starts_at };
+        #[cfg(feature = "radio")]
+        let begun = super::observe::as_begun(client, network, registry).await?;
+        #[cfg(feature = "radio")]
+        let (network, graph) = begun.as_ref().map_or((network, graph), |(network, graph)| (network, graph));
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
             let [afresh, keep_state, clear] = [&self.afresh, &self.keep_state, &self.clear].map(Vec::clone);

@@ -19,6 +19,11 @@ const FRAME: u64 = 4;
 pub struct Copies(Vec<(u32, String)>);
 
 impl Copies {
+    /// Whether there is room for segments of all these lengths.
+    pub fn have_room(lengths: impl IntoIterator<Item = u64>) -> bool {
+        lengths.into_iter().map(|bytes| FRAME.saturating_add(bytes)).fold(0, u64::saturating_add) <= ROOM
+    }
+
     /// Copies as many as fit, shortest first. `bytes` is asked for those only, by their places.
     pub fn of(segments: &[Segment], bytes: impl Fn(usize) -> Vec<u8>) -> Self {
         let mut costs =

@@ -282,6 +282,21 @@ impl Submission {
         (name, bytes)
     }
 
+    /// Its stored graph, as it is to be run.
+    ///
+    /// The RFI filter of 354aa458 flags less than that of 36bdd967, with the same version and parameters. Only the state that
+    /// it declared tells which has made a night's saved output.
+    pub fn decode_graph(&self, bytes: &[u8]) -> Option<Graph> {
+        const FILTER: &str = "rfi_filter";
+        let mut graph = graph::decode(bytes)?;
+        if self.kinds.get(FILTER) == Some(&3) && !self.code.contains_key(FILTER) {
+            for filter in graph.processes.iter_mut().filter(|it| it.kind == FILTER && it.state_bytes == 0) {
+                filter.params.insert("within_blocks".into(), true.into());
+            }
+        }
+        Some(graph)
+    }
+
     /// Works out the graph of its network again, by the rules under which it was submitted.
     pub fn resolve(&self, network: &Network, registry: &Registry) -> Result<Graph> {
         Ok(if self.graph.is_some() {

@@ -69,6 +69,9 @@ pub struct RfiFilter {
     /// The mask, and the limit on power.
     #[serde(default, skip_serializing_if = "Flagging::is_default")]
     pub flagging: Flagging,
+    /// Whether it looks for a sweep only within a block, as the nights of 36bdd967 must to replay.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub within_blocks: bool,
 }
 
 pub const VOLTAGES: In<Voltage> = In::new(0, "voltages");
@@ -112,7 +115,7 @@ impl RfiFilter {
         let may_be_pulse =
             |&channel: &usize| flags[channel] == 1 && kurtoses[channel] >= *CLEAN_KURTOSIS.start();
         let suspects: Vec<_> = (0..flags.len()).filter(may_be_pulse).collect();
-        let onsets = onsets.next(cast_slice(voltages), &suspects);
+        let onsets = onsets.next(cast_slice(voltages), if self.within_blocks { &[] } else { &suspects });
         for channel in
             sweeps::swept(cast_slice(voltages), &suspects).chain(onsets.swept(self.band.block_seconds()))
         {

@@ -43,6 +43,9 @@ pub struct Beamformer {
     /// Inputs in each packet but the last: three unless stated.
     #[serde(default, skip_serializing_if = "PacketInputs::is_default")]
     pub packet_inputs: PacketInputs,
+    /// The inputs that are left out until the first solution, in order: those with no given gain, where others have one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lacking: Vec<usize>,
     /// By number, the beams that an operator has pointed elsewhere. As in the field, a direction is that at the start.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub pointings: BTreeMap<usize, Direction>,
@@ -88,7 +91,9 @@ impl Beamformer {
                 for (antenna, &position) in positions.iter().enumerate() {
                     let phase = steering(position, offset, frequency);
                     for polarisation in 0..count {
-                        let share = *shares.get(antenna * count + polarisation).unwrap_or(&full);
+                        let input = antenna * count + polarisation;
+                        let first_share = || full * u16::from(self.lacking.binary_search(&input).is_err());
+                        let share = shares.get(input).copied().unwrap_or_else(first_share);
                         let weight = phase * (f64::from(share) / f64::from(full));
                         weights[polarisation * each + beam * positions.len() + antenna] =
                             quantize_weight(weight.re as f32, -weight.im as f32);

@@ -5,6 +5,14 @@
 //! misfit is over 4 is fitted alone. An array of over 128 antennas keeps no such sums, unless the model has a
 //! source that is faint enough to need them.
 //!
+//! **A sky that changes.** Where the median misfit is over 4 and other `fluxes` explain that, the applied gains are
+//! judged and checked against those. The gains are still fitted to the listed ones.
+//!
+//! **A fault that lasts.** Once fits have been ignored for 30 s, any misfits among the `strays` are left out, and the
+//! other antennas are fitted and judged without them. If that fit is spoilt too, all strays and unsolved antennas are left
+//! out. In any integration, an antenna is a stray too if its misfit is over four times the median, and its own gain leaves
+//! its baselines over 14% off.
+//!
 //! # How well the errors are stated
 //!
 //! Over random arrays of 6 to 11 antennas (`cargo test -p kahn-radio calibration -- --nocapture`):
@@ -23,13 +31,14 @@ use kahn_process::prelude::*;
 use num_complex::Complex32;
 
 use super::band_check::Check;
-use super::estimates::{Estimates, is_usable};
+use super::estimates::{Estimates, GOOD, is_usable};
+use super::fluxes::refitted;
 use super::hindsight::{doubtful_gains, wrong_gains};
 use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
 use super::presence::Presence;
 use super::sky_model::ModelSource;
 use super::solution::Solution;
-use super::strays::strays;
+use super::strays::{misfits, strays};
 use crate::elements::Cf32;
 use crate::median;
 
@@ -61,6 +70,37 @@ pub struct Integration<'a> {
     pub seconds: f32,
 }
 
+/// What an integration's own fit says of the applied gains.
+struct Verdicts {
+    is_spoilt: bool,
+    /// For each antenna, whether it is wrong, doubtful and a stray.
+    wrong: [Vec<bool>; 3],
+    responses: Vec<Option<(Complex32, f32)>>,
+}
+
+impl Verdicts {
+    fn of(sums: &Sums, applied: &[Solution], fits: &[Option<Fit>], usual_misfit: f32, rules: usize) -> Self {
+        let mut misfits = Vec::from_iter(fits.iter().flatten().map(|fit| fit.misfit));
+        let middle = median(&mut misfits).unwrap_or_default();
+        let is_spoilt = middle > SPOILT;
+        let mut strays =
+            if is_spoilt { strays(sums, applied, usual_misfit) } else { vec![false; fits.len()] };
+        // In a large array, a few such antennas hardly show in the others' misfits.
+        let stands_out = |fit: &Fit| {
+            fit.misfit > SPOILT * middle.max(1.0)
+                && fit.excess.size * (misfits.len() as f32 - 2.0) > 2.0 * GOOD
+        };
+        for (is_stray, fit) in strays.iter_mut().zip(fits).filter(|_| rules >= 1) {
+            *is_stray |= fit.as_ref().is_some_and(stands_out);
+        }
+        let wrong = [wrong_gains(applied, fits), doubtful_gains(applied, fits), strays];
+        let trusted =
+            |(solution, is_off): (&Solution, &bool)| solution.quality.is_solved() && !is_spoilt && !is_off;
+        let responses = sums.responses(&Vec::from_iter(applied.iter().zip(&wrong[1]).map(trusted)));
+        Self { is_spoilt, wrong, responses }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Calibration {
     pub estimates: Estimates,
@@ -69,8 +109,9 @@ pub struct Calibration {
 
 impl Calibration {
     /// Takes in an integration, and tells for each antenna the [`Solution::was_wrong`] of its applied gain, with
-    /// what the band's check needs. If it `may_pool`, one that is too noisy is summed with the next ones first.
-    pub fn update(&mut self, integration: &Integration, may_pool: bool) -> Vec<(u8, Check)> {
+    /// what the band's check needs. If it `may_pool`, one that is too noisy is summed with the next ones first. `rules`
+    /// are the [solver's](super::solver::Solver::rules).
+    pub fn update(&mut self, integration: &Integration, may_pool: bool, rules: usize) -> Vec<(u8, Check)> {
         let &Integration { measured, presence, model, applied, seconds } = integration;
         let gains = Vec::from_iter(applied.iter().map(|solution| solution.gain));
         self.estimates.pass(presence.iter().map(|&own| own.shared_with(own) > 0), seconds);
@@ -82,26 +123,35 @@ impl Calibration {
         if let Some(pool) = &mut self.pool {
             pool.seconds += seconds;
         }
-        let (wrong, responses) = Sums::of(measured, presence, model, |sums| {
+        let (usual_powers, usual_misfit) = (self.estimates.powers(), self.estimates.usual_misfit());
+        let judge =
+            |sums: &Sums, fits: &[Option<Fit>]| Verdicts::of(sums, applied, fits, usual_misfit, rules);
+        let mut suspects = Vec::new();
+        let mut verdicts = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
-            let doubtful = doubtful_gains(applied, &own);
-            let mut misfits = Vec::from_iter(own.iter().flatten().map(|fit| fit.misfit));
-            let is_spoilt = median(&mut misfits).is_some_and(|misfit| misfit > SPOILT);
-            let strays = match is_spoilt {
-                true => strays(sums, applied, self.estimates.usual_misfit()),
-                false => vec![false; own.len()],
-            };
-            let wrong = [wrong_gains(applied, &own), doubtful, strays];
-            let trusted = |(solution, is_off): (&Solution, &bool)| {
-                solution.quality.is_solved() && !is_spoilt && !is_off
-            };
-            let responses = sums.responses(&Vec::from_iter(applied.iter().zip(&wrong[1]).map(trusted)));
-            if !may_pool || is_spoilt || sums.is_empty() || self.pool.is_none() && is_ripe(&own) {
+            let verdicts = judge(sums, &own);
+            if verdicts.is_spoilt && rules >= 1 && self.estimates.has_lasting_doubt() {
+                let is_sound = |at: usize| {
+                    own[at].is_some() && applied[at].quality.is_solved() && !verdicts.wrong[2][at]
+                };
+                let (sound, present) =
+                    (Vec::from_iter((0..own.len()).map(is_sound)), own.iter().flatten().count());
+                if let Some(misfits) = misfits(sums, applied, &sound, present, usual_misfit) {
+                    let unsound = Vec::from_iter(
+                        own.iter().zip(sound).map(|(fit, is_sound)| fit.is_some() && !is_sound),
+                    );
+                    suspects.extend([misfits, unsound].into_iter().filter(|group| group.contains(&true)));
+                }
+                if !suspects.is_empty() {
+                    return verdicts;
+                }
+            }
+            if !may_pool || verdicts.is_spoilt || sums.is_empty() || self.pool.is_none() && is_ripe(&own) {
                 self.pool.take_if(|pool| pool.seconds >= LONGEST_POOL);
                 if self.estimates.take_in(own, seconds) {
                     self.pool = None;
                 }
-                return (wrong, responses);
+                return verdicts;
             }
             let applied = Token::from_slice(bytemuck::cast_slice(&gains));
             let (pool, fits) = match self.pool.take() {
@@ -119,8 +169,34 @@ impl Calibration {
             } else {
                 self.pool = Some(pool);
             }
-            (wrong, responses)
+            verdicts
         });
+        let absent = vec![0; presence[0].0.len()];
+        for (tried, left_out) in (1..).zip(&suspects) {
+            let others = presence
+                .iter()
+                .zip(left_out)
+                .map(|(&own, &is_out)| if is_out { Presence(&absent) } else { own });
+            let (fits, without) = Sums::of(measured, &Vec::from_iter(others), model, |sums| {
+                let fits = fit(sums);
+                let verdicts = judge(sums, &fits);
+                (fits, verdicts)
+            });
+            if !without.is_spoilt || tried == suspects.len() {
+                self.estimates.take_in_others(fits, seconds);
+                (verdicts, self.pool) = (without, None);
+                verdicts.wrong[2].iter_mut().zip(left_out).for_each(|(is_stray, is_out)| *is_stray |= is_out);
+                break;
+            }
+        }
+        if verdicts.is_spoilt
+            && suspects.is_empty()
+            && rules >= 1
+            && let Some(model) = refitted(integration, &usual_powers, usual_misfit)
+        {
+            verdicts = Sums::of(measured, presence, &model, |sums| judge(sums, &fit(sums)));
+        }
+        let Verdicts { wrong, responses, .. } = verdicts;
         let checks = responses.into_iter().zip(applied).zip(self.estimates.are_fresh()).map(
             |((response, applied), is_fresh)| {
                 let stated = applied.quality.error * applied.quality.error;

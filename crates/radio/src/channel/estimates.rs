@@ -29,7 +29,7 @@
 //! | unknown, where another antenna's is good | 1 | 0 | 0 |
 //! | unknown, where none is good | 1 | 1 | 256 |
 //!
-//! While step 2 ignores fits, a gain that was wrong, doubtful or a stray is saved with an infinite error, and
+//! While step 2 ignores fits, or if given gains are held, a gain that was wrong, doubtful or a stray is saved with an infinite error, and
 //! with a beam weight of 0 if such gains are under half of those in the beams. It is judged again in each
 //! integration. In channel 0 the weight is always 0. By noise means
 //! `round(256 * min(1, 1.25 * median / noise))`, where an antenna's noise is its calibrated power.
@@ -69,6 +69,9 @@ const LONGEST_ABSENCE: f32 = 60.0;
 
 /// What has looked like interference for this many seconds is taken for the sky.
 const LONGEST_DOUBT: f32 = 300.0;
+
+/// After this many, the antennas that spoil the fits are left out of them. No gain has yet grown too old to tell which.
+const BRIEF_DOUBT: f32 = 30.0;
 
 /// An antenna with up to this times the usual noise has full weight in the beams.
 const ORDINARY_NOISE: f32 = 1.25;
@@ -232,6 +235,11 @@ impl Estimates {
         self.antennas.iter().map(|estimate| estimate.variance_now(0.0) / estimate.gain.norm_sqr()).collect()
     }
 
+    /// Each antenna's calibrated power at its last fit, if that gave a good gain.
+    pub fn powers(&self) -> Vec<Option<f32>> {
+        self.antennas.iter().map(|it| (it.was_good() && it.power > 0.0).then(|| it.noise())).collect()
+    }
+
     /// Takes in the fits of the last so many seconds, and tells whether they were of use. An antenna that had no block
     /// has `None`.
     pub fn take_in(&mut self, mut fits: Vec<Option<Fit>>, seconds: f32) -> bool {
@@ -262,6 +270,19 @@ impl Estimates {
             }
         }
         true
+    }
+
+    /// Whether fits have been ignored or of no use for longer than a burst of interference lasts.
+    pub fn has_lasting_doubt(&self) -> bool {
+        self.doubt >= BRIEF_DOUBT
+            || self.antennas.iter().all(|estimate| estimate.age > BRIEF_DOUBT + self.seconds)
+    }
+
+    /// Takes in the fits of all antennas but some misfits, about which the doubt lasts.
+    pub fn take_in_others(&mut self, fits: Vec<Option<Fit>>, seconds: f32) {
+        if self.take_in(fits, seconds) {
+            self.doubt = BRIEF_DOUBT;
+        }
     }
 
     /// Visibilities cannot show a phase that all inputs share. It is chosen to make the sum of the known gains real. The
@@ -306,10 +327,10 @@ impl Estimates {
         self.misfit.unwrap_or_default().max(1.0)
     }
 
-    /// While fits are ignored, the estimates know nothing of what has cast doubt on these solutions' gains. So their errors
-    /// become unknown, and they leave the beams unless half of the array would.
-    pub fn withdraw_doubted(&self, solutions: &mut [Solution]) {
-        if self.doubt == 0.0 {
+    /// While fits are ignored, or if the gains `are_held`, these solutions know nothing of what has cast doubt on their
+    /// gains. So their errors become unknown, and they leave the beams unless half of the array would.
+    pub fn withdraw_doubted(&self, solutions: &mut [Solution], are_held: bool) {
+        if self.doubt == 0.0 && !are_held {
             return;
         }
         let present = solutions.iter().zip(self.antennas.iter()).filter(|(_, own)| own.absence == 0.0);

@@ -60,7 +60,7 @@ const LOOSEST: f32 = 0.16;
 pub const FEWEST_ANTENNAS: usize = 3;
 
 /// The variance of one block's visibility between two antennas of power 1.
-const THERMAL: f32 = BLOCK_FLUX * BLOCK_FLUX / SPECTRA as f32;
+pub const THERMAL: f32 = BLOCK_FLUX * BLOCK_FLUX / SPECTRA as f32;
 
 const LANES: usize = 8;
 type Lanes = [f32; LANES];

@@ -8,6 +8,7 @@ mod cross_phase;
 mod drift;
 mod estimates;
 mod excess;
+mod fluxes;
 pub mod gain_table;
 mod hindsight;
 mod least_squares;

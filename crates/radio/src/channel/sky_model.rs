@@ -39,6 +39,15 @@ pub struct ModelSource {
     pub smears: Vec<Smear>,
 }
 
+impl ModelSource {
+    /// What it adds to one block of a baseline.
+    pub fn visibility(&self, i: usize, j: usize) -> Complex32 {
+        self.voltages[i]
+            * self.voltages[j].conj()
+            * self.smears.get(i).map_or(1.0, |own| own.kept(self.smears[j]))
+    }
+}
+
 /// Nothing delays an antenna to follow the sky, and only a phase centre's fringes are stopped, a block at a time. So a
 /// baseline loses by its ends' differences.
 #[derive(Clone, Copy)]

@@ -16,7 +16,7 @@ use super::least_squares;
 use super::presence::Presence;
 use super::sky_model::sky_model;
 use super::solution::Solution;
-use crate::band::Band;
+use crate::band::{Band, is};
 use crate::check_integration;
 use crate::elements::Cf32;
 use crate::given::Given;
@@ -45,7 +45,14 @@ pub struct Solver {
     /// Set if the inputs have been divided by gains that were known beforehand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given: Option<Given>,
+    /// With 1, a held gain that an integration contradicts is withdrawn, listed sources that change cost no antenna its
+    /// weight, and antennas that keep spoiling the fits are left out of them. The nights of earlier releases replay with 0.
+    #[serde(default, skip_serializing_if = "is::<0>")]
+    pub rules: usize,
 }
+
+/// The latest [`Solver::rules`].
+pub const RULES: usize = 1;
 
 /// The error that a given gain is taken to have at the start.
 const GIVEN_ERROR: f32 = 0.02;
@@ -91,7 +98,7 @@ impl Solver {
                 let drift = if given.hold { 0.0 } else { unmeasured_drift(seconds, 0.0) };
                 chosen.quality.error = chosen.quality.error.min((GIVEN_ERROR * GIVEN_ERROR + drift).sqrt());
             } else if chosen.quality.error.is_infinite()
-                && given.lacking.len() < self.layout.antennas() * self.band.polarisations
+                && given.has_any(self.layout.antennas() * self.band.polarisations)
             {
                 chosen.quality.beam_weight = 0;
             }
@@ -102,7 +109,9 @@ impl Solver {
     /// Each polarisation's solutions.
     fn solve(&self, state: &mut Solving, polarisations: &[Integration]) -> Vec<Vec<Solution>> {
         let own = state.calibrations.iter_mut().zip(polarisations);
-        let wrong = Vec::from_iter(own.map(|(own, integration)| own.update(integration, self.may_pool())));
+        let wrong = Vec::from_iter(
+            own.map(|(own, integration)| own.update(integration, self.may_pool(), self.rules)),
+        );
         let mut estimates =
             Vec::from_iter(state.calibrations[..wrong.len()].iter_mut().map(|own| &mut own.estimates));
         if let [x, y] = &mut estimates[..] {
@@ -126,6 +135,7 @@ impl Kind for Solver {
         let inputs = crate::count_inputs(self.band, self.layout.antennas(), self.field.beams())?;
         crate::check_channel(self.band, self.channel)?;
         check_integration(self.integration)?;
+        ensure!(self.rules <= RULES, "this build has no `rules` beyond {RULES}");
         let (antennas, blocks) = (self.layout.antennas(), self.integration as f64);
         let [solution_bytes, weight_bytes] =
             [size_of::<Solution>(), size_of::<u16>()].map(|size| inputs * size);
@@ -197,15 +207,26 @@ impl Kind for Solver {
         let mut solved = self.solve(state, &Vec::from_iter(polarisations));
         drop(parts);
         let elapsed = (state.count + 1) as f32 * seconds;
-        let by_input = |solved: &[Vec<Solution>]| {
+        let chosen = |solved: &[Vec<Solution>]| {
             let choose = |input| self.choose(input, solved[input % count][input / count], elapsed);
-            Token::from_slice(&Vec::from_iter((0..applied.len()).map(choose)))
+            Vec::from_iter(
+                (0..count).map(|first| Vec::from_iter((first..applied.len()).step_by(count).map(choose))),
+            )
         };
-        state.latest.push_back(by_input(&solved));
-        for (own, solutions) in state.calibrations.iter().zip(&mut solved) {
-            own.estimates.withdraw_doubted(solutions);
+        let by_input = |own: &[Vec<Solution>]| {
+            Token::from_slice(&Vec::from_iter(
+                (0..applied.len()).map(|input| own[input % count][input / count]),
+            ))
+        };
+        state.latest.push_back(by_input(&chosen(&solved)));
+        let are_held = self.rules >= 1 && self.given.as_ref().is_some_and(|given| given.hold);
+        if are_held {
+            solved = chosen(&solved);
         }
-        let mut solutions = by_input(&solved);
+        for (own, solutions) in state.calibrations.iter().zip(&mut solved) {
+            own.estimates.withdraw_doubted(solutions, are_held);
+        }
+        let mut solutions = by_input(&if are_held { solved } else { chosen(&solved) });
         // The masks of the weights know of no solution for the first integrations, so they learn it here.
         for &input in
             self.given.iter().filter(|_| state.count < SOLUTION_DELAY).flat_map(|given| &given.lacking)

@@ -1,16 +1,48 @@
-//! Antennas that no gain makes fit the model, as when two have changed places, or the sky has changed. Either spoils the
+//! Antennas that no gain makes fit the model, as when two have changed places, or a source that it lacks lights up. Either spoils the
 //! fit of a small array, so they are told by what the applied gains leave of each baseline, which takes no fit.
 //!
 //! If the median misfit is over 4, each baseline of two solved gains is compared with the model. Its squared
 //! residual counts in units of its noise times the last misfit taken in (at least 1), plus the gains' stated
 //! variances. The antenna with the highest mean is left out, again and again, until no mean is over 4. Those
 //! left out have no weight, and keep their visibilities.
+//!
+//! An antenna is a *misfit* if it is a stray or unsolved, and its baselines with the other antennas leave over 4 even
+//! with the gain that suits them best. That is told only while those others are most of the array, and four or more.
+
+use num_complex::Complex32;
 
 use super::least_squares::Sums;
 use super::solution::Solution;
 
 /// An antenna's baselines may leave this many times their variance: twice their errors.
-const MOST_RESIDUAL: f64 = 4.0;
+pub const MOST_RESIDUAL: f64 = 4.0;
+
+/// With fewer, other gains or fluxes explain too much.
+pub const FEWEST_JUDGES: usize = 4;
+
+/// Which antennas no gain reconciles with the `sound` ones, or `None` if too few of the `present` are that.
+pub fn misfits(
+    sums: &Sums,
+    applied: &[Solution],
+    sound: &[bool],
+    present: usize,
+    usual_misfit: f32,
+) -> Option<Vec<bool>> {
+    let (baselines, judges) = (sums.residuals(), Vec::from_iter((0..sound.len()).filter(|&at| sound[at])));
+    let is_misfit = |(own, response): (usize, Option<(Complex32, f32)>)| {
+        let Some((gain, _)) = response.filter(|_| !sound[own]) else { return false };
+        let (mut left, mut expected) = (0.0, 0.0);
+        for &other in &judges {
+            let Some((square, strength)) = baselines(own, other) else { continue };
+            let error = applied[other].quality.error;
+            left += square - (gain - 1.0).norm_sqr() * strength;
+            expected += usual_misfit + strength * gain.norm_sqr() * error * error;
+        }
+        f64::from(left) > MOST_RESIDUAL * f64::from(expected)
+    };
+    (judges.len() >= FEWEST_JUDGES.max(present / 2 + 1))
+        .then(|| sums.responses(sound).into_iter().enumerate().map(is_misfit).collect())
+}
 
 /// Which antennas must go, so that the solved gains of the rest fit as well as fits have lately done (`usual_misfit`).
 pub fn strays(sums: &Sums, applied: &[Solution], usual_misfit: f32) -> Vec<bool> {

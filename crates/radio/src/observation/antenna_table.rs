@@ -12,6 +12,8 @@ use super::angle::Angle;
 use super::antennas::Antenna;
 
 const MOST_BYTES: u64 = 16 << 20;
+const TOTAL: &str =
+    "it seems to be a spreadsheet's total, and no antenna; delete the line, or give it another name";
 
 /// Each column's name, and its other names.
 const COLUMNS: &[&[&str]] = &[
@@ -113,7 +115,22 @@ pub fn read(path: &Path) -> Result<Vec<Antenna>> {
     }
     ensure!(!antennas.is_empty(), "it needs a line that names the columns, and then a line for each antenna");
     marks.check()?;
+    if let Some(total) = unnamed_total(&antennas) {
+        bail!("{}: {TOTAL}", total.origin.as_deref().unwrap_or_default());
+    }
     Ok(antennas)
+}
+
+/// The last line, if it alone has no name, and its place is the others' sum or mean.
+fn unnamed_total(antennas: &[Antenna]) -> Option<&Antenna> {
+    let (last, others) = antennas.split_last().filter(|(_, others)| others.len() > 1)?;
+    let place = |antenna: &Antenna| antenna.position.clone().or(antenna.itrf.clone());
+    let (own, places) = (place(last)?, others.iter().map(place).collect::<Option<Vec<_>>>()?);
+    let is_sum_over = |divisor: f64| {
+        (0..3).all(|axis| (places.iter().map(|it| it[axis]).sum::<f64>() / divisor - own[axis]).abs() < 0.01)
+    };
+    let is_only_unnamed = last.name.is_none() && others.iter().all(|antenna| antenna.name.is_some());
+    (is_only_unnamed && (is_sum_over(1.0) || is_sum_over(others.len() as f64))).then_some(last)
 }
 
 /// Whether enough of these cells look like numbers for an antenna's place.
@@ -206,7 +223,7 @@ impl<'a> Row<'a> {
         ensure!(
             !["total", "totals", "sum", "average", "mean"]
                 .contains(&record[0].to_lowercase().trim_end_matches(':')),
-            "it seems to be a spreadsheet's total, and no antenna; delete the line, or give it another name"
+            TOTAL
         );
         // Nothing tells which cell is missing, and all after it would be in the wrong column.
         let needed = columns.iter().rposition(|column| column.is_some_and(|name| name != "notes"));

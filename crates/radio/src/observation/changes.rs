@@ -10,6 +10,7 @@ use kahn_process::prelude::*;
 use serde_json::Value;
 
 use super::Instrument;
+use super::earlier::disconnect_stokes;
 use crate::antenna::{calibrator, channelizer, gate, rfi_filter, weigher};
 use crate::channel::{beamformer, correlator, solver};
 use crate::search::{baseline, beam, sifter, verifier};
@@ -226,9 +227,13 @@ impl Changes {
         for (wanted, stage) in &self.replace {
             editor.replace(wanted, stage).with_context(|| format!("cannot replace `{wanted}`"))?;
         }
+        // Only our own baseline reads Q, U and V.
+        let replaced = editor.network.processes.iter().filter(|it| it.kind != baseline::Baseline::NAME);
+        let replaced = BTreeSet::from_iter(replaced.map(|process| process.name.clone()));
         for tap in &self.taps {
             editor.tap(tap).with_context(|| format!("the tap `{}`", tap.name))?;
         }
+        disconnect_stokes(&mut editor.network, |name| replaced.contains(name));
         Ok(editor.network)
     }
 }

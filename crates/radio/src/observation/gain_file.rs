@@ -16,6 +16,8 @@ use crate::given::{GivenGains, PackedGains};
 const AMPLITUDES: std::ops::RangeInclusive<f32> = 1.0 / 64.0..=16.0;
 /// In metres along each axis. No two antennas are nearer.
 const SAME_PLACE: f64 = 0.1;
+/// In nanoseconds.
+const SAME_DELAY: f64 = 1e-3;
 /// The codes of X and Y.
 const JONES: [f64; 2] = [-5.0, -6.0];
 
@@ -43,6 +45,41 @@ impl GainFile {
     }
 }
 
+/// A name as the products spell it.
+fn in_ascii(name: &str) -> String {
+    let spell = |letter: char| match u32::from(letter) {
+        ..0x80 => letter.to_string(),
+        code @ ..0x100 => format!("\\x{code:02x}"),
+        code @ ..0x1_0000 => format!("\\u{code:04x}"),
+        code => format!("\\U{code:08x}"),
+    };
+    name.chars().map(spell).collect()
+}
+
+/// Refuses gains that were solved with other cables' delays taken out. Only kahn's own files tell those.
+fn check_delays(
+    table: &Unit,
+    instrument: &Instrument,
+    listed: &[Antenna],
+    gains: &[Complex32],
+) -> Result<()> {
+    let (count, channels) = (instrument.band.polarisations, instrument.band.channels);
+    let Ok(delays) = table.doubles::<2>("DELAYNS") else { return Ok(()) };
+    let indices = table.doubles("ANTINDEX")?;
+    for (input, gains) in gains.chunks(channels).enumerate() {
+        let number = listed[input / count].number.unwrap_or((input / count) as u32);
+        let Some(row) = indices.iter().position(|&it| it == [f64::from(number)]) else { continue };
+        let (then, now) =
+            (delays[row][input % count], instrument.labels.delays.get(input).unwrap_or(&0.0) * 1e9);
+        ensure!(
+            (then - now).abs() < SAME_DELAY || gains.iter().all(|&gain| gain == Complex32::ZERO),
+            "they were solved with a `delay_ns` of {then:.3} for {}, which now has {now:.3}; put that back, or solve them again",
+            describe(listed, input / count)
+        );
+    }
+    Ok(())
+}
+
 /// The antennas' rows in a file's `table`, by their numbers.
 ///
 /// A number that nobody stated is only a place in a list, which a deleted line changes. So it needs the row's name or
@@ -58,7 +95,7 @@ fn rows(table: &Unit, instrument: &Instrument, antennas: &[Antenna]) -> Result<V
         let number = antenna.number.unwrap_or(index as u32);
         let Some(row) = numbers.iter().position(|&[it]| it == f64::from(number)) else { return Ok(None) };
         let is_same = |&entry: &usize| {
-            antenna.name.as_ref() == Some(&names[entry])
+            antenna.name.as_deref().is_some_and(|name| name == names[entry] || in_ascii(name) == names[entry])
                 || positions[entry].iter().zip(position).all(|(a, b)| (a - b).abs() < SAME_PLACE)
         };
         let same = Vec::from_iter((0..names.len()).filter(is_same).map(|entry| indices[entry]));
@@ -86,7 +123,8 @@ fn read(path: &Path, instrument: &Instrument, listed: &[Antenna]) -> Result<Vec<
         "it has {channels} channels, and the band has {}",
         band.channels
     );
-    let rows = rows(&image.next()?, instrument, listed)?;
+    let table = image.next()?;
+    let rows = rows(&table, instrument, listed)?;
     let latest = if image.number("CDELT3")? < 0.0 { 0 } else { times - 1 };
 
     for channel in [0, band.channels - 1] {
@@ -131,5 +169,6 @@ fn read(path: &Path, instrument: &Instrument, listed: &[Antenna]) -> Result<Vec<
         gains.iter().any(|&gain| gain != Complex32::ZERO),
         "at its last time it has none for these antennas that is not flagged"
     );
+    check_delays(&table, instrument, listed, &gains)?;
     Ok(gains)
 }

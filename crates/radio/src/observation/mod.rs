@@ -6,6 +6,7 @@ mod antennas;
 mod array_file;
 mod changes;
 mod dated;
+mod earlier;
 mod fits;
 mod freeing;
 mod gain_file;
@@ -30,6 +31,7 @@ use kahn_recordings::{Faults, Maker, StatedBand, Writer};
 
 use self::array_file::ArrayFile;
 pub use self::changes::Changes;
+pub use self::earlier::as_begun;
 use self::inputs::Input;
 pub use self::live::{HeardAntenna, Sending};
 pub use self::manifest::{Instrument, Labels, Manifest};

@@ -153,7 +153,7 @@ impl Wiring<'_> {
         let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer { band });
         let filter = self.network.add(
             format!("rfi_filter_{number}"),
-            RfiFilter { band, flagging: self.plan.instrument.flagging.clone() },
+            RfiFilter { band, flagging: self.plan.instrument.flagging.clone(), within_blocks: false },
         );
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
@@ -193,8 +193,17 @@ impl Wiring<'_> {
         let given = given.as_ref().map(|given| given.of_channel(channel, band.channels));
         let (network, packet_inputs) = (&mut self.network, self.plan.packet_inputs);
         let correlator = Correlator { band, antennas: self.plan.inputs.len(), integration, packet_inputs };
-        let solver =
-            Solver { band, channel, layout: layout.clone(), field: field.clone(), integration, given };
+        let lacking = given.iter().filter(|given| given.has_any(self.plan.inputs.len()));
+        let lacking = lacking.flat_map(|given| given.lacking.clone()).collect();
+        let solver = Solver {
+            band,
+            channel,
+            layout: layout.clone(),
+            field: field.clone(),
+            integration,
+            given,
+            rules: solver::RULES,
+        };
         let beamformer = Beamformer {
             band,
             channel,
@@ -202,6 +211,7 @@ impl Wiring<'_> {
             field,
             integration,
             packet_inputs,
+            lacking,
             pointings: Default::default(),
             steered: None,
         };

@@ -66,6 +66,7 @@ fn a_bad_table_is_refused_by_line_and_cause() {
         (TABLE, "e\tn\tu\n0.5\t1,090\t0", "the table's decimal mark is `.`"),
         (TABLE, "e;n;u\n0;0;0\n1.090;4;0", "whether the mark in \"1.090\" parts thousands"),
         (TABLE, "name,e,n,u\na,0,0,0\nb,9,0,0\nTotal,9,0,0", "line 4: it seems to be a spreadsheet's total"),
+        (TABLE, "name,e,n,u\na,1,0,0\nb,9,0,0\n,10,0,0", "line 4: it seems to be a spreadsheet's total"),
         ("-4", "", "line 3: it has no `north`"),
         (",7,", ",11,", "a.csv line 2 and a.csv line 3 both have the number 11"),
         (",7,", ",7.5,", "not a whole number"),

@@ -1,5 +1,5 @@
 //! The seeded sky's bytes are frozen, so that work on speed can be compared. Only a fix to the science may change
-//! `frozen.txt`, and it must raise the versions of the kinds that would replay an earlier network differently.
+//! `frozen.txt`, and an earlier network must replay as it did: see `observation/earlier.rs`.
 
 use std::collections::BTreeMap;
 

@@ -3,6 +3,7 @@
 mod antennas;
 mod arrays;
 mod changes;
+mod freeing;
 mod frozen;
 mod full_size;
 mod recordings;

@@ -31,6 +31,7 @@ def write_calfits(
 ) -> tuple[range, float]:
     """Writes the gains as known after integrations `start:stop`, by default all that are not freed.
 
+    The file's times are evenly spaced, so a short last integration is left out, unless it is the only one.
     Returns those integrations, and the share of the last one's gains that are solved.
     """
     manifest, sinks = observation.manifest, [observation.status.sinks[it] for it in ("gains", "gain_quality")]
@@ -40,12 +41,16 @@ def write_calfits(
         raise BadInput("a FITS file has only ASCII in a telescope's name")
     cells = manifest.inputs * manifest.channels
     row_bytes = cells * GAIN_QUALITY.itemsize
-    saved = range(min(sink.saved_bytes for sink in sinks) // row_bytes)
-    kept = -(-max(sink.freed_bytes for sink in sinks) // row_bytes)
+    saved, kept = range(observation.integrations), -(-max(sink.freed_bytes for sink in sinks) // row_bytes)
+    # Nothing that the checks find goes into a held gain. Only its weight tells of them.
+    if is_checked := manifest.holds_gains and len(manifest.sources) > 0:
+        kept = max(kept, observation.first_unfreed_integration())
     if not (integrations := saved[kept if start is None else start : stop]):
         raise BadInput(
             f"there are no gains in that range: {len(saved)} integrations are saved, and {kept} of them freed"
         )
+    if len(observation.blocks_of(integrations[-1])) < manifest.integration_blocks:
+        integrations = integrations[:-1] or integrations
     if len(integrations) > (most := max(1, MOST_BYTES // (cells * PARTS * 4))):
         seconds = most * manifest.integration_seconds
         raise BadInput(
@@ -55,6 +60,8 @@ def write_calfits(
     # UVCal has the first antenna's gain times the conjugate of the second's, where the visibilities have the reverse.
     gains = observation.solved_gains(integrations.start, integrations.stop).conj()
     qualities = observation.gain_qualities(integrations.start, integrations.stop)
+    if is_checked:
+        qualities["error"][~observation.calibrated(integrations.start, integrations.stop)] = np.inf
     solved = is_solved(qualities)
     image = np.empty(
         (manifest.antennas, 1, manifest.channels, len(integrations), manifest.polarisations, PARTS), ">f4"
@@ -72,7 +79,7 @@ def write_calfits(
 
 def _header(observation: Observation, integrations: range, telescope: str) -> fits.Header:
     manifest, site = observation.manifest, observation.manifest.site
-    middle = (integrations.start + 0.5) * manifest.integration_seconds - manifest.filter_delay
+    middle = observation.middle_of(integrations.start)
     place = erfa.gd2gc(WGS84, *np.radians([site.longitude, site.latitude]), site.height)
     header = fits.Header(
         {
@@ -84,7 +91,7 @@ def _header(observation: Observation, integrations: range, telescope: str) -> fi
             "CALSTYLE": "sky",
             "CATALOG": "the array file's sources",
             "REFANT": "none",
-            "INTTIME": manifest.integration_seconds,
+            "INTTIME": len(observation.blocks_of(integrations.start)) * manifest.block_seconds,
             "CHWIDTH": manifest.channel_width,
             "HASQLTY": True,
         }
@@ -107,7 +114,9 @@ def _header(observation: Observation, integrations: range, telescope: str) -> fi
 
 
 def _antennas(manifest: Manifest) -> fits.BinTableHDU:
-    names = [name.encode("ascii", "replace") for name in manifest.names]
+    names, delays = manifest.ascii_names, np.zeros((manifest.antennas, 2))
+    if manifest.delays:
+        delays[:, : manifest.polarisations] = np.reshape(manifest.delays, (manifest.antennas, -1)) * 1e9
     feeds, count = "XY"[: manifest.polarisations], manifest.antennas
     columns = {
         "ANTNAME": (f"{max(map(len, names))}A", names),
@@ -118,6 +127,7 @@ def _antennas(manifest: Manifest) -> fits.BinTableHDU:
         "POLAA": ("1E", [90.0] * count),
         "POLTYB": ("1A", [feeds[1:]] * count),
         "POLAB": ("1E", [0.0] * count),
+        "DELAYNS": ("2D", delays),
     }
     described = [fits.Column(name, form, array=np.array(values)) for name, (form, values) in columns.items()]
     return fits.BinTableHDU.from_columns(described, name="ANTENNAS")

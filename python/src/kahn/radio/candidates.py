@@ -17,16 +17,17 @@ from ..errors import BadInput
 from ..job import Job
 from . import astrometry
 from .files import replacing
-from .imaging import DISPERSION
-from .manifest import CANDIDATE, DOUBTFUL, INTERFERENCE, SOLUTION_DELAY, is_solved
+from .manifest import CANDIDATE, DOUBTFUL, INTERFERENCE, SOLUTION_DELAY, Manifest, is_solved
+from .marks import Marks, marks_of, was_calibrated
 from .observation import Observation
 
 
-def write_candidates(path: Path, candidates: NDArray[np.void], were_calibrated: Iterable[bool]) -> Path:
+def write_candidates(path: Path, manifest: Manifest, candidates: NDArray[np.void], marks: Marks) -> Path:
     with replacing(path) as partial, partial.open("w", newline="") as file:
-        rows = zip(map(tuple, candidates), were_calibrated, strict=True)
-        csv.writer(file).writerow([*(candidates.dtype.names or ()), "calibrated"])
-        csv.writer(file).writerows([*row, int(is_calibrated)] for row, is_calibrated in rows)
+        (table := csv.writer(file)).writerow([*(candidates.dtype.names or ()), "calibrated"])
+        for candidate in candidates:
+            is_calibrated = was_calibrated(manifest, candidate, marks)
+            table.writerow([*tuple(candidate), "" if is_calibrated is None else int(is_calibrated)])
     return path
 
 
@@ -42,9 +43,10 @@ def alerts(
         if follow and (batch["confirmed"] != INTERFERENCE).any():
             # A change is in the status before any output that it has made.
             observation = observation.later()
+        marks = marks_of(observation)
         for candidate in batch:
             if candidate["confirmed"] != INTERFERENCE:
-                yield {"id": f"{_night(observation)}{number}", **_describe(observation, candidate)}
+                yield {"id": f"{_night(observation)}{number}", **_describe(observation, candidate, marks)}
             number += 1
 
 
@@ -63,20 +65,19 @@ def _number_in(identity: str, observation: Observation) -> int:
     return int(number)
 
 
-def _describe(observation: Observation, pulse: np.void) -> dict[str, Any]:
+def _describe(observation: Observation, pulse: np.void, marks: Marks) -> dict[str, Any]:
     manifest, beam = observation.manifest, int(pulse["beam"])
     direction = observation.pointing_at(beam, pulse["time"] / manifest.value_seconds)
     seconds, measure = float(pulse["time"]) - manifest.filter_delay, float(pulse["measure"])
     right_ascension, declination = astrometry.equatorial(manifest.site, direction)
     azimuth, elevation = astrometry.horizontal(manifest, direction, seconds)
-    lowest, highest = manifest.frequencies[[manifest.first_searched, -1]].tolist()
     width = int(pulse["width"]) * manifest.value_seconds
-    sweep = math.ceil(1e6 * DISPERSION * measure * (lowest**-2 - highest**-2)) / 1e6
+    sweep = math.ceil(1e6 * manifest.sweep_seconds(measure)) / 1e6
     begins, ends = pulse["time"] - width / 2, pulse["time"] + sweep + width / 2
     moves = [first * manifest.value_seconds for first in observation.moves(beam) if first]
     return {
         "utc": f"{datetime.fromtimestamp(manifest.site.start + seconds, UTC):%Y-%m-%dT%H:%M:%S.%fZ}",
-        "frequency": highest,
+        "frequency": float(manifest.frequencies[-1]),
         "ra": right_ascension,
         "dec": declination,
         "azimuth": round(azimuth, 4),
@@ -87,12 +88,21 @@ def _describe(observation: Observation, pulse: np.void) -> dict[str, Any]:
         "width": round(width, 6),
         "sweep": sweep,
         "doubtful": bool(pulse["confirmed"] == DOUBTFUL) or any(begins < move < ends for move in moves),
-        "calibrated": _had_solved_gains(observation, int(pulse["peak_block"]) // manifest.integration_blocks),
+        "calibrated": _was_calibrated(observation, pulse, marks),
+        "solved": _had_solved_gains(observation, int(pulse["peak_block"]) // manifest.integration_blocks),
     }
 
 
+def _was_calibrated(observation: Observation, pulse: np.void, marks: Marks) -> bool | None:
+    try:
+        return was_calibrated(observation.manifest, pulse, marks)
+    except BadInput:
+        # A follower has freed the weights meanwhile.
+        return None
+
+
 def _had_solved_gains(observation: Observation, integration: int) -> bool | None:
-    """The weights would tell better, but only once the integration is over."""
+    """The forecast, which is known before the integration is over."""
     solved = integration - SOLUTION_DELAY
     if solved < 0:
         return observation.manifest.given_gains is not None

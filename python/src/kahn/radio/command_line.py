@@ -217,6 +217,13 @@ def _gains(observation: Observation, arguments: argparse.Namespace) -> None:
     print(
         f"{arguments.output}: integrations {integrations[0]} to {integrations[-1]}; {solved:.1%} of the last one's gains are solved"
     )
+    if (short := integrations.stop) in range(observation.integrations)[start:stop]:
+        seconds = short * observation.manifest.integration_seconds
+        print(
+            f"note: integration {short} is left out, as it is short and calfits has evenly spaced times; "
+            f"`--start {seconds:.9f}` writes it alone",
+            file=sys.stderr,
+        )
 
 
 def _filterbank(observation: Observation, arguments: argparse.Namespace) -> None:

@@ -21,8 +21,9 @@ from .files import replacing
 from .filterbank import write_filterbanks
 from .freed import first_integration, first_value, stranded_sinks
 from .manifest import SAMPLE_BYTES, Manifest
+from .marks import marks_of
 from .observation import VISIBILITY, Observation
-from .uvh5 import room_for_uvh5, write_uvh5
+from .uvh5 import integration_bytes, room_for_uvh5, write_uvh5
 
 # pyuvdata reads a whole file into memory.
 UVH5_BYTES = 8 << 30
@@ -122,8 +123,9 @@ def _room(status: Status, manifest: Manifest) -> int:
     )
     seconds = heard / SAMPLE_BYTES / manifest.sample_rate
     due = math.ceil(seconds / manifest.integration_seconds)
-    unsaved = max(UNSAVED_INTEGRATIONS, due - integrations)
-    beam_values = manifest.integration_values
+    unsaved = max(UNSAVED_INTEGRATIONS, due - integrations - first_integration(status, manifest))
+    # With two polarisations, Q, U and V go to `raw/`.
+    beam_values = manifest.integration_values * manifest.polarisations**2
     beams = unsaved * beam_values * len(manifest.beams) * manifest.channels * BEAM_VALUE_BYTES
     # Weights and gains, for each input and channel.
     rest = unsaved * (2 * manifest.integration_blocks + GAIN_BYTES) * manifest.inputs * manifest.channels
@@ -168,7 +170,7 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
     first = first_integration(observation.status, observation.manifest)
     suffix = f"_from_{first}" if first else ""
     with failures.noting(path := folder / f"candidates{suffix}.csv"):
-        yield _write_candidates(observation, path, first)
+        yield write_candidates(path, observation.manifest, observation.candidates(), marks_of(observation))
     if observation.integrations > first:
         with failures.noting(path := folder / f"sky{suffix}.png"):
             plots.save(plots.draw(observation), path)
@@ -181,9 +183,7 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
     if beams := _beams_left(observation):
         with failures.noting(path := folder / "beams"):
             yield _write_beams(observation, path, beams)
-    sinks, channels = observation.status.sinks, range(observation.manifest.channels)
-    saved = sum(sinks[f"visibilities_{channel}"].saved_bytes for channel in channels)
-    step = max(1, UVH5_BYTES * observation.integrations // max(saved, 1))
+    step = max(1, UVH5_BYTES // integration_bytes(observation.manifest))
     for start in range(first, observation.integrations, step):
         with failures.noting(path := folder / f"visibilities_{start:06}.uvh5"):
             write_uvh5(observation, path, start, start + step)
@@ -260,9 +260,3 @@ def _write_other_sinks(observation: Observation, folder: Path) -> Path:
         )
     failures.check()
     return folder
-
-
-def _write_candidates(observation: Observation, path: Path, first: int) -> Path:
-    candidates = observation.candidates()
-    candidates = candidates[candidates["peak_block"] >= first * observation.manifest.integration_blocks]
-    return write_candidates(path, candidates, observation.were_calibrated(candidates))

@@ -1,6 +1,7 @@
 """The search's dumps as dated VDIF, a folder for each run of dumped blocks."""
 
 import filecmp
+import shutil
 import tempfile
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -8,11 +9,15 @@ from pathlib import Path
 
 import numpy as np
 
+from ..archive import Archive
 from ..binary import PathLike
 from ..errors import BadInput, KahnError
 from .files import partial_suffix, sync
 from .manifest import SAMPLE_BYTES, Manifest
 from .observation import Observation
+
+PART = "_part_"
+"""In the name of a folder whose dump had not ended, before the number of its blocks."""
 
 
 def fits_vdif(manifest: Manifest) -> bool:
@@ -20,10 +25,21 @@ def fits_vdif(manifest: Manifest) -> bool:
     return manifest.sample_rate % 1000 == 0
 
 
+def is_part(path: Path) -> bool:
+    return PART in path.name
+
+
 def write_dumps(
-    observation: Observation, folder: PathLike, start: int = 0, *, is_own: bool = False
+    observation: Observation,
+    folder: PathLike,
+    start: int = 0,
+    *,
+    is_own: bool = False,
+    parts: bool | None = None,
 ) -> Iterator[tuple[range, Path]]:
-    """Gives the blocks and the folder of each dump from block `start` on that is wholly saved, and not freed.
+    """Gives the blocks and the folder of what is not freed of each dump from block `start` on.
+
+    One that is not wholly saved is written in `parts`, by default unless the job runs: a folder for what is new each time.
 
     A file that is there already is left as it is, and must have this job's samples. That needs no proof if the folder
     `is_own`, by a label. One that cannot be made holds up no other: the error comes last.
@@ -35,21 +51,50 @@ def write_dumps(
     block_bytes = manifest.block_spectra * manifest.channels * SAMPLE_BYTES
     first_kept = -(-max(sink.freed_bytes for sink in sinks) // block_bytes)
     saved = min(sink.saved_bytes for sink in sinks) // block_bytes
+    if parts is None:
+        parts = isinstance(observation.job, Archive) or observation.status.stopped_at is not None
     failure: KahnError | None = None
-    for blocks, rows in _runs(observation):
-        if blocks.start < start or rows.start < first_kept or rows.stop > saved:
+    for run, row, has_ended in _runs(observation):
+        kept, is_whole = (
+            run[max(first_kept - row, 0) : max(saved - row, 0)],
+            has_ended and row + len(run) <= saved,
+        )
+        if run.start < start or not kept or not (is_whole or parts):
             continue
-        time = datetime.fromtimestamp(manifest.site.start + blocks.start * manifest.block_seconds, UTC)
-        path = folder / f"{time:%Y%m%dT%H%M%S.%fZ}"
-        try:
-            offset, length = rows.start * block_bytes, len(rows) * block_bytes
-            _write_missing(observation, path, blocks.start, offset, length, is_own)
-        except KahnError as error:
-            failure = failure or error
-        if not failure:
-            yield blocks, path
+        for blocks, path in (
+            [(kept, folder / _time(manifest, kept))] if is_whole else _parts(manifest, folder, kept)
+        ):
+            try:
+                offset, length = (row + blocks.start - run.start) * block_bytes, len(blocks) * block_bytes
+                _write_missing(observation, path, blocks.start, offset, length, is_own)
+            except KahnError as error:
+                failure = failure or error
+            if not failure:
+                yield blocks, path
+        if is_whole and is_own and not failure:
+            for _, path in reversed(list(_parts(manifest, folder, kept))):
+                shutil.rmtree(path, ignore_errors=True)
     if failure:
         raise failure
+
+
+def _time(manifest: Manifest, blocks: range) -> str:
+    time = datetime.fromtimestamp(manifest.site.start + blocks.start * manifest.block_seconds, UTC)
+    return f"{time:%Y%m%dT%H%M%S.%fZ}"
+
+
+def _parts(manifest: Manifest, folder: Path, blocks: range) -> Iterator[tuple[range, Path]]:
+    """Divides these blocks among the parts that have a folder, and one more."""
+    while blocks:
+        stem = _time(manifest, blocks) + PART
+        counts = [
+            int(it.name.removeprefix(stem))
+            for it in folder.glob(f"{stem}*")
+            if it.name[len(stem) :].isdecimal()
+        ]
+        count = max((count for count in counts if 0 < count <= len(blocks)), default=len(blocks))
+        yield blocks[:count], folder / f"{stem}{count}"
+        blocks = blocks[count:]
 
 
 def _write_missing(
@@ -86,11 +131,11 @@ def _write_missing(
         raise failure
 
 
-def _runs(observation: Observation) -> Iterator[tuple[range, range]]:
-    """The runs of dumped blocks that have ended, each with its blocks' places in the dumps."""
+def _runs(observation: Observation) -> Iterator[tuple[range, int, bool]]:
+    """The runs of dumped blocks, each with its first block's place in the dumps, and whether it has ended."""
     dumped, verdicts = observation.dumped_blocks(), observation.status.sinks["verdicts"]
     row = 0
     for run in np.split(dumped, np.flatnonzero(np.diff(dumped) > 1) + 1):
-        if len(run) and (verdicts.ended or run[-1] + 1 < verdicts.saved_bytes):
-            yield range(run[0], run[-1] + 1), range(row, row + len(run))
+        if len(run):
+            yield range(run[0], run[-1] + 1), row, verdicts.ended or run[-1] + 1 < verdicts.saved_bytes
         row += len(run)

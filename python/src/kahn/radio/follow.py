@@ -16,18 +16,16 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
-import h5py
-import numpy as np
-
 from ..archive import Archive
 from ..binary import PathLike
 from ..errors import BadInput, KahnError
 from ..job import Job
 from . import freed
 from .candidates import write_candidates
-from .dumps import fits_vdif, write_dumps
+from .dumps import fits_vdif, is_part, write_dumps
 from .files import clear_partial, new_folder, replacing, sync
 from .filterbank import write_filterbanks
+from .marks import Mark, marks_of
 from .observation import Observation, first_observation
 from .processes import Processes, done
 from .uvh5 import write_uvh5
@@ -39,7 +37,7 @@ SIZES = ".sizes.json"
 """In each span: its files' lengths, by which a later follower knows that it may free the span."""
 
 CALIBRATED = ".calibrated.json"
-"""For each integration, whether it had calibrated beams. A candidate may come after its span was freed and moved away."""
+"""Each integration's number and `Mark`. A candidate may come after its span was freed and moved away."""
 
 
 def follow(
@@ -117,7 +115,8 @@ class _Follower:
         self._processes, self._earlier = processes, _spans_in(folder)
         self._begun: deque[tuple[range, Future[None]]] = deque()
         marks = folder / CALIBRATED
-        self._calibrated = dict[int, bool](json.loads(marks.read_text()) if marks.exists() else ())
+        rows = json.loads(marks.read_text()) if marks.exists() else ()
+        self._marks: dict[int, Mark] = {number: Mark(*mark) for number, *mark in rows}
 
     def catch_up(self, observation: Observation) -> Iterator[Path]:
         is_over, saved = observation.status.stopped_at is not None, _saved_integrations(observation)
@@ -137,7 +136,7 @@ class _Follower:
             self._earlier = _spans_in(self._folder)
             raise
         if is_over:
-            self._settle(observation, self._next)
+            self._settle(observation, self._next, is_last=True)
 
     def _next_span(self, saved: int, is_over: bool) -> range | None:
         """Spans end at multiples of their length, but give way to those that are there already."""
@@ -166,30 +165,33 @@ class _Follower:
         span, writing = self._begun.popleft()
         self._processes.finish(writing)
         _check_sizes(path := self._path(span))
-        self._note_calibration(observation, span, path)
+        self._note_calibration(observation, span)
         self._settle(observation, span.stop)
         self._next = span.stop
         return path
 
-    def _note_calibration(self, observation: Observation, span: range, path: Path) -> None:
-        with h5py.File(path / VISIBILITIES) as file:
-            rows = zip(span, file["Kahn/calibrated"], strict=True)
-            self._calibrated |= {n: observation.manifest.calibrates_beams(row) for n, row in rows}
+    def _note_calibration(self, observation: Observation, span: range) -> None:
+        marks = marks_of(observation)
+        self._marks |= {number: mark for number in span if (mark := marks(number))}
         with replacing(self._folder / CALIBRATED) as partial:
-            partial.write_text(json.dumps(sorted(self._calibrated.items())))
+            partial.write_text(json.dumps([[number, *mark] for number, mark in sorted(self._marks.items())]))
 
-    def _settle(self, observation: Observation, integrations: int) -> None:
+    def _settle(self, observation: Observation, integrations: int, *, is_last: bool = False) -> None:
         """Does what is left to do once so many are in synced spans."""
-        candidates = observation.candidates()
-        own = candidates["peak_block"] // observation.manifest.integration_blocks
-        is_known = np.isin(own, list(self._calibrated))
-        marks = [self._calibrated[integration] for integration in own[is_known].tolist()]
-        write_candidates(self._folder / "candidates.csv", candidates[is_known], marks)
+        candidates, manifest, later = observation.candidates(), observation.manifest, marks_of(observation)
+        if not is_last:
+            candidates = candidates[candidates["peak_block"] < integrations * manifest.integration_blocks]
+
+        def mark(number: int) -> Mark | None:
+            return self._marks.get(number) if number < integrations else later(number)
+
+        write_candidates(self._folder / "candidates.csv", manifest, candidates, mark)
         self._job.export_beside_products(self._folder / "raw", integrations, free=self._free)
         if fits_vdif(observation.manifest):
             archived = Observation(Archive(self._folder / "raw", binary=self._job.binary.path))
-            for blocks, _ in write_dumps(archived, self._folder / "dumps", self._undumped, is_own=True):
-                self._undumped = blocks.stop
+            folder, parts = self._folder / "dumps", self._free or is_last
+            for blocks, path in write_dumps(archived, folder, self._undumped, is_own=True, parts=parts):
+                self._undumped = self._undumped if is_part(path) else blocks.stop
 
 
 def _spans_in(folder: Path) -> list[range]:

@@ -8,13 +8,11 @@ from numpy.typing import NDArray
 from ..errors import BadInput
 from . import astrometry
 from .freed import first_value
-from .manifest import pair_index
+from .manifest import DISPERSION, Manifest, pair_index
 from .observation import Observation
 from .weighting import Coverage
 
 LIGHT_SPEED = 299_792_458.0
-DISPERSION = 4.148808e15
-"""A pulse reaches `f` hertz this times its dispersion measure over `f^2` seconds late."""
 
 MOST_VISIBILITIES = 6_000_000
 FEWEST_PIXELS, MOST_PIXELS = 256, 1024
@@ -23,6 +21,8 @@ PIXELS_PER_WAVELENGTH = 8
 CELL = 0.25
 """The grid's spacing in wavelengths. The field is then twice as wide as the sky."""
 MARGIN_SECONDS = 0.3
+MEDIAN_STEP = 0.94
+"""Between two values of a beam's noise, in its deviations."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -109,14 +109,19 @@ def waterfall(observation: Observation, beam: int, time: float, measure: float) 
     blocks = (start + np.arange(len(power))) * manifest.beam_spectra // manifest.block_spectra
     for part in np.split(power, np.flatnonzero(np.diff(blocks)) + 1):
         level = part.mean(axis=0)
-        part[:] = (
-            (part - level)
-            / np.where(level > 0, level, 1)
-            * np.sqrt(manifest.beam_spectra * manifest.polarisations)
-        )
+        part[:] = (part - level) / np.where(level > 0, level, 1) * np.sqrt(manifest.beam_spectra)
+        part *= np.sqrt(_equal_polarisations(manifest, part[:, level > 0]))
 
     profile = np.zeros(len(power))
     for channel, shift in enumerate(np.rint(delays[first:] / manifest.value_seconds).astype(int), first):
         profile[: max(0, len(power) - shift)] += power[shift:, channel]
     times = (start + np.arange(len(power), dtype=np.float64) + 0.5) * manifest.value_seconds
     return Waterfall(power, profile / np.sqrt(manifest.channels - first), times, delays)
+
+
+def _equal_polarisations(manifest: Manifest, deviations: NDArray[np.float64]) -> float:
+    """How many would leave so little noise in `[value][channel]`, where one leaves 1. A pulse is in few of the steps."""
+    steps = abs(np.diff(deviations, axis=0))
+    if manifest.polarisations == 1 or not steps.any():
+        return manifest.polarisations
+    return float(np.clip(MEDIAN_STEP / max(np.median(steps), 1e-9), 1, np.sqrt(2)) ** 2)

@@ -20,6 +20,9 @@ SAMPLE_BYTES = 2
 GOOD_ERROR = np.float32(0.1)
 """A gain with a greater error does not calibrate."""
 
+DISPERSION = 4.148808e15
+"""A pulse reaches `f` hertz this times its dispersion measure over `f^2` seconds late."""
+
 FILTER_DELAY_SPECTRA = 1.5
 """The filter bank's four taps end with a spectrum's own samples, so their middle is this much earlier."""
 
@@ -98,6 +101,8 @@ class Manifest:
     fluxes: NDArray[np.float64]
     given_gains: NDArray[np.complex64] | None
     """`[input][channel]`: those of the array file, with 1 where it had none. The sink `gains` has what they left."""
+    holds_gains: bool = False
+    """Whether those are applied all night."""
 
     @classmethod
     def from_json(cls, json: Mapping[str, Any]) -> Self:
@@ -113,6 +118,7 @@ class Manifest:
             )
         converted: dict[str, Any] = {
             "given_gains": None if given is None else np.where(given == 0, 1, given),
+            "holds_gains": json.get("given", {}).get("hold", False),
             "sideband": "upper",
             "polarisations": 1,
             **json,
@@ -147,6 +153,11 @@ class Manifest:
     @property
     def inputs(self) -> int:
         return self.antennas * self.polarisations
+
+    @property
+    def ascii_names(self) -> list[bytes]:
+        """The antennas' names in files, by which pyuvdata matches them. FITS has only ASCII."""
+        return [name.encode("ascii", "backslashreplace") for name in self.names]
 
     def input_name(self, number: int) -> str:
         return self.names[number // self.polarisations] + [" X", " Y"][number % 2] * (self.polarisations - 1)
@@ -206,6 +217,11 @@ class Manifest:
     def integration_values(self) -> int:
         """How many values a beam has in an integration."""
         return self.integration_blocks * self.block_spectra // self.beam_spectra
+
+    def sweep_seconds(self, measure: float) -> float:
+        """How long a pulse takes from the top channel to the lowest that is searched."""
+        lowest, highest = self.frequencies[[self.first_searched, -1]].tolist()
+        return float(DISPERSION * measure * (lowest**-2 - highest**-2)) if measure else 0.0
 
     def calibrates_beams(self, is_calibrated: NDArray[np.bool_]) -> bool:
         """From `[input][channel]`: whether most channels' beams point where they are meant to."""

@@ -3,6 +3,7 @@
 import json
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,7 +19,7 @@ from ..errors import BadInput, KahnError
 from ..job import Job
 from ..network import Network
 from ..status import Status
-from . import hindsight
+from . import hindsight, marks
 from .changes import Process, Tap, changes_json
 from .manifest import CANDIDATE, GAIN_QUALITY, GAP_CLASS, RFI_EVENT, SOLUTION_DELAY, Manifest
 
@@ -253,17 +254,26 @@ class Observation:
         return [(values[first:end], at) for (first, at), end in zip(directions.items(), ends, strict=True)]
 
     def moves(self, beam: int) -> dict[int, NDArray[np.float64]]:
-        """The directions of `pointings`, each by the number of its first value, whether or not that is saved."""
+        """The directions of `pointings`, each by the number of its first value, whether or not that is saved.
+
+        Where a beam's channels have been pointed apart, its direction is that of the most.
+        """
         manifest = self.manifest
-        directions = {0: manifest.beams[beam]}
-        for change in self.status.json.get("changes", ()):
-            if not change["processes"].startswith("beamformer_"):
+        directions, by_channel = {0: manifest.beams[beam]}, [tuple(manifest.beams[beam])] * manifest.channels
+        changes = [it for it in self.status.json.get("changes", ()) if isinstance(it.get("at"), int)]
+        for change in sorted(changes, key=lambda change: change["at"]):
+            stage, _, own = change["processes"].rpartition("_")
+            if (
+                stage != "beamformer"
+                or (to := _pointing(change["values"], beam, manifest.beams[beam])) is None
+            ):
                 continue
-            direction, block = _pointing(change["values"], beam, manifest.beams[beam]), change.get("at")
-            if direction is not None and isinstance(block, int):
-                first = block * manifest.block_spectra // manifest.beam_spectra
-                if first in directions or not np.array_equal(direction, [*directions.values()][-1]):
-                    directions[first] = direction
+            for channel in range(manifest.channels) if own == "*" else [int(own)]:
+                by_channel[channel] = tuple(to)
+            direction = np.array(Counter(by_channel).most_common(1)[0][0])
+            first = change["at"] * manifest.block_spectra // manifest.beam_spectra
+            if first in directions or not np.array_equal(direction, [*directions.values()][-1]):
+                directions[first] = direction
         return directions
 
     def pointing_at(self, beam: int, value: float) -> NDArray[np.float64]:
@@ -285,16 +295,9 @@ class Observation:
         return self._read("candidates", CANDIDATE)
 
     def were_calibrated(self, candidates: NDArray[np.void]) -> NDArray[np.bool_]:
-        """For each candidate, whether most channels had calibrated beams. If not, its `beam` tells no direction."""
-        manifest = self.manifest
-        integrations, result = (
-            candidates["peak_block"] // manifest.integration_blocks,
-            np.zeros(len(candidates), bool),
-        )
-        for integration in np.unique(integrations[integrations < self.integrations]).tolist():
-            calibrated = self.calibrated(integration, integration + 1)[0]
-            result[integrations == integration] = manifest.calibrates_beams(calibrated)
-        return result
+        """For each candidate, whether its beam is known to have been calibrated. If not, its `beam` tells no direction."""
+        known = marks.marks_of(self)
+        return np.array([bool(marks.was_calibrated(self.manifest, it, known)) for it in candidates], bool)
 
     def rfi_events(self, start: int = 0, stop: int | None = None) -> NDArray[np.void]:
         return self._read("rfi_log", RFI_EVENT, start, stop)

@@ -4,7 +4,8 @@ import os
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import Executor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import h5py
@@ -52,7 +53,7 @@ def write_uvh5(
     batches = [integrations[first : first + step] for first in range(0, len(integrations), step)]
     with (
         replacing(path) as partial,
-        h5py.File(partial, "w") as file,
+        _new_file(partial) as file,
         tempfile.TemporaryDirectory(prefix="kahn-", dir=partial.parent) as scratch,
         copying_threads() as pool,
     ):
@@ -69,13 +70,36 @@ def write_uvh5(
     return len(integrations)
 
 
-def room_for_uvh5(manifest: Manifest, integrations: int) -> int:
-    """The most bytes that so many integrations take while they are written, with their scratch files."""
+@contextmanager
+def _new_file(path: Path) -> Iterator[h5py.File]:
+    """One whose failed writes raise `OSError`. HDF5 would put small ones off until a dataset is closed, and then crash."""
+    access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
+    access.set_sieve_buf_size(0)
+    access.set_libver_bounds(h5py.h5f.LIBVER_EARLIEST, h5py.h5f.LIBVER_LATEST)
+    file = h5py.File(h5py.h5f.create(os.fsencode(path), fapl=access))
+    try:
+        yield file
+    except BaseException:
+        with suppress(OSError, RuntimeError):
+            file.close()
+        raise
+    try:
+        file.close()
+    except RuntimeError as error:
+        raise OSError(str(error)) from None
+
+
+def integration_bytes(manifest: Manifest) -> int:
+    """The most that one takes in the file."""
     values = manifest.baselines * manifest.polarisations**2 * VALUE_BYTES
     antennas = manifest.inputs * (manifest.integration_blocks + GAIN_BYTES)
-    each = (values + antennas) * manifest.channels + manifest.baselines * ROW_BYTES
+    return (values + antennas) * manifest.channels + manifest.baselines * ROW_BYTES
+
+
+def room_for_uvh5(manifest: Manifest, integrations: int) -> int:
+    """The most bytes that so many integrations take while they are written, with their scratch files."""
     fetched = min(integrations, 2 * _batch_integrations(manifest))
-    return integrations * each + fetched * _fetched_bytes(manifest)
+    return integrations * integration_bytes(manifest) + fetched * _fetched_bytes(manifest)
 
 
 def _fetched_bytes(manifest: Manifest) -> int:

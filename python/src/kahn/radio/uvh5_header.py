@@ -63,7 +63,7 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         "Nants_telescope": manifest.antennas,
         "Nants_data": manifest.antennas,
         "antenna_numbers": np.array(manifest.numbers),
-        "antenna_names": np.array([name.encode() for name in manifest.names], "S"),
+        "antenna_names": np.array(manifest.ascii_names, "S"),
         "antenna_positions": manifest.positions @ astrometry.earth_axes(site),
         "Nbls": manifest.baselines,
         "Ntimes": len(integrations),

@@ -6,7 +6,6 @@
 use anyhow::Result;
 use kahn_network::{Graph, Network, Stages};
 use kahn_protocol::budget::Account;
-use kahn_protocol::graph;
 use kahn_protocol::ledger::Submission;
 use kahn_protocol::time::{MILLISECOND, Time};
 use kahn_protocol::usage::StageId;
@@ -115,7 +114,9 @@ impl Loader {
                 .job
                 .submission
                 .resolve(&Network::from_json(str::from_utf8(&bytes?.1)?)?, &scope.own.registry)?
-        } else if let Some(graph) = bytes.ok().and_then(|(_, bytes)| graph::decode(&bytes)) {
+        } else if let Some(graph) =
+            bytes.ok().and_then(|(_, bytes)| scope.job.submission.decode_graph(&bytes))
+        {
             graph
         } else {
             scope.members.leading.remove(scope.name);

@@ -37,6 +37,8 @@ struct Outcome {
     wrong: f64,
     far_wrong: f64,
     beyond_bounds: f64,
+    /// The share that is over four stated errors off, and over what two errors of 10% come to.
+    over_agreed: f64,
     /// The share of all that has weight.
     kept: f64,
     /// The share of all that has no weight, though it is right to 7%.
@@ -132,6 +134,7 @@ fn nights_in_band(
                         sum.beyond_bounds += each * f64::from(square > 16.0 * (one.1 + other.1));
                         sum.wrong += each * f64::from(square > 16.0 * (one.3 + other.3));
                         sum.ratio += each * f64::from(square / (one.3 + other.3));
+                        sum.over_agreed += each * f64::from(square > (16.0 * (one.3 + other.3)).max(0.02));
                         sum.far_wrong += each * f64::from(square > (16.0 * (one.3 + other.3)).max(0.04));
                     } else {
                         sum.wasted += each * f64::from(square < 0.07 * 0.07);
@@ -141,9 +144,9 @@ fn nights_in_band(
         }
     }
     let [ratio, ratio_to_bounds] = [sum.ratio, sum.ratio_to_bounds].map(|it| (it / sum.kept).sqrt());
-    let [wrong, far_wrong, beyond_bounds] =
-        [sum.wrong, sum.far_wrong, sum.beyond_bounds].map(|it| it / sum.kept);
-    Outcome { ratio, ratio_to_bounds, wrong, far_wrong, beyond_bounds, ..sum }
+    let [wrong, far_wrong, beyond_bounds, over_agreed] =
+        [sum.wrong, sum.far_wrong, sum.beyond_bounds, sum.over_agreed].map(|it| it / sum.kept);
+    Outcome { ratio, ratio_to_bounds, wrong, far_wrong, beyond_bounds, over_agreed, ..sum }
 }
 
 /// Adds the gain table's doubts to the channels' own.
@@ -212,6 +215,23 @@ fn four_or_five_antennas_show_an_unlisted_source() {
 }
 
 #[test]
+#[should_panic(expected = "beyond the stated errors")]
+fn four_or_five_antennas_state_the_errors_that_an_unlisted_source_makes() {
+    let outcome = nights(0..300, 4..6, Trouble { unlisted: (1, 0.3), ..Trouble::default() });
+    assert!(outcome.ratio < 1.2 && outcome.wrong < 0.01, "beyond the stated errors: {outcome:?}");
+}
+
+/// The seeds are others than the tolerances were chosen with.
+#[test]
+#[should_panic(expected = "over 14% off")]
+fn no_baseline_with_weight_is_further_off_than_two_solved_gains_make_it() {
+    let trouble = Trouble { jump: 0.4, together: true, ..Trouble::default() };
+    let outcome = nights_in_band(NARROWEST_BAND, 9_000_000..9_000_030, 6..12, trouble);
+    assert!(outcome.is_right(0.003), "{outcome:?}");
+    assert!(outcome.over_agreed < 0.003, "over 14% off: {outcome:?}");
+}
+
+#[test]
 fn a_small_jump_is_flagged_or_within_its_bound() {
     let outcome = nights_in_band(NARROWEST_BAND, 0..300, 6..12, Trouble { jump: 0.2, ..Trouble::default() });
     println!("{outcome:?}");
@@ -271,7 +291,26 @@ fn swapped_in_a_fade(antennas: usize, left: f32) -> (f32, f32) {
 #[test]
 fn antennas_that_change_places_as_a_source_fades_lose_their_weight() {
     let outcomes = [6, 8, 16].map(|antennas| swapped_in_a_fade(antennas, 0.6));
-    assert!(outcomes.iter().all(|&(wrong, _)| wrong < 0.005), "{outcomes:?}");
+    assert!(outcomes.iter().all(|&(wrong, kept)| wrong < 0.005 && kept > 0.85), "{outcomes:?}");
+}
+
+#[test]
+fn a_source_that_fades_is_no_antennas_fault() {
+    let outcomes = [4, 6, 8, 16, 70].map(|antennas| {
+        wrong_and_kept(antennas, |sky, _| sky[1].voltages.iter_mut().for_each(|it| *it *= 0.6))
+    });
+    assert!(outcomes.iter().all(|&(wrong, kept)| wrong == 0.0 && kept > 0.95), "{outcomes:?}");
+}
+
+#[test]
+fn a_step_of_all_gains_does_not_pass_for_the_fade_that_it_comes_with() {
+    for step in [0.7, 1.3] {
+        let (mut scene, _) = solved_scene();
+        scene.model[1].voltages.iter_mut().for_each(|it| *it *= 0.6);
+        scene.gains.iter_mut().for_each(|gain| *gain *= step);
+        scene.integrate(1.0);
+        assert!(!scene.were_wrong.contains(&false), "{step}");
+    }
 }
 
 #[test]
