@@ -20,5 +20,6 @@ Any user's stage with several outputs may be a router. An output straight into a
 | a user's stage with several outputs of one type has changed, or a `switch`'s control stream has | Chosen at first. It [missed a hash in an earlier stage](../bugs/known/mend-of-an-earlier-hash.md) |
 
 **Cost.** Any rebuild changes every Rust kind, so such a job then needs `--keep-state`. Users' stages that each pick their own keys from a `fork` cannot be told from stages that read everything.
+So a mend that reaches two of them [asks too](../bugs/changes/changes-keys-moved-behind-a-fork.md).
 
 A Python stage's saved state never equals its first one, even if it has no attributes. So its kind says when it is blank; otherwise every plain Python worker would need the word.

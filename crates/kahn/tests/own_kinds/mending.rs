@@ -122,7 +122,11 @@ fn mend_copies(old: &[String], new: &[String], then: impl Fn(&Scene)) -> Scene {
     feed_up_to(&scene, 900, "--keep-open");
     then(&scene);
     scene.write_network(&copies(new));
-    scene.expect(0, "submit network.toml --mend");
+    // Copies that change together might have swapped keys.
+    scene.expect(
+        0,
+        &format!("submit network.toml --mend{}", " --keep-state sum_*".repeat((old.len() > 1).into())),
+    );
     feed_up_to(&scene, 1000, "");
     scene.expect(0, "wait job");
     for n in 0..old.len() {

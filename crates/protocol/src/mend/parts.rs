@@ -48,10 +48,11 @@ impl Difference<'_> {
     pub(super) fn check_parts(&self, snapshots: &Snapshots) -> Result<()> {
         let old_shares = self.shares(self.old, |_| false);
         let new_shares = self.shares(self.new, |router| self.chooses_anew(router));
+        let repicked = self.repicked();
         let (mut stages, mut sinks) = (BTreeSet::new(), BTreeSet::new());
         for &id in self.affected.difference(&self.afresh).filter(|id| !self.kept.contains(id)) {
             if let Some(old) = self.before[id as usize]
-                && old_shares.get(&old) != new_shares.get(&id)
+                && (old_shares.get(&old) != new_shares.get(&id) || repicked.contains(&id))
                 && !self.is_plain_sink(self.new, id)
                 && let Some(snapshot) = snapshots.get(&old).filter(|snapshot| snapshot.ending.is_none())
                 && !self.is_blank(id, &snapshot.state)
@@ -93,6 +94,46 @@ impl Difference<'_> {
             }
             _ => self.dealt_outputs(self.new, router).iter().any(|&id| is_affected(graph.channel(id).reader)),
         }
+    }
+
+    /// Users' stages on a fork may each pick their own keys, or just as well read everything. A key can move only if two of them
+    /// change, come or go. These are the processes that only some of those stages feed.
+    fn repicked(&self) -> BTreeSet<ProcessId> {
+        let (graph, mut repicked) = (self.new.graph, BTreeSet::new());
+        for (id, fork) in (0..).zip(&graph.processes).filter(|(_, process)| process.kind == "fork") {
+            let has_other_input = self.affected.contains(&graph.channel(fork.inputs[0]).writer);
+            let is_changed =
+                |line: &Vec<_>| has_other_input || line.iter().any(|id| self.changed.contains(id));
+            let changed =
+                self.picking_lines(self.new, id).filter(is_changed).filter_map(|mut line| line.pop());
+            let old_lines =
+                self.before[id as usize].into_iter().flat_map(|old| self.picking_lines(self.old, old));
+            let gone = old_lines.filter(|line| line.iter().any(|&old| self.after[old as usize].is_none()));
+            let changed = Vec::from_iter(changed);
+            if changed.len() + gone.count() > 1 {
+                let fed = |&output: &ChannelId| reached(graph, output);
+                let joined = fork.outputs.iter().map(fed).reduce(|all, one| &all & &one);
+                let joined = joined.filter(|_| fork.outputs.len() > 1).unwrap_or_default();
+                repicked.extend(graph.downstream_of(changed).difference(&joined));
+            }
+        }
+        repicked
+    }
+
+    /// Each branch of a fork up to its first user's code, if it is neither joined nor forked before that.
+    fn picking_lines(&self, version: Version, fork: ProcessId) -> impl Iterator<Item = Vec<ProcessId>> {
+        let graph = version.graph;
+        graph.process(fork).outputs.iter().filter_map(move |&(mut channel)| {
+            let mut line = vec![];
+            loop {
+                let &mut id = line.push_mut(graph.channel(channel).reader);
+                match (&graph.process(id).inputs[..], &graph.process(id).outputs[..]) {
+                    _ if self.is_users_code(version, id) => return Some(line),
+                    (&[_], &[output]) => channel = output,
+                    _ => return None,
+                }
+            }
+        })
     }
 
     /// By process, in no order of routers, so that one may be renamed.
