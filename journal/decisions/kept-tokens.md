@@ -74,6 +74,6 @@ The first answer to the first of those was that such a reader only closes. A new
 
 ## Limits
 
-A reader that was restored as over knows how far it had read, but has no sum to vouch for. A new life of its writer comes that far again unchecked.
+A reader that a floor restores as over [still has its sum](../bugs/recovery/recovery-ended-reader-had-no-checksum.md). One that had ended before the run began has none, and in a job with users' code no writer is behind it.
 
 A durable checkpoint never counts on kept tokens. One that would have to, because a new reader has no room for them yet, is abandoned.

@@ -31,7 +31,7 @@ Of the simulator's first 30,000 seeds, those with a spare and a fault were run w
 | --- | --- | --- |
 | 1 | a live source that is restored as over tells surveys that it is at 0, so a stop fell behind it | fixed: such floors are not used |
 | 5 | the floors lack tokens. In the one that was traced, a life began from a copy of a floor that had been given up | open |
-| 3 | a worker has queues outside its budget | open, not traced |
+| 3 | a worker has queues outside its budget | the checker's: it took the budget of a replaced life, which a paused worker had built after its successor |
 | 1 | live input is freed beyond what the checker allows, after a new life's source ends as stuck | open |
 
 **My wrong guess** was that a survey which finds no writer behind its reader knows every source's position.

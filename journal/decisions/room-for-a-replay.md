@@ -15,11 +15,11 @@ From a second into a run, a chase goes out every 50 ms, and a queue gains 16 KiB
 Each process passes on one chase at a time for each queue that might grow, so the cost is linear, and nothing without a replay.
 The event's reason is `starvation`, since the waits form a chain. A new reason would have changed the log's format and the contract.
 
-**What it does not prove.** A live source that waits for the journal looks like one that waits for input, so a stated capacity can grow in a live replay that did not need it.
+**What it does not prove.** Nothing records the room that a queue had, so a step can pass it. That is [still open](../bugs/changes/changes-replay-grows-needlessly.md).
 And a stated capacity that had grown just before the fault does not grow again behind a stage that is merely slow. That replay ends when the stage has read the backlog.
 
 **My wrong guess** was that a stated capacity needs to grow only if it had grown before. The simulator showed two other cases: a mend that removed a stage, and a placement that put both ends in one thread.
-Its check now accepts such a growth only if the chain ends at a source, and either a queue on it had more room, or no earlier run had more of that source and yet got further.
+Its check now accepts such a growth only if the chain ends at a source that has given all that any earlier run had of it, and that very queue's writer had got further.
 
 **The first form made a queue four times as large once a second.** A tester (a model) showed that its writer fills all of that, however little the replay lacks. A standing backlog went from 27,000 tokens to
 1.6 million in four restarts. Taking the rest back afterwards would come too late, so the steps are small and frequent.

@@ -67,8 +67,8 @@ pub enum Request {
     /// Answered by [`Reply::Done`].
     Compact { index: u64, snapshot: Bytes },
     /// Answered by [`Reply::Tokens`] once there are `least` bytes, or the stream has ended, and by
-    /// [`Reply::Quiet`] if neither is so after [`QUIET_AFTER`].
-    ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64 },
+    /// [`Reply::Quiet`] if neither is so after `patience`.
+    ReadJournal { folder: String, source: String, offset: u64, least: u64, most: u64, patience: Time },
     /// Frees what it can of each live source's bytes below an offset. Antennas are kept together, and those
     /// that are `over` have no say in that. Answered by [`Reply::Done`].
     TrimJournal { folder: String, needed: BTreeMap<String, u64>, over: Vec<String> },

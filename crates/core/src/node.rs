@@ -220,6 +220,11 @@ impl Node {
         self.worker.keeper.floors()
     }
 
+    /// The keeper that its worker was last told of, for each of its runs that raise floors.
+    pub fn keepers(&self) -> impl Iterator<Item = (kahn_protocol::lives::Tenure, Option<Contact>)> {
+        self.worker.keepers()
+    }
+
     /// The next thing for the driver to do.
     pub fn action(&mut self) -> Option<Action> {
         self.actions.pop_front()

@@ -33,7 +33,7 @@ pub enum Planted {
     AnyProbes,
     /// The order that stops a stuck process stops any life of it.
     StickAnyLife,
-    /// A hold for a change of settings still counts after a new life.
+    /// A hold for a change of settings still counts after a new life, without a wait for its replay.
     LastingHold,
     /// A floor is restored although checkpoints have freed input that it would read.
     FreedInput,

@@ -55,8 +55,8 @@ impl Storage {
             Request::Compact { index, snapshot } => {
                 log.compact(index, snapshot).await.map(|()| Reply::Done)?
             }
-            Request::ReadJournal { folder, source, offset, least, most } => {
-                let patience = Duration::from_nanos(QUIET_AFTER);
+            Request::ReadJournal { folder, source, offset, least, most, patience } => {
+                let patience = Duration::from_nanos(patience);
                 match self.journal.read_within(&folder, &source, offset, (least, most), patience).await {
                     Err(error) if error.is::<Lost>() => Reply::Missing,
                     read => {

@@ -15,6 +15,7 @@ use kahn_detector::MOST_HOPS;
 use kahn_protocol::time::{MILLISECOND, Time};
 
 use crate::alarms::Alarm;
+use crate::channels::Far;
 use crate::index::{ProcessIndex, QueueIndex};
 use crate::message::{ChannelMessage, Chase, FullEnd, Message};
 use crate::processes::Wait;
@@ -137,11 +138,12 @@ impl Shard {
         is_wider
     }
 
-    /// A source that the leader holds may be short of where an earlier run was.
+    /// A source may be short of where an earlier run was, if the leader holds it or it only waits for its journal.
     fn end_chase(&mut self, source: ProcessIndex, chase: Chase) {
         let (process, queues) = (&self.processes[source], self.channels.queues());
         let is_held = process.is_at_hold(queues) || process.firings_allowed(queues) == 0;
-        match chase.full.filter(|_| chase.may_grow && !is_held) {
+        let is_reading = |queue| matches!(&self.channels[queue].far, Far::Journal(end) if !end.has_caught_up);
+        match chase.full.filter(|_| chase.may_grow && !is_held && !process.inputs().any(is_reading)) {
             Some(full) if full.slot == self.slot => self.grow_for_replay(chase),
             Some(FullEnd { slot, queue, .. }) => {
                 self.outbox.held.send(slot, Message::Channel(queue, ChannelMessage::Grow(chase.into())))

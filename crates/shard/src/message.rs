@@ -74,7 +74,7 @@ pub struct Credit {
 pub struct Attach {
     /// Every token below this index.
     pub received: u64,
-    /// The reader's sum over them, unless it was restored as over.
+    /// The reader's sum over them, unless it had ended before the run began.
     pub checksum: Option<u64>,
     /// Whether they were all.
     pub has_ended: bool,
@@ -334,4 +334,6 @@ pub struct JournalRead {
     pub token_bytes: u64,
     /// The most tokens.
     pub tokens: u64,
+    /// Whether to wait for input that has yet to come. If not, the answer may have no token.
+    pub may_wait: bool,
 }

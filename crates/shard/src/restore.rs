@@ -62,7 +62,7 @@ impl Restore {
         for (queue, saved) in process.inputs().zip(&snapshot.inputs) {
             channels.queue_mut(queue).drop_below(saved.position);
             channels.queue_mut(queue).resume_at(saved.position);
-            channels.restore_reader_checksum(queue, saved.checksum.unwrap_or(0));
+            channels.restore_reader_checksum(queue, saved.checksum);
             channels.restore_closed_at(queue, saved.closed_at);
             *self.grown_shares.entry(queue).or_default() += saved.grown_share;
         }

@@ -37,7 +37,7 @@ impl Shard {
                 Err(error) => self.fail(self.channels[queue].owner(), &error),
             },
             ChannelMessage::Window(window) => self.channels.take_window(queue, window),
-            ChannelMessage::Rebase(more) => self.channels.restore_reader_checksum(queue, more),
+            ChannelMessage::Rebase(more) => self.channels.rebase(queue, more),
             ChannelMessage::Release(below) => self.channels.take_release(queue, below),
             ChannelMessage::Attach(attach, keeps) => {
                 // It may overtake the leader's order.

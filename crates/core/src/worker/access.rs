@@ -151,6 +151,7 @@ impl Access {
                     offset: range.start,
                     least: 1,
                     most: range.end - range.start,
+                    patience: crate::io::QUIET_AFTER,
                 },
             };
             let ticket = io.number();

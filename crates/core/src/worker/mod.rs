@@ -26,7 +26,7 @@ use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
 use kahn_protocol::lives::Tenure;
-use kahn_protocol::plan::{ShardPlan, WorkerPlan};
+use kahn_protocol::plan::{Contact, ShardPlan, WorkerPlan};
 use kahn_protocol::time::{MILLISECOND, NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
 use kahn_shard::{JournalRead, Order, Output, Report, ShardSeed};
@@ -38,7 +38,7 @@ pub(crate) use self::outbox::{MOST_GROWTHS, awaits_commit, lasting_part};
 use self::restore::{Fetch, Restore};
 pub use self::states::Split;
 use self::upload::{Sent, Uploads};
-use crate::io::{Action, Io, Reply, Request, Requests, Ticket};
+use crate::io::{Action, Io, QUIET_AFTER, Reply, Request, Requests, Ticket};
 
 /// Memory comes back from other threads without a word, so a run that waits for it looks this often.
 const POLL: Time = 5 * MILLISECOND;
@@ -305,6 +305,10 @@ impl Worker {
         self.runs.values().map(awaited).max().unwrap_or(0)
     }
 
+    pub fn keepers(&self) -> impl Iterator<Item = (Tenure, Option<Contact>)> {
+        self.runs.iter().filter_map(|(&id, run)| Some((id, run.floors.keeper?)))
+    }
+
     /// Gives back the memory of floors and kept tokens, as something else needs it.
     pub fn drop_floors(&mut self, io: &mut Io) {
         if self.budget.floors() > 0 {
@@ -352,8 +356,11 @@ impl Worker {
                 );
                 run.outbox.push(News::Notice(Notice::Failed(read.process, cause)));
             }
-            (Purpose::Journal(thread, read), Reply::Quiet, _) => {
+            (Purpose::Journal(thread, read), Reply::Quiet, _) if read.may_wait => {
                 run.read_journal(io, id, thread, read, &mut self.requests)
+            }
+            (Purpose::Journal(thread, read), Reply::Quiet, _) => {
+                io.act(Action::Order(id, thread, Order::Tokens(read.end, Default::default(), false)));
             }
             _ => unreachable!("a reply fits its request"),
         }
@@ -587,7 +594,8 @@ impl Run {
     ) {
         let JournalRead { offset, token_bytes: least, tokens, .. } = read;
         let (folder, source) = (self.folder.clone(), read.source.clone());
-        let request = Request::ReadJournal { folder, source, offset, least, most: tokens * least };
+        let patience = if read.may_wait { QUIET_AFTER } else { 0 };
+        let request = Request::ReadJournal { folder, source, offset, least, most: tokens * least, patience };
         requests.ask(io, request, (id, Purpose::Journal(thread, read)));
     }
 

@@ -59,7 +59,7 @@ impl Channels {
 
     /// Tells a writer that knows nothing of this end where it stands.
     pub fn attach(&mut self, index: QueueIndex, outbox: &mut Outbox) {
-        let checksum = self.sum_entered(index);
+        let (sum_entered, sum_read) = (self.sum_entered(index), self.reader_checksum(index));
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
         let Far::Writer(inbound) = &mut end.far else { panic!("a reader's end attaches") };
         let had = if end.closed { inbound.had_at_close } else { Some((queue.pushed(), queue.ending())) };
@@ -69,7 +69,7 @@ impl Channels {
             let credit = inbound.first_credit(queue, end.share, !is_closed && ending.is_none());
             let attach = Attach {
                 received,
-                checksum: had.and(Some(checksum)),
+                checksum: had.and(Some(sum_entered)).or(sum_read),
                 has_ended: ending == Some(Ending::Ended),
                 is_final: had.is_none() || released == u64::MAX,
             };
@@ -86,7 +86,7 @@ impl Channels {
     }
 
     pub fn take_attach(&mut self, index: QueueIndex, attach: Attach, credit: Credit) -> Result<(), Gone> {
-        let is_news = self.awaits_reader(index) && self.queues[index].pushed() <= attach.received;
+        let is_news = self.awaits_reader(index) && self.queues[index].head() <= attach.received;
         let outbound = self.outbound(index);
         if attach.is_final && !is_news {
             return Ok(());

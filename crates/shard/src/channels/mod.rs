@@ -358,7 +358,11 @@ impl Channels {
             Far::Writer(Inbound { had_at_close: None, .. }) if self.is_later_life => {
                 self.attach(index, outbox)
             }
-            Far::Writer(_) => self.tell(index, ChannelMessage::Close, outbox),
+            Far::Writer(Inbound { had_at_close, .. }) => {
+                // With no attachment, its writer stops summing wherever it stands.
+                self.ends[index].replay.is_unsummed |= had_at_close.is_none();
+                self.tell(index, ChannelMessage::Close, outbox)
+            }
             _ => {}
         }
     }

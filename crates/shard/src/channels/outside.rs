@@ -65,12 +65,15 @@ impl SinkEnd {
 pub(crate) struct JournalEnd {
     source: String,
     pub(super) process: ProcessId,
-    is_asking: bool,
+    /// The tokens that it is asking for.
+    asked: Option<u64>,
+    /// A read has found too few, so this run has had all that any earlier one could.
+    pub has_caught_up: bool,
 }
 
 impl JournalEnd {
     pub fn new(source: String) -> Self {
-        Self { source, process: 0, is_asking: false }
+        Self { source, process: 0, asked: None, has_caught_up: false }
     }
 }
 
@@ -139,7 +142,7 @@ impl Channels {
     pub(super) fn ask_journal(&mut self, index: QueueIndex, outbox: &mut Outbox) {
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
         let Far::Journal(journal) = &mut end.far else { panic!("only a live source reads the journal") };
-        if 2 * queue.weight() <= end.share && !std::mem::replace(&mut journal.is_asking, true) {
+        if 2 * queue.weight() <= end.share && journal.asked.is_none() {
             let token_bytes = end.footprint.sizes.heaviest();
             outbox.reports.push(Report::ReadJournal(JournalRead {
                 end: index.raw(),
@@ -147,14 +150,15 @@ impl Channels {
                 source: journal.source.clone(),
                 offset: queue.pushed() * token_bytes,
                 token_bytes,
-                tokens: ((end.share - queue.weight()) / token_bytes).max(1),
+                tokens: *journal.asked.insert(((end.share - queue.weight()) / token_bytes).max(1)),
+                may_wait: journal.has_caught_up,
             }));
         }
     }
 
     pub fn take_fed(&mut self, index: QueueIndex, batch: &Batch, is_last: bool) {
         let Far::Journal(journal) = &mut self.ends[index].far else { panic!("only a live source is fed") };
-        journal.is_asking = false;
+        journal.has_caught_up |= Some(batch.len()) < journal.asked.take();
         self.queues[index].append(batch.runs());
         if is_last {
             self.queues[index].end(Ending::Ended);

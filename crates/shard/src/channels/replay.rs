@@ -39,6 +39,8 @@ pub(super) struct Replay {
     entered: Cell<Sum>,
     /// The writer's snapshot had no sum, so it takes the reader's once it has caught up.
     is_unknown: bool,
+    /// The reader has no sum that its writer's could be compared with. This matters only once it is closed.
+    pub is_unsummed: bool,
     /// Where the writer was restored.
     from: u64,
     /// What the reader has had, until the writer has written all that.
@@ -107,7 +109,12 @@ impl Channels {
     }
 
     /// The reader's sum for a snapshot.
-    pub fn reader_checksum(&self, index: QueueIndex) -> u64 {
+    pub fn reader_checksum(&self, index: QueueIndex) -> Option<u64> {
+        let end = &self.ends[index];
+        (!end.closed || !end.replay.is_unsummed).then(|| self.sum_read(index))
+    }
+
+    fn sum_read(&self, index: QueueIndex) -> u64 {
         let replay = &self.ends[index].replay;
         replay.began.value.wrapping_add(self.queues[index].read_checksum())
     }
@@ -132,7 +139,7 @@ impl Channels {
         } else if replay.is_running && !end.closed {
             let mut sum = replay.entered.get();
             if sum.below < queue.head() {
-                sum = Sum { below: queue.head(), value: self.reader_checksum(index) };
+                sum = Sum { below: queue.head(), value: self.sum_read(index) };
             }
             let value = sum.value.wrapping_add(sum_queued(queue, sum.below..queue.pushed()));
             replay.entered.set(Sum { below: queue.pushed(), value });
@@ -147,8 +154,13 @@ impl Channels {
         }
     }
 
-    /// Also takes [`ChannelMessage::Rebase`].
-    pub fn restore_reader_checksum(&mut self, index: QueueIndex, more: u64) {
+    pub fn restore_reader_checksum(&mut self, index: QueueIndex, sum: Option<u64>) {
+        self.ends[index].replay.is_unsummed = sum.is_none() && self.queues[index].head() == u64::MAX;
+        self.rebase(index, sum.unwrap_or(0));
+    }
+
+    /// Takes [`ChannelMessage::Rebase`].
+    pub fn rebase(&mut self, index: QueueIndex, more: u64) {
         let replay = &mut self.ends[index].replay;
         replay.began.value = replay.began.value.wrapping_add(more);
         if self.ends[index].writer.is_none() {

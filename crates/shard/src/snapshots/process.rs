@@ -51,7 +51,7 @@ pub(crate) fn describe(process: &Process, channels: &Channels, capacity: &Capaci
     let input = |queue: QueueIndex| PortSnapshot {
         position: channels.queue(queue).head(),
         grown_share: capacity.grown_share(channels, queue),
-        checksum: Some(channels.reader_checksum(queue)),
+        checksum: channels.reader_checksum(queue),
         closed_at: channels[queue].closed_at,
     };
     let output = |queue: QueueIndex| PortSnapshot {

@@ -51,3 +51,9 @@ fn a_new_life_that_writes_other_tokens_than_its_readers_had_is_caught() {
     let parts = outcomes(Trouble::Salted, &[Outcome::Finished, Outcome::NoFloor, Outcome::Diverged]);
     assert!(parts[&Outcome::Diverged] > 0.05, "{parts:?}");
 }
+
+#[test]
+fn it_is_caught_by_a_reader_that_was_restored_as_ended_too() {
+    let parts = outcomes(Trouble::SaltedLater, &[Outcome::Finished, Outcome::NoFloor, Outcome::Diverged]);
+    assert!(parts[&Outcome::Diverged] > 0.05, "{parts:?}");
+}

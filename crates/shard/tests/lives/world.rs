@@ -29,7 +29,7 @@ enum Event {
     Replace(Seat),
     Start(Name),
     Checkpoint,
-    /// Floors pass an ending only after a checkpoint, so the leader commits one now and then.
+    /// Floors pass an ending only after a checkpoint, so the leader orders one now and then.
     Routine,
 }
 
@@ -49,6 +49,19 @@ pub enum Trouble {
     Dropping,
     /// There is one new life, whose stages write other tokens.
     Salted,
+    /// The same, for the first seat, after a sound life of the second. Its keeper takes no floor after the first second.
+    SaltedLater,
+}
+
+impl Trouble {
+    /// It is the last.
+    fn salted_life(self) -> Option<Epoch> {
+        match self {
+            Self::None | Self::Dropping => None,
+            Self::Salted => Some(1),
+            Self::SaltedLater => Some(2),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -84,6 +97,8 @@ pub struct World {
     /// The lives that have not been told to go.
     waiting: BTreeSet<Name>,
     checkpoint: u64,
+    /// The lives that have yet to do their part of that checkpoint, unless it is committed or abandoned.
+    unsaved: Option<BTreeSet<Name>>,
     checkpointed_at: Time,
     /// Encoded pieces, by seat and process.
     floors: BTreeMap<Seat, BTreeMap<u32, Vec<bytes::Bytes>>>,
@@ -113,6 +128,7 @@ impl World {
             known,
             waiting,
             checkpoint,
+            unsaved: None,
             checkpointed_at: 0,
             floors,
             saved,
@@ -125,12 +141,13 @@ impl World {
         let (seats, length) = (self.network.seats, self.network.milliseconds * MILLISECOND + SECOND);
         (0..seats).for_each(|seat| self.schedule(0, Event::Start((seat, 0))));
         self.schedule(SECOND, Event::Routine);
-        let mut last_fault = 2 * SECOND;
-        for _ in 0..if self.trouble == Trouble::Salted { 1 } else { self.random.u32(1..=8) } {
+        let mut last_fault = if self.trouble == Trouble::SaltedLater { length } else { 2 * SECOND };
+        for fault in 0..self.trouble.salted_life().unwrap_or_else(|| self.random.u32(1..=8)) {
             let longest = [50 * MILLISECOND, SECOND, length / 2][self.random.usize(..3)];
             last_fault += self.random.u64(..longest);
             let (seat, other, before) =
                 (self.random.u32(..seats), self.random.u32(..seats), self.random.u64(..SECOND));
+            let seat = if self.trouble == Trouble::SaltedLater { 1 - fault } else { seat };
             self.schedule(last_fault, Event::Replace(seat));
             self.schedule(last_fault - before, Event::Checkpoint);
             if self.trouble == Trouble::Dropping {
@@ -198,16 +215,17 @@ impl World {
                 }
                 self.serve(name, |shard, now| shard.obey(now, order))?
             }
+            Event::Floor((0, 0), _) if self.trouble == Trouble::SaltedLater && next > SECOND => {}
             Event::Floor(name, rise) if self.current().contains(&name) => self.keep(name, rise),
             Event::Start(name) if self.current().contains(&name) => self.start(name)?,
             Event::Routine => {
                 self.schedule(self.clock.now() + SECOND / 4, Event::Routine);
-                if self.waiting.is_empty() && self.clock.now() >= self.checkpointed_at + SECOND {
-                    self.direct(self.current(), &Directive::Committed(self.checkpoint));
+                if self.unsaved.is_none() && self.clock.now() >= self.checkpointed_at + SECOND {
                     self.schedule(self.clock.now(), Event::Checkpoint);
                 }
             }
-            Event::Checkpoint if self.waiting.is_empty() => {
+            Event::Checkpoint if self.waiting.is_empty() && self.unsaved.is_none() => {
+                self.unsaved = Some(self.current().into_iter().collect());
                 (self.checkpoint, self.checkpointed_at) = (self.checkpoint + 1, self.clock.now());
                 let (number, committed, spread, is_overdue) = (self.checkpoint, 0, 1, true);
                 self.direct(self.current(), &Directive::Checkpoint { number, committed, spread, is_overdue });
@@ -228,6 +246,7 @@ impl World {
             self.events.retain(|&(time, _), event| time < cut || !is_own(event));
         }
         self.lives.begin(seat, Contact { id: self.serial, address: ([127, 0, 0, 1], 0).into() });
+        self.abandon();
         self.waiting.remove(&old);
         self.waiting.insert((seat, self.lives.of(seat)));
         let delay = [MILLISECOND, 100 * MILLISECOND, 2 * SECOND][self.random.usize(..3)];
@@ -235,7 +254,7 @@ impl World {
     }
 
     fn start(&mut self, name @ (seat, life): Name) -> Result<(), Outcome> {
-        let is_salted = self.trouble == Trouble::Salted && life > 0;
+        let is_salted = self.trouble.salted_life() == Some(life);
         for stage in self.network.processes.iter_mut().filter(|process| process.output.is_none()) {
             stage.script.salt = is_salted.into();
         }
@@ -267,9 +286,13 @@ impl World {
             }
             let waiting = std::mem::take(&mut self.waiting);
             self.direct(waiting, &Directive::Go(self.clock.now()));
-            self.direct(self.current(), &Directive::Abandon(self.checkpoint));
         }
         Ok(())
+    }
+
+    fn abandon(&mut self) {
+        self.unsaved = None;
+        self.direct(self.current(), &Directive::Abandon(self.checkpoint));
     }
 
     fn keep(&mut self, name @ (seat, _): Name, rise: Result<Rise, u64>) {
@@ -331,7 +354,7 @@ impl World {
                 (saved.position, saved.ending) = (output.to, output.ending);
                 let right = self.network.processes[output.sink as usize].output.as_ref().unwrap();
                 // With salt, what no reader had yet may differ.
-                if self.trouble == Trouble::Salted {
+                if self.trouble.salted_life().is_some() {
                     return Ok(());
                 }
                 assert!(right.starts_with(&saved.bytes), "the output is wrong");
@@ -340,9 +363,11 @@ impl World {
                     "the output is short"
                 );
             }
-            Report::Notice(Notice::Spoiled(number)) => {
-                self.direct(self.current(), &Directive::Abandon(number))
+            Report::CheckpointDone { number, .. } if number == self.checkpoint => {
+                let done = self.unsaved.take_if(|unsaved| unsaved.remove(&name) && unsaved.is_empty());
+                self.direct(done.map_or(vec![], |_| self.current()), &Directive::Committed(number));
             }
+            Report::Notice(Notice::Spoiled(number)) if number == self.checkpoint => self.abandon(),
             Report::Notice(Notice::AskFor(permit)) => {
                 self.send([None, Some(name)], Event::Order(name, Order::Permit(permit)))
             }

@@ -1,7 +1,7 @@
 //! No queue grows, and nothing is reported, without a cause that the checker has seen for itself.
 
-use anyhow::{Result, ensure};
-use kahn_network::{ChannelId, Graph, GraphChannel, ProcessId};
+use anyhow::{Result, anyhow, ensure};
+use kahn_network::{ChannelId, Graph, GraphChannel};
 use kahn_process::Role;
 use kahn_protocol::finding::{Finding, Grew};
 use kahn_protocol::floors::FloorId;
@@ -26,7 +26,9 @@ impl Checker<'_> {
     pub fn judge(&mut self, now: Time, id @ FloorId { run, .. }: FloorId, lives: &Lives, finding: &Finding) {
         trace!(self.trace, now, "run {run} FINDS {finding:?}");
         let regained = match finding {
-            Finding::Grew(growths) => Vec::from_iter(growths.iter().map(|grew| self.regains_room(run, grew))),
+            Finding::Grew(growths) => {
+                Vec::from_iter(growths.iter().map(|grew| self.judge_regrowth(run, grew)))
+            }
             _ => vec![],
         };
         let picture = self.runs.get_mut(&run).expect("the run has started");
@@ -38,10 +40,9 @@ impl Checker<'_> {
                 for (index, grew) in growths.iter().enumerate() {
                     self.tally.add("spills", u64::from(grew.has_spilled));
                     // It uses up its cause in every picture that has one.
-                    let is_regained = regained[index];
-                    self.grown.insert(self.graphs[&run].channel_name(grew.channel));
-                    let verdicts =
-                        pictures.iter_mut().map(|it| judge_growth(it, grew, &growths[..index], is_regained));
+                    let verdicts = pictures
+                        .iter_mut()
+                        .map(|it| judge_growth(it, grew, &growths[..index], regained[index]));
                     let verdict = verdicts.reduce(Result::or).expect("every life is in some picture");
                     let sort = verdict.unwrap_or_else(|flaw| panic!("{flaw}"));
                     self.tally.add(sort, 1);
@@ -63,29 +64,6 @@ impl Checker<'_> {
             }
             _ => {}
         }
-    }
-
-    /// Whether a growth may only give back room that the job had before a recovery. Its chain must end at a source, and an
-    /// earlier run or life must have got further along it: with no more of that source, or past a queue that had more room.
-    fn regains_room(&self, run: RunId, Grew { cycle: chain, .. }: &Grew) -> bool {
-        let (graph, present) = (self.graphs[&run], &self.runs[&run]);
-        let earlier = Vec::from_iter(self.runs.range(..run).map(|(_, it)| it).chain(self.pasts.of_run(run)));
-        let is_behind = |&id: &ProcessId| {
-            let name = &graph.process(id).name;
-            earlier
-                .iter()
-                .any(|it| it.graph.find(name).is_some_and(|old| it.progress(old) > present.progress(id)))
-        };
-        let was_larger = |pair: &[ProcessId]| {
-            graph.process(pair[0]).outputs.iter().any(|&id| {
-                let GraphChannel { reader, capacity, .. } = graph.channel(id);
-                *reader == pair[1] && (capacity.is_none() || self.grown.contains(&graph.channel_name(id)))
-            })
-        };
-        let Some(source) = chain.last().filter(|&&last| graph.process(last).inputs.is_empty()) else {
-            return false;
-        };
-        chain.iter().any(is_behind) && (!is_behind(source) || chain.windows(2).any(was_larger))
     }
 
     /// The job stops for lack of memory, in this run if it got as far as to start.
@@ -147,7 +125,7 @@ fn judge_growth(
     picture: &mut Picture,
     grew: &Grew,
     earlier: &[Grew],
-    is_regained: bool,
+    for_replay: Result<&'static str, &str>,
 ) -> Result<&'static str> {
     let Grew { channel, from, to, reason, .. } = *grew;
     picture.channels[channel as usize].unreported_since = None;
@@ -186,11 +164,9 @@ fn judge_growth(
             picture.proved.insert(channel);
             Ok("growths: deadlock")
         }
-        GrowthReason::Starvation if is_regained && !(was_still && is_for_sink) => Ok("growths: for a replay"),
+        GrowthReason::Starvation if was_still && is_for_sink => Ok("growths: starvation"),
         GrowthReason::Starvation => {
-            ensure!(was_still, "channel {channel} grew as starved, but it was moving");
-            assert!(is_for_sink, "no sink was starved");
-            Ok("growths: starvation")
+            for_replay.map_err(|flaw| anyhow!("channel {channel} grew, but it starved no sink, and {flaw}"))
         }
         GrowthReason::Predicted => {
             let proofs =

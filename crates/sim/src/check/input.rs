@@ -85,7 +85,8 @@ impl Checker<'_> {
             return;
         }
         let is_live = |sink: ProcessId| !matches!(picture.processes[sink as usize].wait, WaitView::Over(_));
-        let is_mended = job.mends > 0;
+        let (is_mended, has_open_sink) =
+            (job.mends > 0, job.sinks.values().any(|sink| sink.ending.is_none()));
         let must_be_freed = picture.is_running() && picture.graph.sinks().any(is_live);
         for view in shard.queues().filter(|view| view.reader.is_some()) {
             // A reader may take the last token and close its queue in one step. What arrives later is not taken.
@@ -111,9 +112,10 @@ impl Checker<'_> {
                 self.input.taken.entry(source.name.clone()).or_insert_with(none)[port] = bytes;
             } else if let Some(taken) = self.input.taken.get_mut(&source.name)
                 && bytes < taken[port]
-                && self.floors.began_from_floor(id, channel.reader)
+                && (self.floors.began_from_floor(id, channel.reader)
+                    || has_open_sink && !self.floors.began_over(id, channel.reader))
             {
-                // A floor has set it back, and it need not take again what no sink needs.
+                // It has been set back, and need not take again what no sink needs. It may be stopped before the run is whole.
                 taken[port] = bytes;
             }
         }

@@ -2,6 +2,7 @@
 //!
 //! - `picture`: where every process and queue of a run really stands, and which cycles are deadlocked.
 //! - `causes`: nothing grows, and nothing is reported, without cause.
+//! - `regrowth`: when a queue may grow for a replay.
 //! - `promptness`: no deadlock lasts, and no sink waits in silence.
 //! - `costs`: detection costs in proportion to the graph.
 //! - `outages`: a job that the store holds up says so.
@@ -31,7 +32,8 @@
 //! - True deadlocks: each one that a sink waits on is reported, and none that is false.
 //! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle, among the lives that its finder knows
 //!   of or later ones. A `starvation` growth needs a queue
-//!   that had stopped moving, or else a recovery, and a chain to a source that shows the job to have had more room.
+//!   that had stopped moving, or else one that keeps out tokens which the job had written to it before a recovery, while
+//!   its reader waits for a source that has given all that it had then.
 //!   A `predicted` one needs three like it. No stated capacity is passed without an event. No
 //!   queue loses its growth unused, and grows again, over 16 times in a row.
 //! - 5 seconds: no artificial deadlock lasts 5 s and no queue starves a sink for 5 s, if there is memory to grow. A
@@ -71,6 +73,7 @@ mod lives;
 mod outages;
 mod picture;
 mod promptness;
+mod regrowth;
 mod restores;
 mod shortages;
 mod tokens;
@@ -117,8 +120,6 @@ pub struct Checker<'a> {
     pub is_endless: bool,
     trace: bool,
     tally: Tally,
-    /// The channels that have grown in any of the job's runs.
-    grown: BTreeSet<String>,
     /// The job's runs, by the log.
     pub begun: Vec<RunId>,
     graphs: BTreeMap<RunId, &'a kahn_network::Graph>,
@@ -170,7 +171,6 @@ impl<'a> Checker<'a> {
             right_tokens: RightTokens::new(workload, &BTreeMap::new(), &[]),
             mends: vec![],
             is_endless: false,
-            grown: BTreeSet::new(),
             begun: vec![],
             trace,
             tally,

@@ -64,6 +64,10 @@ pub struct Channel {
     stirred_at: Option<Time>,
     /// How often its capacity has risen, or an end closed, while it was still, less the growths reported.
     pub still_rises: u32,
+    /// The tokens that had reached its reader's end just before that, whether or not it was still.
+    pub received_before_rise: u64,
+    /// The largest capacity that it has had.
+    pub most_room: u64,
     /// When its capacity rose, if no growth has been reported since.
     pub unreported_since: Option<Time>,
     /// The tokens written once its last growth is of use, its capacity after that, and how many in a row were of none.
@@ -193,19 +197,6 @@ impl<'a> Picture<'a> {
         passed.map_or(0, |(_, at)| self.audited_at - at)
     }
 
-    /// The tokens that have reached a process, and that it has written.
-    pub fn progress(&self, id: ProcessId) -> u64 {
-        let (process, end) = (self.graph.process(id), |side: usize| {
-            move |&id: &ChannelId| self.channels[id as usize].ends[side].pushed
-        });
-        process
-            .outputs
-            .iter()
-            .map(end(0))
-            .chain(process.inputs.iter().map(end(1)))
-            .fold(0, u64::saturating_add)
-    }
-
     pub fn is_running(&self) -> bool {
         self.seats.is_whole() && self.processes.iter().all(|process| process.is_going)
     }
@@ -276,14 +267,14 @@ impl<'a> Picture<'a> {
             if stated.is_some_and(|stated| share + loan > stated || view.reader.is_none()) {
                 channel.unreported_since.get_or_insert(now);
             }
-            channel.still_rises += u32::from(channel.is_still(now));
+            channel.note_rise(now);
             self.episodes
                 .iter_mut()
                 .filter(|episode| episode.is_open)
                 .for_each(|episode| episode.risen.extend(view.channel));
         } else if head == u64::MAX && before.head != head {
             // A queue that is closed in the call that grew it is never seen to rise.
-            channel.still_rises += u32::from(channel.is_still(now));
+            channel.note_rise(now);
         }
         let end = End { next_weight: view.next_to_send.1, ..end };
         channel.is_local = view.writer.is_some() && view.reader.is_some();
@@ -301,6 +292,8 @@ impl<'a> Picture<'a> {
                 (channel.read_at, self.processes[reader as usize].moved_at) = (now, now);
             }
         }
+        let ends = &channel.ends[usize::from(channel.is_local)..];
+        channel.most_room = channel.most_room.max(ends.iter().map(|end| end.share + end.loan).sum());
         true
     }
 
@@ -438,6 +431,11 @@ impl Channel {
             false => reader.pushed == writer.sent && reader.weight + writer.next_weight > reader.share,
         };
         has_all_it_asked_for && lacks_room && !reader.awaits_disk
+    }
+
+    fn note_rise(&mut self, now: Time) {
+        self.still_rises += u32::from(self.is_still(now));
+        self.received_before_rise = self.ends[1].pushed;
     }
 
     /// It has stopped moving, or had when its writer last wrote.

@@ -2,7 +2,7 @@
 
 use kahn_network::{ByteSize, Network};
 use kahn_protocol::ledger::JobOptions;
-use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use serde_json::{Value, json};
 
 use super::{scenario, simulate};
@@ -158,4 +158,32 @@ fn a_cycle_of_very_many_crossings_is_found_in_time() {
     let fork = draft.add("fork", json!({}), [last]);
     draft.0.connect_named(format!("{fork}.0"), format!("{first}.0"));
     simulate(1, &Scenario { message_time: 40 * MILLISECOND, ..draft.finish(format!("{fork}.1")) });
+}
+
+/// Each must hold ten tokens. With `is_local` no cycle crosses between workers, so proofs can outrun the leader's prediction.
+fn assert_few_detections_grow_like_queues(is_local: bool, message_time: Time) {
+    const QUEUES: usize = 30;
+    let mut draft = Draft::new();
+    let pairs = [(); QUEUES].map(|()| {
+        let [late, early] = draft.fork(12);
+        let late = draft.add("slice", json!({ "skip": 10 }), [late]);
+        draft.add("zip", json!({}), [late, early])
+    });
+    for (id, process) in draft.0.processes.iter_mut().enumerate().filter(|_| is_local) {
+        process.group = Some((id / 4 % 2).to_string());
+    }
+    let all = draft.add("zip", json!({}), pairs);
+    let detections = simulate(1, &Scenario { message_time, ..draft.finish(all) }).count("growths: deadlock");
+    assert!(detections < QUEUES as u64 / 2, "{detections} detections for {QUEUES} queues");
+}
+
+#[test]
+fn like_queues_take_under_one_detection_for_every_two() {
+    assert_few_detections_grow_like_queues(false, MILLISECOND);
+}
+
+#[test]
+#[should_panic(expected = "detections for")]
+fn like_queues_take_few_detections_though_the_leader_is_slow_to_answer() {
+    assert_few_detections_grow_like_queues(true, 100 * MILLISECOND);
 }

@@ -1,12 +1,13 @@
 //! Open bugs, each of which is a line of `docs/known-issues.md`.
 
+use fastrand::Rng;
 use kahn_protocol::time::MILLISECOND;
 use serde_json::json;
 
 use super::lives::{draft, old_copy, repeat};
 use super::{Pipelines, after, scenario};
 use crate::faults::Fault;
-use crate::scenario::AMPLE_MEMORY;
+use crate::scenario::{AMPLE_MEMORY, Scenario};
 
 #[test]
 #[should_panic(expected = "the job restarted")]
@@ -56,4 +57,12 @@ fn an_unpaced_job_with_full_queues_is_drained_within_half_a_second() {
     });
     let quarters = tally.count("quarters of a second in which a worker drains");
     assert!(quarters <= 2 * seeds, "the drain is slow: {} ms", 250 * quarters / seeds);
+}
+
+/// In this seed a new life owes too many tokens to have a floor, and dies a second later. Any change of the code shifts its
+/// schedule, so it runs under many.
+#[test]
+#[should_panic(expected = "of channel 28")]
+fn no_life_begins_from_a_floor_that_the_last_one_has_passed() {
+    repeat(|_| Scenario::draw(&mut Rng::with_seed(1000195)));
 }

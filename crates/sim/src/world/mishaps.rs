@@ -283,7 +283,7 @@ impl World<'_> {
     /// The machine that keeps the floors of this one's latest run, or else this one.
     fn keeper_of(&self, machine: usize) -> usize {
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_deref());
-        let keeper = worker.and_then(|worker| *worker.keepers.values().next_back()?);
+        let keeper = worker.and_then(|worker| worker.node.keepers().last()?.1);
         self.machine_where(|worker| Some(worker.contact) == keeper, machine)
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::BitOr;
 
 use bytes::Bytes;
-use kahn_core::io::{Input, QUIET_AFTER, Reply, Request, Stored, Ticket};
+use kahn_core::io::{Input, Reply, Request, Stored, Ticket};
 use kahn_protocol::ledger::{self, Ledger, LogTail};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -103,17 +103,17 @@ impl World<'_> {
 
     pub(super) fn perform(&mut self, worker: usize, ticket: Option<Ticket>, request: Box<Request>) {
         let reply = match *request {
-            Request::ReadJournal { ref folder, ref source, offset, least, most } => {
+            Request::ReadJournal { ref folder, ref source, offset, least, most, patience } => {
                 let job = job_in(folder);
                 let feed = &self.scenario.workloads[job].feeds[source];
                 let (total, now) = (feed.bytes.len() as u64, self.now);
                 let is_enough = |&&(_, length): &&(Time, u64)| length >= total.min(offset + least);
                 let (due, _) = *feed.arrivals.iter().find(is_enough).expect("the whole feed arrives");
-                if now + QUIET_AFTER < due {
+                if now + patience < due {
                     let answer = ticket.map(|ticket| Box::new(Input::Answer(ticket, Ok(Reply::Quiet))));
                     return answer
                         .into_iter()
-                        .for_each(|input| self.schedule(now + QUIET_AFTER, Event::Give { worker, input }));
+                        .for_each(|input| self.schedule(now + patience, Event::Give { worker, input }));
                 } else if now < due {
                     return self.schedule(due, Event::Perform { worker, ticket, request });
                 }

@@ -8,7 +8,6 @@ use kahn_core::io::{Action, Input, Link, Ticket};
 use kahn_core::{Node, NodeConfig};
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, Timings};
-use kahn_protocol::directive::Directive;
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::lives::Tenure;
@@ -41,8 +40,6 @@ pub(super) struct Worker {
     /// The connections for shards' messages.
     pub peers: BTreeMap<Contact, usize>,
     pub tickets: BTreeSet<Ticket>,
-    /// By run: the keeper that it was last told of. What a leader tells its own worker is not seen, and counts as none.
-    pub keepers: BTreeMap<RunId, Option<Contact>>,
     /// The shards that it has had.
     own_floors: BTreeSet<FloorId>,
     runs: BTreeMap<RunId, Arc<[Contact]>>,
@@ -115,7 +112,6 @@ impl World<'_> {
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
             tickets: BTreeSet::new(),
-            keepers: BTreeMap::new(),
             own_floors: BTreeSet::new(),
             runs: BTreeMap::new(),
             inbox: vec![],
@@ -186,9 +182,6 @@ impl World<'_> {
             };
             if is_wanted {
                 trace!(trace, now, "w{index} gets {:.600}", format!("{input:?}"));
-                if let Input::Received(_, Control::Direct(run, Directive::Keeper(keeper))) = input {
-                    worker.keepers.insert(run, keeper);
-                }
                 let is_transfer = matches!(input, Input::Received(_, Control::Transfer(_)));
                 worker.node.handle(moment, input);
                 if is_transfer {
@@ -197,9 +190,6 @@ impl World<'_> {
             }
         }
         let due = worker.node.advance(moment);
-        if worker.node.is_leader() {
-            worker.keepers.extend(worker.runs.keys().map(|&run| (run, None)));
-        }
         let awaited = worker.node.awaited_memory();
         self.note_room(index, wanted, awaited);
         copies.into_iter().for_each(|(id, height)| self.checker(id.run).note_copy(id, height));
@@ -264,7 +254,7 @@ impl World<'_> {
                 } else if let Order::FloorKept(number) = order
                     && let Some(id) = self.worker(index).lanes[thread as usize].shard_of(tenure)
                 {
-                    let has_keeper = self.worker(index).keepers.get(&run) != Some(&None);
+                    let has_keeper = self.worker(index).node.keepers().all(|it| it != (tenure, None));
                     self.checker(run).allow_release(id, number, has_keeper);
                 } else if let Order::SaveAgain { from, .. } = &order {
                     self.tally.add("queues told to save tokens again", from.len() as u64);

@@ -29,7 +29,7 @@ pub(in crate::worker) struct Raising {
     /// By thread.
     shards: BTreeMap<u32, Shard>,
     /// Once the leader has said. It names none if no other worker is up.
-    keeper: Option<Option<Contact>>,
+    pub keeper: Option<Option<Contact>>,
     unsaved: Unsaved,
     input: Input,
     is_urged: bool,

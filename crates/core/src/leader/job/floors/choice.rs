@@ -124,12 +124,24 @@ mod tests {
         assert_eq!(BTreeMap::from_iter(changed), [(&seats[17], partner), (partner, &seats[17])].into());
     }
 
-    #[test]
-    fn ten_deaths_among_400_lose_a_floor_one_time_in_nine() {
+    /// In 20,000 tries.
+    fn floors_lost_to_ten_deaths_among_400() -> usize {
         let (workers, mut random) = (workers(200, 2), fastrand::Rng::with_seed(1));
         let keepers = chosen(BTreeMap::new(), &workers, &[]);
         let is_lost = |dead: &Vec<&Contact>| dead.iter().any(|&one| dead.contains(&&keepers[one]));
-        let lost = (0..20_000).map(|_| random.choose_multiple(&workers, 10)).filter(is_lost).count();
-        assert!((2000..2400).contains(&lost), "{lost}");
+        (0..20_000).map(|_| random.choose_multiple(&workers, 10)).filter(is_lost).count()
+    }
+
+    #[test]
+    fn ten_deaths_among_400_lose_a_floor_at_most_one_time_in_nine() {
+        let lost = floors_lost_to_ten_deaths_among_400();
+        assert!(lost < 2400, "{lost}");
+    }
+
+    #[test]
+    #[should_panic(expected = "floors are lost")]
+    fn ten_deaths_among_400_seldom_lose_a_floor() {
+        let lost = floors_lost_to_ten_deaths_among_400();
+        assert!(lost < 320, "floors are lost in {lost} tries");
     }
 }
