@@ -8,5 +8,5 @@
 
 **Fix:** None yet.
 
-**Test:** None. The tester's script, `many_small_jobs_take_a_worker_past_its_memory`, needs a burst of requests. It failed in four runs of four on a crowded machine, and passed on an idle one, at 56 MiB.
-An expected failure must fail every time, and no trigger made it certain: pausing the worker gave 58 MiB, slow syncs 61, and eight busy loops on its core 62 to 69.
+**Test:** `deadlocks/many_small_jobs_take_a_worker_past_its_memory`, an expected failure. It pauses the server of their bucket, which took 250 jobs to 109 MiB, and 400 to 155.
+On a directory no trigger was certain: pausing the worker gave 58 MiB, slow syncs 61, and eight busy loops on its core 62 to 69.

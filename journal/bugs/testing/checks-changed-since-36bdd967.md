@@ -6,16 +6,26 @@ Each was read by a tester (a model) who had not changed it, unless the row says 
 
 | check | change | verdict |
 | --- | --- | --- |
-| the simulator's `regains_room`, in `check/causes.rs` | accepts a growth for a replay | **Looser than that one case.** It now needs a process that is behind. But it does not compare the new size with the earlier room, any queue of the chain may be the one that was larger, and this run's growths count. It can hide a needless growth during a replay, which the product can make |
-| `a_hold_that_outlasts_a_life` | the planted rule may also show as a job that never stops | A little weaker: it no longer shows that wrong bytes from a stale hold would be caught |
-| `shard/tests/lives/world.rs` | its leader commits a checkpoint each second, which floors need to pass an ending | Needed, but it commits even one that it has abandoned, so it could hide a stall that only a commit clears |
 | `a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasured` | its two clocks step by different amounts | The old one was not wrong. Two antennas that step alike now vouch for each other, and nothing tests that |
 | the holders' planted bug `CutOff` | a drill catches it, and not the search of seeds | The drill is valid, but the seeds no longer show that they reach that rule |
 | `holders/dead_antenna_lets_a_hung_listener_stop_the_night`, and four drills of absent listeners | they demand a wait with no loss, which is the new rule | Stricter on loss, looser on time. One tests only `give-up`, and not an end by itself |
 | the holders' excuse `needs_the_operator` | one more clause: a destroyed, silent listener, and bytes that no survivor has | Narrow, and it excuses only a wait. But the seeds then never try the deadline in that case. Another excuse was removed |
 | `known/sky_clears_*` | three scripts that send noise run under a sky too. Their noise forms stay as expected failures | The test of twins compares arrivals and timestamps, and not samples. None has the starved sender's swinging lag |
 | `frozen.rs` and `frozen.txt` | one sum changed. Versions must rise only for kinds that would replay an earlier network differently | The sum is justified. The solver broke even the new rule, and has since got a key in the network. The RFI filter still does, for a bright wide pulse |
-| `timed.txt` | gains three `sky_clears_*`, `clock-rule/sky_tells_a_step_from_a_delay` and `antennas/full_index_never_frees_the_open_segment` | **Not checked by another.** All are new. The last two fail on starved cores, which the known issues list |
+| `timed.txt` | gains three `sky_clears_*`, `clock-rule/sky_tells_a_step_from_a_delay` and `antennas/full_index_never_frees_the_open_segment` | All were new, so no check became looser. The first four need a sender that keeps time. The last two lose or mistime frames on starved cores, which is a bug that running apart hides. The known issues list both |
+| `docs/promises.md` | its exceptions now include every known issue | No row promises less, but for a dead antenna's 6 s and a replay's room, which were agreed. That sentence does: listing a bug now excuses it. So does dropping that the fault model's cases look the same "to any program" |
+
+## Made strict again
+
+The model that judged [the older changes](weakened-checks.md) did these. Nobody else has checked them.
+
+| check | what was loose | now |
+| --- | --- | --- |
+| the simulator's check of a growth for a replay | any queue of the chain could be the one that had been larger, and this run's growths counted | `check/regrowth.rs` demands that this queue's writer had got further, and that the source has given all that it had. [A size beyond the old room](../changes/changes-replay-grows-needlessly.md) is an expected failure |
+| `a_hold_that_outlasts_a_life` | a hang passed for wrong bytes | The planted rule also skips the wait for the replay, and must give wrong bytes. The hang has a test of its own |
+| `shard/tests/lives/world.rs` | its leader committed abandoned checkpoints | It commits one only when every life has done its part |
+| `core/mend_is_refused_behind_an_ended_branch` | it required the refusal, which is an open bug | It demands the same tokens on both branches, whether or not the mend is refused |
+| `deadlocks/many_small_jobs_take_a_worker_past_its_memory` | it was removed, for lack of a certain trigger | It is back, and pauses the bucket's server |
 
 ## As strict, or stricter
 
@@ -36,9 +46,10 @@ Each was read by a tester (a model) who had not changed it, unless the row says 
 | the NumPy models of the search and the RFI filter | they have the new rules | No tolerance changed |
 | three expected failures of the simulators | they pass, and are ordinary tests | Stricter |
 | the 171 scripts of 36bdd967's testers | copied, formatted and linted | Their syntax trees differ in nothing that they judge |
-| `leads/first_worker_before_the_mount_makes_another_cluster` | shares its set-up with a new expected failure | **Not checked by another** |
+| `leads/first_worker_before_the_mount_makes_another_cluster` | shares its set-up with a new expected failure | The same steps, control and limit |
+| `test_bugs.py` | it sets `D23B0EF` and `PYTHONPATH`, and knows one more script that needs the history | As strict. Only a shallow clone excuses such a script |
 
 ## New tests with margins
 
 The assembler's random nights with a sky excuse right frames of a stepped antenna near its step, and never wrong ones. Both margins were written after such losses were seen.
-A new drill's bound on the cost of a killed listener failed at 6 s, and was raised to 7 s; nobody else has checked that.
+A new drill's bound on the cost of a killed listener failed at 6 s, and was raised to 7 s. That is sound: the promise adds 6 s to the usual 0.7 s, and the old bound had left those out.

@@ -1,5 +1,5 @@
-"""A cancelled job's checkpoint has a stage behind what an ended branch has read. A mend of that stage is refused, with advice,
-and the job then goes on as it was."""
+"""A cancelled job's checkpoint has a stage behind what an ended branch has read. Right: a mend of that stage is refused with
+advice, or takes effect beyond that. Either way both branches get the same tokens."""
 
 from _core import Cluster, verdict
 from _ended_branch import mend, network, unlike_pairs
@@ -10,4 +10,6 @@ with Cluster() as cluster:
     is_refused = mended.returncode == 2 and "let the job run until" in mended.stderr
     assert not is_refused or cluster.submit(network("trial", 0)).returncode == 0
     unlike = unlike_pairs(cluster, "trial")
-verdict(is_refused and unlike == 0, mended.stderr.strip())
+verdict(
+    (is_refused or mended.returncode == 0) and unlike == 0, f"{unlike} pairs differ: {mended.stderr.strip()}"
+)

@@ -17,8 +17,7 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     crowded = [station for station, ports in routes.items() if len({rack[port] for port in ports}) < 3]
     faults = [f"stations {crowded} have two listeners in a domain"] * bool(crowded)
     antennas, start = cluster.antennas(routes), int(time.time()) + 3
-    # A worker that lost its seat for being slow would look as if it had been restarted.
-    cluster.submit("night", STATIONS, start, None, "--workers", COUNT - SIZE, "--no-balancing")
+    cluster.submit("night", STATIONS, start, None, "--workers", COUNT - SIZE)
     assert comes_true(lambda: cluster.status("night")["sinks"] and cluster.saved_seconds("night") > 5, 90)
 
     leading = rack[int(cluster.leader().split(":")[1])]
@@ -31,10 +30,15 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     assert comes_true(lambda: cluster.saved_seconds("night") >= seconds, 90), "the night stands still"
     print(f"{name} was lost, and the sky until 1 to 2 s after that was saved in {time.time() - struck:.1f} s")
     print([(it["event"], it.get("paused_ms")) for it in cluster.events("night") if it["event"] != "failure"])
-    # A worker's counters begin anew with each run.
-    ages = lambda: {it["address"]: it["counted_nanoseconds"] / 1e9 for it in cluster.members()}
-    has_gone_on = lambda: min(map(ages().get, others, [0] * len(others))) > time.time() - struck
+
+    def has_gone_on():
+        """A worker's counters begin anew with each run. An event shows whom a move for slowness has set back."""
+        ages = {it["address"]: it["counted_nanoseconds"] / 1e9 for it in cluster.members()}
+        moved = {worker for it in cluster.events("night", "move") for worker in it.get("replaced", others)}
+        return all(ages.get(worker, 0) > time.time() - struck for worker in others if worker not in moved)
+
     faults += ["the other workers were restarted"] * (not comes_true(has_gone_on, 10))
+    faults += [f"it restarted: {it}" for it in cluster.events("night", "recovery") if "replaced" not in it]
     for station in STATIONS:
         count, zeros, wrong = cluster.judge("night", station, start)
         if count < seconds * FPS or zeros or wrong:

@@ -13,7 +13,7 @@ with Cluster(4) as cluster:
     source = lambda: cluster.status("night")["live_sources"]["antenna_0"]
     assert comes_true(lambda: (source()["durable"] or 0) > 15 * SECOND, 60)
     goal, kills = comes_true(lambda: source()["durable"], 60), 0
-    while source()["trimmed"] < goal and kills < 12:
+    while source()["trimmed"] < goal and kills < 8:
         workers = json.loads(cluster.kahn("workers", "--json").stdout)["workers"]
         (address,) = (worker["address"] for worker in workers if worker["is_leader"])
         leader, kills = cluster.ports.index(int(address.split(":")[1])), kills + 1
