@@ -214,18 +214,29 @@ impl Client {
         decide: impl Fn(&Self) -> Result<Option<Change>>,
     ) -> Result<bool> {
         let Some(change) = self.append_change(decide).await? else { return Ok(false) };
-        let mark = || async {
-            match self.store.mark_appends().and_then(|()| self.store.copy_logs()).await {
-                // The commands that empty a store must act however full it is. They end with `confirm_changes`.
-                Err(error) if error.is_full() && leads_to_room(&change) => Ok(()),
-                marked => marked,
-            }
-        };
-        self.patience.retry_put(mark).await.context(UNCONFIRMED)?;
-        Ok(true)
+        match self.confirm(Store::mark_appends).await {
+            // The commands that empty a store must act however full it is. They end with `confirm_changes`.
+            Err(error) if error.is_full() && leads_to_room(&change) => Ok(true),
+            confirmed => confirmed.map(|()| true).context(UNCONFIRMED),
+        }
     }
 
-    /// Fails unless every change so far would outlast the loss of etcd. It follows the deletions that make room.
+    /// Gives a command's outcome only once all that the logs hold would outlast the loss of etcd. What a command
+    /// acknowledges may have been logged by the leader, by an earlier try of its own, or in a journal.
+    pub async fn acknowledged<T>(&mut self, command: impl AsyncFnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outcome = command(self).await?;
+        self.confirm(Store::mark_all_appends).await.context(UNCONFIRMED)?;
+        Ok(outcome)
+    }
+
+    async fn confirm<'a, Marked: Future<Output = kahn_store::Result<()>>>(
+        &'a self,
+        mark: impl Fn(&'a Store) -> Marked,
+    ) -> kahn_store::Result<()> {
+        self.patience.retry_put(|| mark(&self.store).and_then(|()| self.store.copy_logs())).await
+    }
+
+    /// As [`Client::acknowledged`], after the deletions that make room. It does without the log's copy on a full store.
     pub async fn confirm_changes(&self) -> Result<()> {
         self.patience.retry(|| self.store.mark_changes()).await.context(UNCONFIRMED)
     }
@@ -293,7 +304,8 @@ impl Client {
 
 fn share_of(change: &Change) -> Share {
     match change {
-        Change::Remove(_) | Change::Job(_, JobChange::Cancel) => Share::All,
+        Change::Remove(_) => Share::All,
+        Change::Job(_, JobChange::Cancel) => Share::AllButOne,
         Change::Job(_, JobChange::Free(_)) => Share::Most,
         _ => Share::None,
     }

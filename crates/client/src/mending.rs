@@ -86,6 +86,12 @@ impl Client {
         let summed = kept.clone().filter(|process| process.params.contains_key(FileSum::PARAMETER));
         let mut network = network.with_file_sums(summed, registry).map_err(bad_file)?.unwrap_or(network);
         network.lockstep = job.submission.lockstep;
+        let before = BTreeMap::from_iter(kept.clone().map(|it| ((&it.name, &it.kind), &it.params)));
+        for process in &mut network.processes {
+            if let Some(old) = before.get(&(&process.name, &process.kind)) {
+                registry.bequeath(&process.kind, old, &mut process.params);
+            }
+        }
         spell_as(kept, &mut network, registry);
         let (old, json) = (&job.submission, Bytes::from(network.to_json()));
         let graph = network.resolve(registry).map_err(bad_input)?;

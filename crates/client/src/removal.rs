@@ -2,8 +2,6 @@
 //!
 //! The design is explained in `journal/decisions/operating-commands.md`.
 
-use std::io::{ErrorKind, Write};
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -54,19 +52,7 @@ impl Client {
                 "job `{name}` has not stopped; run `kahn stop {name}` or `kahn cancel {name}` first"
             ))),
         };
-        match self.change_job(name, removal).await {
-            // Even the log's reserve is used up, or it never had one. Nobody can resume the job there either.
-            Err(error)
-                if error.downcast_ref().is_some_and(kahn_store::Error::is_full)
-                    && is_full(self.store.to_string().as_ref()) =>
-            {
-                self.delete_folder(&job.submission.folder).await?;
-                let remains =
-                    "the disk was full, so the job's objects were deleted first, and it is still listed";
-                self.change_job(name, removal).await.context(remains)?
-            }
-            outcome => outcome?,
-        }
+        self.change_job(name, removal).await?;
         if job.state != JobState::Finished && job.origin.is_some() && self.leader().is_some() {
             let age = unix_time() - job.stopped_at.unwrap_or(0.0);
             tokio::time::sleep(Duration::from_secs_f64(
@@ -88,13 +74,4 @@ impl Client {
 /// What to call a removed job's folder in advice. The job's own name may be another's by the time that is followed.
 pub fn name_of_remains(folder: &str) -> &str {
     folder.rsplit_once('/').map_or(folder, |(_, name)| name)
-}
-
-/// Whether this is a directory whose disk or quota may have no room for a record of the log.
-fn is_full(store: &Path) -> bool {
-    let probe = tempfile::tempfile_in(store).and_then(|mut file| {
-        file.write_all(&[1; 16 << 10])?;
-        file.sync_data()
-    });
-    probe.is_err_and(|error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }

@@ -26,7 +26,10 @@ pub fn register(registry: &mut Registry) {
         .add_likeness(Python::NAME, python::is_alike);
     registry.add::<Command>().add_likeness(Command::NAME, command::is_alike);
     registry.add::<ReadLines>().add::<ReadRecords>();
-    registry.add::<WriteFile>().add_likeness(WriteFile::NAME, files::is_alike);
+    registry
+        .add::<WriteFile>()
+        .add_likeness(WriteFile::NAME, files::is_alike)
+        .add_bequest(WriteFile::NAME, files::bequeath);
     for kind in [Command::NAME, ReadLines::NAME, ReadRecords::NAME, WriteFile::NAME] {
         registry.add_environment(Environment::plain(kind));
     }

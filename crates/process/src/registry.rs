@@ -65,6 +65,9 @@ type Likeness = fn(&Params, &Params) -> bool;
 /// Refuses a mend, from the first parameters to the second, that the kind's state could not notice to be wrong for it.
 type MendCheck = fn(&Params, &Params) -> Result<()>;
 
+/// Takes a process's parameters before a mend, and adds to those after it.
+type Bequest = fn(&Params, &mut Params);
+
 /// For a kind that uses a worker's programs or files, which only `kahn worker --allow-programs` has. A job runs only on workers that offer all that
 /// its processes need. Each is a short text, such as a package with its version.
 #[derive(Clone, Copy)]
@@ -95,6 +98,7 @@ pub struct Registry {
     environments: BTreeMap<&'static str, Environment>,
     likenesses: BTreeMap<&'static str, Likeness>,
     mend_checks: BTreeMap<&'static str, MendCheck>,
+    bequests: BTreeMap<&'static str, Bequest>,
     /// The names of the built-in kinds, once they are [marked](Registry::mark_built_in).
     built_in: Option<BTreeSet<&'static str>>,
     yardsticks: Vec<Yardstick>,
@@ -137,6 +141,7 @@ impl Registry {
         assert!(other.is_none_or(|other| other.is_trusted), "two kinds are called `{}`", entry.name);
         self.environments.remove(entry.name);
         self.likenesses.remove(entry.name);
+        self.bequests.remove(entry.name);
         self.mend_checks.remove(entry.name);
         self.built_in.iter_mut().for_each(|names| _ = names.remove(entry.name));
         self
@@ -187,6 +192,17 @@ impl Registry {
     /// Whether a process with the `new` parameters is the one that was stored with the `old`.
     pub fn is_alike(&self, kind: &str, old: &Params, new: &Params) -> bool {
         old == new || self.likenesses.get(kind).is_some_and(|is_alike| is_alike(old, new))
+    }
+
+    /// Says what a process of a kind must remember of its parameters when a mend changes them.
+    pub fn add_bequest(&mut self, kind: &'static str, bequest: Bequest) -> &mut Self {
+        self.bequests.insert(kind, bequest);
+        self
+    }
+
+    /// Adds that to the `new` parameters of a process that keeps its state.
+    pub fn bequeath(&self, kind: &str, old: &Params, new: &mut Params) {
+        self.bequests.get(kind).into_iter().for_each(|bequest| bequest(old, new));
     }
 
     /// Says which mends a process of a kind cannot keep its state through.

@@ -45,6 +45,6 @@ impl Held {
     }
 }
 
-fn gone(place: impl std::fmt::Display, error: io::Error) -> Error {
+pub fn gone(place: impl std::fmt::Display, error: io::Error) -> Error {
     Error::unavailable(place, format!("the store is not where it was; is its file system mounted? {error}"))
 }

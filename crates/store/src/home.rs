@@ -3,6 +3,7 @@
 //! | key | value |
 //! | --- | --- |
 //! | `place` | where the store is, as JSON |
+//! | `machine` | a fingerprint of a machine on which the store was at that place. Earlier releases lack it |
 //! | `key` | a fingerprint of the cluster's key. Every change to a log is on condition that it is the writer's |
 //!
 //! A store from before these keys has none, and can only be read, until `kahn init` opens it.
@@ -17,8 +18,10 @@ use crate::etcd::{Client, Compare, Length, NO_LOG, Operation, Outcome, Relation,
 use crate::files::off_thread;
 use crate::log::padded;
 use crate::objects::Objects;
-use crate::place::Place;
+use crate::place::{Place, this_machine};
 use crate::{Error, Result};
+
+const MACHINE: &str = "machine";
 
 /// etcd, as one store's logs reach it.
 pub struct Home {
@@ -36,6 +39,8 @@ pub struct Home {
     pub is_original_in_sight: bool,
     /// The place that is recorded, if that was [disregarded](Claim::Disregard).
     pub disregarded: Option<Place>,
+    /// Whether the record was made on another machine, where the same location may be another place.
+    pub was_recorded_elsewhere: bool,
 }
 
 /// What to do about the record at opening.
@@ -79,9 +84,10 @@ impl Home {
             is_new: false,
             is_original_in_sight: false,
             disregarded: None,
+            was_recorded_elsewhere: false,
         };
-        let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
-        let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
+        let [last, key, place_key, machine] = ["last", "key", "place", MACHINE].map(|name| home.key(name));
+        let look = || [&last, &key, &place_key, &machine].map(|key| Operation::get(key)).to_vec();
         let first = Transaction { success: look(), ..Transaction::default() };
         let mut found = home.transact_unchecked(first, Length::Short).await?;
         let replaces = matches!(claim, Claim::Replace { .. });
@@ -90,6 +96,7 @@ impl Home {
             let record = vec![
                 Operation::put(&key, home.fingerprint.clone()),
                 Operation::put(&place_key, place.to_json()),
+                home.record_machine(),
             ];
             let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
             let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
@@ -101,7 +108,8 @@ impl Home {
         let recorded = serde_json::from_slice::<Place>(&recorded);
         if claim == Claim::Disregard {
             let fingerprint = String::from_utf8_lossy(&fingerprint).into();
-            return Ok(Self { fingerprint, disregarded: recorded.ok(), ..home });
+            let was_recorded_elsewhere = found.value(&machine).is_some_and(|it| it != this_machine());
+            return Ok(Self { fingerprint, disregarded: recorded.ok(), was_recorded_elsewhere, ..home });
         }
         let recorded = recorded.map_err(|error| Error::corrupt(&place_key, error))?;
         let (here, there) = (place.clone(), recorded.clone());
@@ -116,7 +124,19 @@ impl Home {
             );
             return Err(Error::refused(&place.location, cause));
         }
-        Ok(Self { is_recorded: true, is_original_in_sight, ..home })
+        let home = Self { is_recorded: true, is_original_in_sight, ..home };
+        if claim != Claim::None && found.value(&machine).is_none() {
+            // If etcd takes no writes, the next writer tries again.
+            _ = home
+                .transact(Transaction { success: vec![home.record_machine()], ..Transaction::default() })
+                .await;
+        }
+        Ok(home)
+    }
+
+    /// It goes with each record of the place.
+    pub fn record_machine(&self) -> Operation {
+        Operation::put(&self.key(MACHINE), this_machine())
     }
 
     /// Whether etcd has recorded another key than this descriptor's.

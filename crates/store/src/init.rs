@@ -15,7 +15,7 @@ use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::home::Claim;
 use crate::location::Location;
-use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, Witness};
+use crate::log::{Absence, Backend, Copies, Direction, DirectoryLog, EtcdLog, Witness, direction};
 use crate::marks::Marks;
 use crate::mounts::Mounts;
 use crate::namesakes::forget_original;
@@ -23,10 +23,6 @@ use crate::origin::Lineage;
 use crate::privacy::{Outsiders, close};
 use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
 use crate::{Error, Log, Patience, Result, Store, http, s3};
-
-const FORKED: &str = "etcd's snapshot and these objects are of different histories, which an earlier restore has parted. \
-                      Put back the snapshot and the whole directory or prefix of one backup, or a snapshot that was \
-                      taken since that restore. To use this one without its objects, delete `objects/marks/copies`";
 
 const TOO_OLD: &str = "etcd's snapshot is from an earlier release, and these objects have been restored, moved or given a \
                        new key since, so their history may be another. Put back a newer snapshot, or the whole directory \
@@ -43,6 +39,8 @@ pub struct InitOptions {
     pub adoption: Option<Adoption>,
     /// Whether a restored store gets the original's files and disks. If not, it is a copy.
     pub takes_over: bool,
+    /// The user's word on a restore of etcd, for when the store doesn't show whether a backup has been copied over it.
+    pub direction: Option<Direction>,
 }
 
 /// Why a store gets a new key.
@@ -75,7 +73,7 @@ impl Site {
         }
         let came_with = found.descriptor.clone();
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
-            found = self.rewrite(&root, found, &came_with, options.adoption, options.takes_over).await?;
+            found = self.rewrite(&root, found, &came_with, options).await?;
         }
         if let Root::Directory(path) = root.clone() {
             off_thread(&self.location, move || Ok(Mounts::of_this_user().forget(&path))).await?;
@@ -173,8 +171,7 @@ impl Site {
         root: &Root,
         mut found: Found,
         came_with: &Descriptor,
-        adoption: Option<Adoption>,
-        takes_over: bool,
+        InitOptions { adoption, takes_over, direction: asked, .. }: InitOptions,
     ) -> Result<Found> {
         let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
@@ -212,12 +209,10 @@ impl Site {
                     return Err(self.refusal(TOO_OLD));
                 }
                 let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
-                goes_back = !found_lead.is_empty() && marks.show_a_backup(found_lead.cleared).await?;
-                if found_lead.is_forked && !goes_back {
-                    return Err(self.refusal(FORKED));
-                }
-                // No process may start on the log before it has caught up. This fails if none could anyway.
                 if !found_lead.is_empty() {
+                    let chosen = direction(&found_lead, marks.old_mark(found_lead.cleared).await?, asked);
+                    goes_back = chosen.map_err(|cause| self.refusal(cause))? == Direction::Back;
+                    // No process may start on the log before it has caught up. This fails if none could anyway.
                     _ = marks.denounce().await;
                 }
                 unguarded(&found, &Some(marks))?.read(1).await?;

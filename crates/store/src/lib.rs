@@ -58,7 +58,7 @@ mod turn;
 
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};
-pub use log::{FLEETING_LOGS, Log, Share, Tail};
+pub use log::{Direction, FLEETING_LOGS, Log, Share, Tail};
 pub use motion::Motion;
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;

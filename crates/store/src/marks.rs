@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
-use crate::log::padded;
+use crate::log::{OldMark, padded};
 use crate::objects::{DISBELIEF, Objects, SILENCE};
 use crate::{Error, ReadBack, Result};
 
@@ -316,19 +316,20 @@ impl Marks {
         self.count_up(before + 1, before, counts).await
     }
 
-    /// Whether a backup as old as etcd has been copied over the store: its mark is back, beside one that had replaced it.
-    /// The log's copy says how far marks were [`CLEARED`], unless an earlier release made it.
-    pub async fn show_a_backup(&self, cleared: Option<u64>) -> Result<bool> {
+    /// What has become of the mark of a restored etcd. The log's copy says how far marks were [`CLEARED`], unless an earlier
+    /// release made it.
+    pub async fn old_mark(&self, cleared: Option<u64>) -> Result<OldMark> {
         let (names, etcd) = (self.objects.list("").await?, self.look().await?);
-        let (in_etcd, reached) = (etcd.mark, etcd.reached());
         let counts = Vec::from_iter(names.iter().filter_map(|name| count_of(name)));
-        let is_back = counts
-            .iter()
-            .any(|&count| (reached..=in_etcd).contains(&count) && cleared.is_none_or(|below| count < below));
-        let was_replaced = counts.iter().any(|&count| count > in_etcd && count != in_etcd + LEAP);
-        // A store that fails deletes keeps every mark.
-        let never_went = [1, 2].iter().all(|step| counts.contains(&(in_etcd + step)));
-        Ok(is_back && was_replaced && !never_went)
+        let old = counts.iter().copied().filter(|count| (etcd.reached()..=etcd.mark).contains(count)).min();
+        let is_replaced = counts.iter().any(|&count| count > etcd.mark && count != etcd.mark + LEAP);
+        // A store that only claims to delete keeps every mark.
+        let never_went = [1, 2].iter().all(|step| counts.contains(&(etcd.mark + step)));
+        Ok(match old.filter(|_| is_replaced) {
+            None => OldMark::Unremarkable,
+            Some(count) if cleared > Some(count) && !never_went => OldMark::Back,
+            Some(_) => OldMark::Replaced,
+        })
     }
 
     /// Takes etcd and the store to belong together, whichever is older.

@@ -124,8 +124,8 @@ impl Site {
         }
         let (place, location) = (found.place.clone(), recorded.location.clone());
         let mut is_own = off_thread(&self.location, move || Ok(place.is(&recorded))).await?;
-        // The objects may have been put back, or this may be another machine's directory.
-        if !is_own && location == found.place.location {
+        // The objects may have been put back. On another machine they may as well be a copy.
+        if !is_own && location == found.place.location && !home.was_recorded_elsewhere {
             is_own = !marks.are_going_elsewhere().await?;
         }
         if let Location::S3 { .. } = self.location {
@@ -213,8 +213,11 @@ impl Site {
 /// Has an etcd that is to be a copy's own forget the original, so that an `init` which is cut short can be run again.
 pub async fn forget_original(home: &Home, found: &Found) -> Result<()> {
     let (start, end) = gateways(home);
-    let success =
-        vec![Operation::put(&home.key("place"), found.place.to_json()), Operation::delete(&start, &end)];
+    let success = vec![
+        Operation::put(&home.key("place"), found.place.to_json()),
+        home.record_machine(),
+        Operation::delete(&start, &end),
+    ];
     home.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
 }
 

@@ -6,6 +6,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
@@ -27,6 +28,13 @@ pub struct Place {
     /// It means nothing on another machine, or after a restart.
     #[serde(skip)]
     device: u64,
+}
+
+/// A fingerprint of its name and its id, since machines that are made from one image may share either.
+pub fn this_machine() -> String {
+    let names =
+        ["/proc/sys/kernel/hostname", "/etc/machine-id"].map(|path| fs::read(path).unwrap_or_default());
+    hex::encode(digest(&SHA256, &names.concat()))
 }
 
 impl Place {

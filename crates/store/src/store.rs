@@ -226,7 +226,14 @@ impl Store {
 
     /// Like [`Store::give_up`], for all of the objects in a folder, at any depth, with what crashed writers left there.
     pub async fn remove_folder(&self, folder: &str) -> Result<()> {
-        self.delete_as_asked(self.0.objects.remove_folder(folder)).await
+        let Parts { objects, log, .. } = &*self.0;
+        let removal = async {
+            if let Some(path) = objects.local_path(&objects.locate(folder)?.0) {
+                log.refill_reserve_from(path).await;
+            }
+            objects.remove_folder(folder).await
+        };
+        self.delete_as_asked(removal).await
     }
 
     /// No job goes on from what a user has given up. So if there is no room for the log's copy, that comes second.
@@ -335,12 +342,16 @@ impl Store {
         self.copy_logs().await
     }
 
-    /// Like [`Store::mark_logs`], for a command that may have found its change in the log already. Those that empty a
-    /// store must work though it has no room for the log's copy.
-    pub async fn mark_changes(&self) -> Result<()> {
+    /// Like [`Store::mark_appends`], whoever has made them.
+    pub async fn mark_all_appends(&self) -> Result<()> {
         let Some(copies) = &self.0.copies else { return Ok(()) };
         self.mark_appends().await?;
-        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await?;
+        copies.ballast.make_way_for(|| self.0.guard.cover_all()).await
+    }
+
+    /// Like [`Store::mark_logs`], for the commands that empty a store. They must work though it has no room for the log's copy.
+    pub async fn mark_changes(&self) -> Result<()> {
+        self.mark_all_appends().await?;
         match self.copy_logs().await {
             Err(error) if error.is_full() => tracing::warn!("{NO_ROOM_FOR_COPY}"),
             copied => copied?,

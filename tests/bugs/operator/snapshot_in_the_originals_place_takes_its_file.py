@@ -1,8 +1,11 @@
-"""A file system's snapshot of a store is used in the original's place, where nothing can tell them apart. Right: its job goes on with the
-file. The original's, when that is back and has other bytes to write, fails and changes nothing."""
+"""A file system's snapshot of a store is used in the original's place, and the original then comes back with other input.
+Right: the written file is wholly that of one of them, and only that one's job has finished."""
 
 from _operators import verdict
-from _snapshots import bytes_added_by_snapshot
+from _snapshots import trial
 
-added = bytes_added_by_snapshot(is_beside=False)
-verdict(added != 8000 and f"the snapshot has added {added} bytes of 8000", "the file has one history")
+outcome = trial(is_beside=False)
+verdict(
+    outcome.finished != [outcome.file] and f"{len(outcome.finished)} jobs finished, and the file is not theirs",
+    "the file has one history",
+)

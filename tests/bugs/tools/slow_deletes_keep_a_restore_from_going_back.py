@@ -2,7 +2,8 @@
 To undo that, the whole prefix and the snapshot of the backup are put back.
 
 docs/backups.md: "To go back in time, put back the snapshot and the whole directory or prefix of one backup".
-Right: the source is empty and open again. With --control no delete is slow."""
+Right: the source is empty and open again. A failed delete can leave the same objects, so `init` may first ask, and change
+nothing. With --control no delete is slow, and it must not ask."""
 
 import sys
 import threading
@@ -50,7 +51,12 @@ with Site() as site:
     for key, body in backup.items():
         assert minio.call("PUT", key, body=body)[0] == 200
     etcd.restore()
-    print(site.call("init", "--restored", "--take-over").said)
+    before = minio.keys("array/")
+    init = site.call("init", "--restored", "--take-over", check="--control" in sys.argv)
+    print(init.said)
+    if init.returncode:
+        assert "--go-back" in init.said and minio.keys("array/") == before
+        site.call("init", "--restored", "--take-over", "--go-back")
     source = site.status("night")["live_sources"]["sky"]
     verdict(
         (source["durable"] or source["ended"])

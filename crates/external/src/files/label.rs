@@ -58,9 +58,10 @@ impl Label {
         Ok(Some(Self { path, inode: file.metadata()?.ino(), file, run, before }))
     }
 
-    /// Puts a label for this run in place, durably. It takes over the note of an `earlier` one of the same job.
-    pub fn put(written: &Path, run: JobRun, earlier: Option<&Self>) -> io::Result<Self> {
-        let noted = || earlier.map_or(Ok(0), Self::end);
+    /// Puts a label for this run in place, durably. It takes over the note of an `earlier` one of the same job, if
+    /// that is beyond `end`.
+    pub fn put(written: &Path, run: JobRun, earlier: Option<&Self>, end: u64) -> io::Result<Self> {
+        let noted = || earlier.map_or(Ok(0), Self::end).map(|noted| noted.max(end));
         let (path, draft) = (path_beside(written, ""), path_beside(written, &format!("-{}", run.number)));
         let mut file = File::options().read(true).write(true).create(true).truncate(true).open(&draft)?;
         let words = [noted()?, run.number].map(u64::to_le_bytes);

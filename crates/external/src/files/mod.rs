@@ -11,4 +11,4 @@ pub use identity::Identity;
 pub use read::{ReadLines, ReadRecords};
 pub use text::Encoding;
 pub use write::WriteFile;
-pub(crate) use write::is_alike;
+pub(crate) use write::{bequeath, is_alike};

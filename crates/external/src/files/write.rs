@@ -18,6 +18,7 @@ use super::label::Label;
 
 /// So much of the end of what was written is compared at a restore.
 const TAIL_BYTES: usize = 4096;
+const MOVED_FROM: &str = "moved_from";
 const OTHER: &str =
     "it is not the file that this job has written; put that back, or start the job again after `kahn rm`";
 const CUT: &str = "it has been deleted or cut short; put it back, or start the job again after `kahn rm`";
@@ -37,6 +38,9 @@ pub struct WriteFile {
     /// That file. It is filled in when the job is submitted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     replaced: Option<Replaced>,
+    /// The paths that the file has had, where its earlier labels are. They are filled in by a mend.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    moved_from: Vec<PathBuf>,
     /// There is none in a reference run.
     #[serde(skip)]
     output: Option<Output>,
@@ -70,9 +74,19 @@ pub fn is_alike(old: &Params, new: &Params) -> bool {
     let given = |params: &Params| {
         let mut given = params.clone();
         given.remove(Replaced::PARAMETER);
+        given.remove(MOVED_FROM);
         given
     };
     given(old) == given(new)
+}
+
+/// A sink that is mended remembers its file's paths.
+pub fn bequeath(old: &Params, new: &mut Params) {
+    let mut paths = old.get(MOVED_FROM).and_then(|paths| paths.as_array()).cloned().unwrap_or_default();
+    paths.extend(old.get("path").filter(|&path| Some(path) != new.get("path")).cloned());
+    if !paths.is_empty() {
+        new.insert(MOVED_FROM.into(), paths.into());
+    }
 }
 
 /// How far the file has been written.
@@ -143,7 +157,27 @@ impl WriteFile {
 
     /// It replaces nothing.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), replace: false, replaced: None, output: None, run: JobRun::default() }
+        let (replace, replaced, moved_from, output, run) = Default::default();
+        Self { path: path.into(), replace, replaced, moved_from, output, run }
+    }
+
+    /// How far the job may yet write the file by a call that began before it was moved. Only the labels that it has left
+    /// behind say that, until a run has noted it in the `own` one.
+    fn noted_elsewhere(&self, job: &str, own: Option<&Label>) -> io::Result<u64> {
+        let mut end = 0;
+        if own.is_some() && !self.moved_from.contains(&self.path) {
+            return Ok(end);
+        }
+        // A link may have been left in its place.
+        for path in self.moved_from.iter().chain([&self.path]) {
+            // Any other file there has that label, and gets that call's bytes.
+            let there = identity_at(path)?;
+            if there.is_none() || there == identity_at(&self.path)? {
+                let label = Label::of(path)?.filter(|label| label.run.job == job);
+                end = end.max(label.map_or(Ok(0), |label| label.end())?);
+            }
+        }
+        Ok(end)
     }
 
     fn open_output(&self, progress: &Progress) -> Result<Output> {
@@ -204,27 +238,35 @@ impl WriteFile {
         if replaces {
             self.replace_file(progress)?;
         }
-        let mut options = File::options();
+        let (elsewhere, mut options) =
+            (self.noted_elsewhere(&self.run.job, earlier.as_ref())?, File::options());
         let file = options.read(true).write(true).create(progress.written == 0).open(&self.path)?;
         let (real_path, has_replace) = (self.path.canonicalize()?, self.replace);
         let mut output = Output { file, real_path, label: None, found: 0, witness: None, has_replace };
         let tail = output.checked_tail(progress)?;
         output.note_witness(progress.written - tail.len() as u64, &tail);
         if !is_new || replaces || output.file.metadata()?.len() == 0 {
-            output.label = Some(Label::put(&output.real_path, self.run.clone(), earlier.as_ref())?);
+            output.label =
+                Some(Label::put(&output.real_path, self.run.clone(), earlier.as_ref(), elsewhere)?);
         } else {
             // It is compared with what is on the disk, and not with what a failed sync has left in the cache.
             output.file.sync_data()?;
             fadvise(&output.file, 0, None, Advice::DontNeed)?;
         }
-        let noted = output.label.as_ref().map_or(Ok(0), Label::end)?;
+        let noted = output.label.as_ref().map_or(Ok(elsewhere), Label::end)?;
         Ok(Output { found: noted.max(output.file.metadata()?.len()), ..output })
     }
 
     /// Whether the job has written more than this so far, if that can be seen.
     fn is_beyond(&self, progress: &Progress, job: &str) -> Option<bool> {
         let real_path = kahn_network::real_path(&self.path);
-        match Label::of(&real_path).ok()? {
+        let label = Label::of(&real_path).ok()?;
+        if self.noted_elsewhere(job, label.as_ref().filter(|label| label.run.job == job)).ok()?
+            > progress.written
+        {
+            return Some(true);
+        }
+        match label {
             Some(label) if label.run.job == job => Some(
                 label.end().ok()?.max(real_path.metadata().map_or(0, |file| file.len())) > progress.written,
             ),
@@ -269,7 +311,7 @@ impl Output {
         }
         let label = match &mut self.label {
             Some(label) => label,
-            none => none.insert(Label::put(&self.real_path, run.clone(), None)?),
+            none => none.insert(Label::put(&self.real_path, run.clone(), None, self.found)?),
         };
         label.note_end(end.max(self.found))?;
         if !label.is_in_place()? {
@@ -323,13 +365,8 @@ impl Output {
     }
 
     fn check_is_at(&self, path: &Path) -> Result<()> {
-        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        let named = match fs::metadata(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => None,
-            named => Some(identity(named?)),
-        };
         ensure!(
-            named == Some(identity(self.file.metadata()?)),
+            identity_at(path)? == Some(identity(self.file.metadata()?)),
             "it has been renamed or swapped; put it back, or start the job again after `kahn rm`"
         );
         Ok(())
@@ -367,6 +404,17 @@ fn check_beginning(path: &Path, progress: &Progress) -> Result<()> {
     Ok(())
 }
 
+fn identity(metadata: fs::Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
+fn identity_at(path: &Path) -> io::Result<Option<(u64, u64)>> {
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        named => named.map(identity).map(Some),
+    }
+}
+
 fn unwritable(path: &Path) -> String {
     format!("{} cannot be written", path.display())
 }
@@ -380,6 +428,9 @@ impl Kind for WriteFile {
         declare.input(Self::IN);
         declare.sink(Size::LikeInputs { first: 0 });
         declare.writes_file = Some(self.path.clone());
+        if !self.moved_from.is_empty() {
+            declare.pinned.insert(MOVED_FROM.into(), serde_json::to_value(&self.moved_from)?);
+        }
         if self.replace
             && let Some(replaced) = self.replaced.or_else(|| Replaced::at(&self.path))
         {
@@ -518,6 +569,32 @@ mod tests {
         fs::rename(&sink.path, &moved)?;
         assert!(cut_off.write(&sink.run, 2, b"late").is_err());
         assert_eq!(fs::read(moved)?, b"ab");
+        Ok(())
+    }
+
+    #[test]
+    fn a_write_that_was_noted_at_any_earlier_path_must_be_repeated() -> Result<()> {
+        for paths in [&["a", "b"][..], &["a", "b", "c"], &["b", "a", "b"]] {
+            let (directory, progress) = (tempfile::tempdir()?, Progress::default());
+            let mut sink = WriteFile::new(directory.path().join(paths[0]));
+            sink.open()?;
+            sink.run.store = vec!["store".into(); 2];
+            fs::write(&sink.path, "")?;
+            for name in paths.iter().map(|name| directory.path().join(name)) {
+                if name != sink.path {
+                    fs::rename(&sink.path, &name)?;
+                    sink.moved_from.push(std::mem::replace(&mut sink.path, name));
+                }
+                if sink.moved_from.len() + 1 < paths.len() {
+                    let label = sink.open_output(&progress)?.label.expect("the file is empty");
+                    label.note_end(if sink.path.ends_with("a") { 8 } else { label.end()? })?;
+                }
+            }
+            assert_eq!(sink.is_beyond(&progress, &sink.run.job), Some(true));
+            for _ in 0..2 {
+                assert_eq!(sink.open_output(&progress)?.found, 8);
+            }
+        }
         Ok(())
     }
 

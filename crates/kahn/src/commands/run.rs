@@ -60,12 +60,40 @@ impl Switches {
         registry: &Registry,
         workers: Option<u32>,
     ) -> Result<&'a Job> {
+        client
+            .acknowledged(async |client| self.bind(client, (network, graph), registry, workers).await)
+            .await?;
+        client.job(&network.name)
+    }
+
+    /// The same, for a job whose antennas are bound later.
+    pub async fn submit<'a>(
+        &self,
+        client: &'a mut Client,
+        (network, graph): (&Network, &Graph),
+        registry: &Registry,
+        workers: Option<u32>,
+    ) -> Result<&'a Job> {
+        let record = async |client: &mut Client| {
+            self.record(client, (network, graph), registry, workers).await.map(drop)
+        };
+        client.acknowledged(record).await?;
+        client.job(&network.name)
+    }
+
+    async fn bind(
+        &self,
+        client: &mut Client,
+        (network, graph): (&Network, &Graph),
+        registry: &Registry,
+        workers: Option<u32>,
+    ) -> Result<()> {
         let Some(sources) = Sources::of(network)? else {
             ensure!(
                 !self.expendable,
                 bad_input("--expendable is for jobs that read antennas from the workers' disks")
             );
-            return self.submit(client, (network, graph), registry, workers).await;
+            return self.record(client, (network, graph), registry, workers).await.map(drop);
         };
         let journal = Journal::new(client.store().clone());
         sources.check(&journal).await?;
@@ -73,7 +101,7 @@ impl Switches {
         if is_new {
             sources.check_start(&journal).await?;
         }
-        let job = self.submit(client, (network, graph), registry, workers).await?;
+        let job = self.record(client, (network, graph), registry, workers).await?;
         if !job.state.has_stopped() {
             sources.bind(&journal, &job.submission.folder).await?;
             if !self.mend {
@@ -86,10 +114,10 @@ impl Switches {
             client.remove(&network.name).await?;
             return Err(refusal);
         }
-        client.job(&network.name)
+        Ok(())
     }
 
-    pub async fn submit<'a>(
+    async fn record<'a>(
         &self,
         client: &'a mut Client,
         (network, graph): (&Network, &Graph),

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use kahn_client::{NO_WORKER, bad_input};
+use kahn_client::{Client, NO_WORKER, bad_input};
 use kahn_external::Python;
 use kahn_network::Network;
 use kahn_network::changes::{Positions, SettingChange};
@@ -32,7 +32,14 @@ pub struct Set {
 
 impl Set {
     pub async fn run(self, registry: &Registry) -> Result<()> {
-        let (name, mut client) = (&self.job.name, self.job.open().await?);
+        let mut client = self.job.open().await?;
+        let lines = client.acknowledged(async |client| self.change(client, registry).await).await?;
+        lines.into_iter().try_for_each(|line| print(line?))
+    }
+
+    /// Returns what is to be said of each change.
+    async fn change(&self, client: &mut Client, registry: &Registry) -> Result<Vec<Result<String>>> {
+        let (name, mut lines) = (&self.job.name, Vec::new());
         let network = client.network(client.job(name)?).await?;
         let changes = self.changes(&network).map_err(|why| bad_input(format!("{why:#}")))?;
         for number in client.ask_to_set(name, &changes, registry).await? {
@@ -49,24 +56,24 @@ impl Set {
                 );
                 if !can_run {
                     let cause = status.cause.unwrap_or(NO_WORKER);
-                    return print(format!(
+                    lines.push(Ok(format!(
                         "the change is recorded, and is made when job `{name}` next runs ({cause})"
-                    ));
+                    )));
+                    return Ok(lines);
                 }
                 client.poll(name).await?;
             }
             let change = client.job(name)?.settings.get(number).context("the job has been replaced")?;
-            ensure!(
-                change.at != Some(Positions::Each(BTreeMap::new())),
-                bad_input(format!(
+            lines.push(match change.at == Some(Positions::Each(BTreeMap::new())) {
+                true => Err(bad_input(format!(
                     "nothing is changed: `{}` has ended, or so has the input whose tokens give a change its position; \
                      if it still runs, use `--mend`",
                     change.processes
-                ))
-            );
-            print(change.to_string())?;
+                ))),
+                false => Ok(change.to_string()),
+            });
         }
-        Ok(())
+        Ok(lines)
     }
 
     fn changes(&self, network: &Network) -> Result<Vec<SettingChange>> {

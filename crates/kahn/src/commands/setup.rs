@@ -12,7 +12,7 @@ use kahn_ingest::{DiskSettings, Service};
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
-use kahn_store::{Adoption, InitOptions, Store, is_log_cached};
+use kahn_store::{Adoption, Direction, InitOptions, Store, is_log_cached};
 
 use super::http::Http;
 use super::{StoreArgument, block_on};
@@ -49,6 +49,12 @@ pub struct Init {
     /// With --restored: the original is out of use, so this store may write its jobs' files
     #[arg(long, requires = "restored", conflicts_with_all = ["moved", "new_key"])]
     take_over: bool,
+    /// With --restored, if it asks: a backup has been copied over the store, and all later work is to be given up
+    #[arg(long, requires = "restored", conflicts_with_all = ["moved", "new_key", "catch_up"])]
+    go_back: bool,
+    /// With --restored, if it asks: only etcd was lost, and all that the store has is to be kept
+    #[arg(long, requires = "restored", conflicts_with_all = ["moved", "new_key"])]
+    catch_up: bool,
 }
 
 /// A record that keeps later runs clear of the numbers, and so of the objects, of those that the log has lost.
@@ -70,6 +76,10 @@ impl Init {
             is_network_trusted: self.trusted_network,
             adoption,
             takes_over: self.take_over,
+            direction: self
+                .go_back
+                .then_some(Direction::Back)
+                .or(self.catch_up.then_some(Direction::Forward)),
         };
         let location = &self.store.location;
         if self.moved {

@@ -28,13 +28,40 @@ pub struct Stop {
     end_short: bool,
 }
 
+/// How far a stop has come.
+enum Outcome {
+    /// The job had ended before.
+    Needless,
+    /// The job cannot run now, for this reason.
+    Recorded(String),
+    Stopped,
+}
+
 impl Stop {
     pub async fn run(self, registry: &Registry) -> Result<Exit> {
         let (name, mut client) = (&self.job.name, self.job.open().await?);
+        let outcome = client.acknowledged(async |client| self.stop(client, registry).await).await?;
+        let job = client.job(name)?;
+        match outcome {
+            Outcome::Needless => confirm(format!("job `{name}` is already {}", state_name(job.state))),
+            Outcome::Stopped => {
+                confirm(format!("job `{name}` is {}{}", state_name(job.state), positions(job)))
+            }
+            Outcome::Recorded(cause) => {
+                print(format!(
+                    "the stop is recorded, and job `{name}` finishes when it next runs ({cause})"
+                ))?;
+                return Ok(Exit::Success);
+            }
+        }
+        exit::of_job(&client, name, &Default::default()).await
+    }
+
+    async fn stop(&self, client: &mut Client, registry: &Registry) -> Result<Outcome> {
+        let name = &self.job.name;
         let state = client.job(name)?.state;
         if state.is_final() {
-            confirm(format!("job `{name}` is already {}", state_name(state)));
-            return exit::of_job(&client, name, &Default::default()).await;
+            return Ok(Outcome::Needless);
         }
         client.ask_to_stop(name).await?;
         if client.leader().is_some() && matches!(state, JobState::Waiting | JobState::Paused) {
@@ -51,7 +78,7 @@ impl Stop {
             true => client.end_live_streams_at_once(name).await?,
             false => client.end_live_streams(name).await?,
         };
-        self.end_silent_streams(&client, &shortfalls).await?;
+        self.end_silent_streams(client, &shortfalls).await?;
         loop {
             let job = client.job(name)?;
             // No worker of this release has an earlier version of a kind.
@@ -64,13 +91,9 @@ impl Stop {
             let can_run = !job.state.has_stopped() && !is_outdated && client.has_leader().await?;
             let status = client.status(name)?;
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {
-                break;
+                return Ok(Outcome::Stopped);
             } else if !can_run {
-                let cause = status.cause.unwrap_or(NO_WORKER);
-                print(format!(
-                    "the stop is recorded, and job `{name}` finishes when it next runs ({cause})"
-                ))?;
-                return Ok(Exit::Success);
+                return Ok(Outcome::Recorded(status.cause.unwrap_or(NO_WORKER).into()));
             } else if let Some(channel) =
                 client.job(name)?.stopping.as_ref().and_then(|it| it.looping.as_ref())
                 && status.state == JobState::Running
@@ -82,9 +105,6 @@ impl Stop {
             }
             client.poll(name).await?;
         }
-        let job = client.job(name)?;
-        confirm(format!("job `{name}` is {}{}", state_name(job.state), positions(job)));
-        exit::of_job(&client, name, &Default::default()).await
     }
 
     /// Zeros have no weight in an observation, but any other network would take them for data. Ending short may

@@ -19,6 +19,7 @@ use prost::Message;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use super::backups::OldCopy;
 use super::etcd::HEADS;
 use super::frame::Slot;
 use super::padded;
@@ -78,6 +79,8 @@ struct Chain {
     /// What the sound additions have that follow a hole, and the name of the first.
     beyond: Keys,
     first_beyond: Option<String>,
+    /// Where the logs ended in the first whole copy that is there, and in the last.
+    wholes: Option<[Keys; 2]>,
 }
 
 impl Copies {
@@ -187,7 +190,7 @@ impl Copies {
     ///
     /// It fails if there is more beyond a hole, since what the logs need before that has been deleted.
     pub async fn lead(&self) -> Result<Lead> {
-        let (Chain { keys: copied, beyond, first_beyond, .. }, own) =
+        let (Chain { keys: copied, beyond, first_beyond, wholes, .. }, own) =
             (self.newest().await?, self.home.key("last"));
         let present = keys_in(&self.read_logs(0).await?);
         let is_news = |(key, index): (&String, &Bytes)| {
@@ -219,7 +222,13 @@ impl Copies {
         let log =
             |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
         let cleared = self.index_in(copied.get(&self.home.key(CLEARED)).cloned()).ok();
-        Ok(Lead { logs: lasts.map(log).collect(), copied, cleared, is_forked: false })
+        let is_old = |ends: Keys| ends.iter().all(|(last, index)| Some(index) <= present.get(last));
+        let old_copy = match wholes.map(|wholes| wholes.map(is_old)) {
+            Some([true, true]) => OldCopy::InUse,
+            Some([true, false]) => OldCopy::Replaced,
+            _ => OldCopy::Gone,
+        };
+        Ok(Lead { logs: lasts.map(log).collect(), copied, cleared, old_copy, is_forked: false })
     }
 
     /// Records that a new history starts where the log now ends, once it has caught up with this lead, if any.
@@ -264,7 +273,10 @@ impl Copies {
                 continue;
             }
             if since == 0 {
-                *chain = Chain::default();
+                let mut ends = keys_in(&found);
+                ends.retain(|key, _| key.ends_with("/last"));
+                let first = chain.wholes.take().map_or_else(|| ends.clone(), |[first, _]| first);
+                *chain = Chain { wholes: Some([first, ends]), ..Chain::default() };
             }
             chain.keys.extend(keys_in(&found));
             chain.reached = revision;
@@ -302,6 +314,7 @@ pub struct Lead {
     logs: Vec<(String, Option<Bytes>)>,
     /// See [`CLEARED`].
     pub cleared: Option<u64>,
+    pub old_copy: OldCopy,
     /// The copies are of another history than etcd's, so there is no catching up with them.
     pub is_forked: bool,
 }

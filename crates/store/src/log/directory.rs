@@ -8,8 +8,8 @@
 //! The log's *mark* is a file elsewhere with the index of a durable record, usually the newest. A log that falls
 //! short of it has lost files, or has been put back from a backup.
 
-use std::fs;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use super::mark::Mark;
 use super::reserve::{Reserve, Share};
 use super::witness::Witness;
 use super::{Attempt, Tail, beyond_the_end, missing, padded, removed};
+use crate::anchor::gone;
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::files::{self, Staged, sync_directory};
@@ -105,19 +106,29 @@ impl DirectoryLog {
         Ok(is_mark_back || self.witness.as_ref().map_or(Ok(false), Witness::has_an_earlier_count)?)
     }
 
-    /// Runs a call on the log, unless the store has a new key, or its logs and objects differ in age. Says what a missing folder means.
+    /// Runs a call on the log, unless the store is unmounted, has a new key, or has logs and objects of different ages. Says
+    /// what a missing folder means.
     pub fn checked<T>(&self, call: impl FnOnce(&Self) -> Result<T>) -> Result<T> {
-        if let Some((path, key)) = &self.key
-            && fs::read_to_string(path).is_ok_and(|descriptor| !descriptor.contains(key))
-        {
-            return Err(key_replaced(path.display()));
+        let _held = self.hold()?;
+        let outcome = self.witness.iter().try_for_each(Witness::check).and_then(|()| call(self));
+        if outcome.is_err() {
+            // A lazy unmount doesn't wait.
+            self.hold()?;
         }
-        self.witness.iter().try_for_each(Witness::check)?;
-        call(self).map_err(|error| match self.absence {
+        outcome.map_err(|error| match self.absence {
             _ if !error.is_not_found() => error,
             Absence::Removal if !self.mark.0.exists() => removed(self.root.display()),
             _ => Error::corrupt("the log has lost a folder", error),
         })
+    }
+
+    /// The store's descriptor, which refuses a plain unmount while it is open. Unlike an [anchor](crate::anchor), this
+    /// needs no objects.
+    fn hold(&self) -> Result<Option<File>> {
+        let Some((path, key)) = &self.key else { return Ok(None) };
+        let read = File::open(path).and_then(|file| Ok((io::read_to_string(&file)?, file)));
+        let (descriptor, file) = read.map_err(|error| gone(path.display(), error))?;
+        if descriptor.contains(key) { Ok(Some(file)) } else { Err(key_replaced(path.display())) }
     }
 
     pub fn create(&self) -> Result<()> {
@@ -268,6 +279,10 @@ impl DirectoryLog {
 
     pub fn refill_reserve(&self) -> Result<()> {
         self.reserve().refill(&self.staging)
+    }
+
+    pub fn refill_reserve_from(&self, folder: &Path) {
+        self.reserve().refill_from(folder, &self.staging);
     }
 
     /// Readers ask often, so it syncs only on a disk that is nearly full. Any other may yet lack inodes, or quota.

@@ -2,6 +2,7 @@
 //!
 //! The design is explained in `journal/decisions/store-and-log.md`.
 
+mod backups;
 mod copies;
 mod directory;
 mod etcd;
@@ -14,11 +15,13 @@ mod restores;
 mod turns;
 mod witness;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+pub(crate) use backups::{OldMark, direction};
 use bytes::Bytes;
 pub(crate) use copies::Copies;
 pub(crate) use directory::{Absence, DirectoryLog};
@@ -28,6 +31,7 @@ pub(crate) use witness::Witness;
 
 use tokio::time::{Instant, sleep};
 
+pub use self::backups::Direction;
 pub use self::copies::FLEETING_LOGS;
 pub use self::reserve::Share;
 use self::turns::{LONGEST_TURN, Turns, USUAL_TURN};
@@ -112,6 +116,17 @@ impl Log {
             (&self.backend, self.is_clusters && self.guard.may_write().is_ok())
         {
             _ = blocking(log, DirectoryLog::refill_reserve).await;
+        }
+    }
+
+    /// The same for the next removal of a job, out of a folder that is about to be deleted.
+    pub(crate) async fn refill_reserve_from(&self, folder: PathBuf) {
+        if let Backend::Directory(log) = &self.backend {
+            let refill = move |log: &DirectoryLog| {
+                log.refill_reserve_from(&folder);
+                Ok(())
+            };
+            _ = blocking(log, refill).await;
         }
     }
 

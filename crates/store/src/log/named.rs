@@ -47,7 +47,11 @@ impl NamedLogs {
                 let folders = [anchor.root.join(MARKS).join(&path), anchor.root.join(&path)];
                 let remove =
                     |folder: &PathBuf| optional(std::fs::remove_dir_all(folder).at(folder)).map(drop);
-                off_thread(folder, move || folders.iter().try_for_each(remove)).await
+                let anchor = anchor.clone();
+                off_thread(folder, move || {
+                    anchor.hold().and_then(|_held| folders.iter().try_for_each(remove))
+                })
+                .await
             }
             Self::Etcd(home, objects) => {
                 EtcdLog::remove_all(home, &format!("{}/{path}", descriptor.cluster)).await?;

@@ -4,6 +4,8 @@
 
 use std::path::{Path, PathBuf};
 
+use walkdir::WalkDir;
+
 use crate::Result;
 use crate::files::{self, Staged};
 
@@ -21,7 +23,9 @@ pub enum Share {
     None,
     /// It may lead to none, as when freed output shares its objects.
     Most,
-    /// It is a step in deleting a job.
+    /// It is a step towards removing a job.
+    AllButOne,
+    /// It removes a job, whose folder then [gives back](Reserve::refill_from) the last file.
     All,
 }
 
@@ -33,6 +37,7 @@ impl Reserve {
         let spared = match share {
             Share::None => usize::MAX,
             Share::Most => LAST_FILES,
+            Share::AllButOne => 1,
             Share::All => 0,
         };
         let size = |number| if number < LARGE_FILES { LARGE_BYTES } else { SMALL_BYTES };
@@ -43,14 +48,22 @@ impl Reserve {
     /// Makes the files that are missing.
     pub fn refill(&self, staging: &Path) -> Result<()> {
         for (file, size) in self.files(Share::All).filter(|(file, _)| !file.exists()) {
-            // A file system that compresses would keep no room for zeros.
-            let mut noise = vec![0; size];
-            fastrand::fill(&mut noise);
-            let staged = Staged::write(staging, &[&noise])?;
+            let staged = Staged::write(staging, &[&noise(size)])?;
             files::make_private_directory(&self.0)?;
             staged.create(&file)?;
         }
         Ok(())
+    }
+
+    /// If the last file is missing, makes it of one in a folder that is about to be deleted. No other writer can take
+    /// that room first, so there is always enough for the next removal.
+    pub fn refill_from(&self, folder: &Path, staging: &Path) -> Option<()> {
+        let (last, size) = self.files(Share::All).next().filter(|(last, _)| !last.exists())?;
+        let spares = WalkDir::new(folder).follow_root_links(false).into_iter().flatten();
+        let mut spares = spares.filter(|entry| entry.file_type().is_file());
+        let staged =
+            spares.find_map(|spare| Staged::write_over(spare.path(), staging, &[&noise(size)]).ok())?;
+        staged.create(&last).ok().map(drop)
     }
 
     pub fn write(&self, share: Share, staging: &Path, parts: &[&[u8]]) -> Option<Staged> {
@@ -61,4 +74,11 @@ impl Reserve {
         };
         self.files(share).filter(fits).find_map(|(file, _)| Staged::write_over(&file, staging, parts).ok())
     }
+}
+
+/// A file system that compresses would keep no room for zeros.
+fn noise(size: usize) -> Vec<u8> {
+    let mut noise = vec![0; size];
+    fastrand::fill(&mut noise);
+    noise
 }

@@ -19,7 +19,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::errors::{convert_in_put, passing};
+use super::errors::{convert, of_put, passing};
 use super::{Objects, timeouts};
 use crate::error::{Kind, optional};
 use crate::{Error, ReadBack, Result, files, s3};
@@ -59,7 +59,7 @@ impl Objects {
             let (key, _) = self.locate(&name).expect("its start is a valid name");
             tried.lock().expect("no holder panics").push((name.clone(), key.clone()));
             async move {
-                ObjectStore::put_opts(server, &key, payload, options).await?;
+                ObjectStore::put_opts(server, &key, payload, options).await.map_err(of_put)?;
                 if read_back == ReadBack::Soon {
                     confirm_readable(server, &key).await?;
                 }
@@ -115,7 +115,7 @@ impl Objects {
             let held = self.hold().await?;
             let put = |server: &s3::Server| {
                 let (server, payload) = (server.plain.clone(), payload.clone());
-                async move { server.put(path, payload).await.map_err(|error| convert_in_put(place, error)) }
+                async move { server.put(path, payload).await.map_err(|error| convert(place, of_put(error))) }
             };
             self.servers.call(place, timeouts.one_at_a_time(), put).await?;
             if let Some(held) = held {
@@ -198,13 +198,13 @@ async fn put_new_key(
         {
             Err(object_store::Error::AlreadyExists { .. }) => {}
             result => {
-                result?;
+                result.map_err(of_put)?;
                 return confirm_readable(server, path).await;
             }
         }
     }
     let spare = spare_key(path);
-    server.put_opts(&spare, payload, options).await?;
+    server.put_opts(&spare, payload, options).await.map_err(of_put)?;
     confirm_readable(server, &spare).await
 }
 

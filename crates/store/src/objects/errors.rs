@@ -57,9 +57,15 @@ pub fn convert_at_opening(place: &str, error: object_store::Error) -> Error {
     }
 }
 
-/// Like [`convert`], for a file whose folder may have been cleared away just as it was being made.
-pub fn convert_in_put(place: &str, error: object_store::Error) -> Error {
-    convert(place, if matches!(error, NotFound { .. }) { passing(error) } else { error })
+/// A put cannot rightly be "not found". A gateway with no server behind it says so, and so does a directory whose folder is
+/// cleared away just as it is made.
+pub fn of_put(error: object_store::Error) -> object_store::Error {
+    if matches!(error, NotFound { .. }) { passing(error) } else { error }
+}
+
+/// Nor has a bucket deleted anything if it says "not found", unless it names the key as what is missing.
+pub fn of_delete_in_bucket(error: object_store::Error) -> object_store::Error {
+    if has_code(&error, "NoSuchKey") { error } else { of_put(error) }
 }
 
 /// Whether the server asks for fewer calls.

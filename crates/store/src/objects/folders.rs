@@ -35,7 +35,7 @@ impl Store {
 }
 
 impl Objects {
-    pub(super) fn local_path(&self, path: &Path) -> Option<PathBuf> {
+    pub fn local_path(&self, path: &Path) -> Option<PathBuf> {
         let below = path.prefix_match(&self.prefix).into_iter().flatten();
         Some(below.fold(self.directory.clone()?, |directory, part| directory.join(part.as_ref())))
     }

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 pub use self::descriptor::trial_name;
 pub use self::errors::DISBELIEF;
-use self::errors::{Doubt, convert};
+use self::errors::{Doubt, convert, of_delete_in_bucket};
 use crate::anchor::{Anchor, Held};
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::optional;
@@ -190,6 +190,8 @@ impl Objects {
     }
 
     pub async fn delete_key(&self, path: &Path, place: &str) -> Result<()> {
-        optional(self.call(place, timeouts("delete", 0), |server| server.delete(path)).await).map(drop)
+        let judged = |error| if self.directory.is_some() { error } else { of_delete_in_bucket(error) };
+        optional(self.call(place, timeouts("delete", 0), |server| server.delete(path).map_err(judged)).await)
+            .map(drop)
     }
 }

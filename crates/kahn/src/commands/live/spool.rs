@@ -23,6 +23,7 @@ impl Spool {
         let client = self.store.open().await?;
         let jobs = client.ledger().jobs.values().map(|job| job.submission.folder.clone()).collect();
         let imported = import_spool(client.store(), &self.directory, &jobs).await.map_err(blame)?;
+        client.confirm_input().await?;
         confirm(format!("copied {} to the store", counted(imported.objects as u64, "object")));
         if let Some(first) = imported.damaged.first() {
             let count = imported.damaged.len();
