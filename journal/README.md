@@ -82,6 +82,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Held up by the store](decisions/held-up-by-the-store.md): every request gets an answer, so a long one is the store's doing.
 - [Calls to etcd](decisions/asking-etcd-only-for-news.md): lasting watches and one login for each process take the place of polling.
 - [A store's identity](decisions/store-identity.md): it covers the objects, the log and their place. **Partly replaced** by the next.
+- [A restore in doubt](decisions/a-restore-in-doubt-asks.md): it goes back only on proof, and asks if failed deletes could have left the same signs.
 - [Who a store is](decisions/only-init-says-who-a-store-is.md): only `kahn init` says, and never the first writer or a matching path.
 - [Confirming](decisions/what-was-not-checked-is-not-confirmed.md): no command says "done" of what it could not check.
 - [Small sinks](decisions/small-sinks-in-the-log.md): the log has the shortest segments of output too, so reading them takes no call for each.

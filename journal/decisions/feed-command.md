@@ -20,6 +20,8 @@ with `--keep-open`. Nothing else was built.
 It costs nothing that could be measured. 1 GiB into a directory store took 1.1 to 1.7 s through a pipe and 1.1 to 1.5 s from a
 command, in three runs each on a busy 32-core EPYC.
 
+Linux has since learnt to tell others how a process ended, so a pipe now gets [some of this too](../bugs/known/producer-that-dies-in-a-pipe.md).
+
 **What went wrong.** The command was at first whatever followed `--`. The Python package puts every operand after `--`, so that a job's
 name may start with a dash, and those were then taken for the command. It is now the operands after the source (285a80d).
 

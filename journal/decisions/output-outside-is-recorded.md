@@ -11,5 +11,4 @@ Four known issues came from inferring it. The options that lost were reasoned ou
 
 **Cost.** One failed `open` for each token written. A client that cannot write the fence has the job replay before the mend, as one that cannot see the file does.
 
-**Left.** The fence is put at the sink's new path only, and covers the runs that the job's record still names. A run that was cancelled before
-its start reached the log is not among those. The next run compares what such a run wrote, and fails on any other byte that is not zero.
+**A moved file** leaves its label behind, so the sink [remembers its paths](../bugs/known/hung-write-lands-in-a-moved-file.md).

@@ -9,6 +9,8 @@ use rustix::process::{Pid, Signal, pidfd_send_signal};
 
 /// The kernel's flag for a process that has not yet replaced the program that it was forked from.
 const HAS_NOT_EXECUTED: u64 = 0x40;
+/// And for one that has begun to exit.
+const IS_EXITING: u64 = 0x4;
 /// How many pages a child may touch between two readings of the memory that it borrows.
 const BORROWED_PAGES_DIFFER: u64 = 16;
 
@@ -50,12 +52,16 @@ impl Descendants {
     }
 }
 
-/// Every process of the machine, with its group. That finds those that were orphaned before they were seen.
-pub fn groups() -> Vec<(Pid, Pid)> {
+/// Every process of the machine.
+pub fn all_processes() -> impl Iterator<Item = Pid> {
     let names = std::fs::read_dir("/proc").into_iter().flatten().flatten().map(|entry| entry.file_name());
-    let ids = names.filter_map(|name| Pid::from_raw(name.to_str()?.parse().ok()?));
+    names.filter_map(|name| Pid::from_raw(name.to_str()?.parse().ok()?))
+}
+
+/// The same, each with its group. That finds those that were orphaned before they were seen.
+pub fn groups() -> Vec<(Pid, Pid)> {
     let group = |id: Pid| Status::of(&File::open(format!("/proc/{}/stat", id.as_raw_pid())).ok()?)?.group;
-    ids.filter_map(|id| Some((id, group(id)?))).collect()
+    all_processes().filter_map(|id| Some((id, group(id)?))).collect()
 }
 
 /// Its open files never come to mean a later process of the same id, and reading them again costs far less than
@@ -101,21 +107,25 @@ impl Process {
     }
 }
 
-struct Status {
+pub struct Status {
     parent: u64,
     group: Option<Pid>,
     has_executed: bool,
     threads: u64,
+    /// As `wait` gives it, once the process has begun to exit.
+    pub ending: Option<i32>,
 }
 
 impl Status {
-    fn of(stat: &File) -> Option<Self> {
+    pub fn of(stat: &File) -> Option<Self> {
         let text = text_of(stat)?;
         let fields = Vec::from_iter(text.rsplit_once(')')?.1.split_whitespace());
         let [parent, group, flags, threads] =
             [1, 2, 6, 17].map(|index| fields.get(index)?.parse::<u64>().ok());
         let (group, has_executed) = (Pid::from_raw(group? as i32), flags? & HAS_NOT_EXECUTED == 0);
-        Some(Self { parent: parent?, group, has_executed, threads: threads? })
+        let ending = fields.get(49).filter(|_| flags.is_some_and(|flags| flags & IS_EXITING != 0));
+        let ending = ending.and_then(|status| status.parse().ok());
+        Some(Self { parent: parent?, group, has_executed, threads: threads?, ending })
     }
 }
 

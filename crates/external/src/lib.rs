@@ -10,12 +10,14 @@ mod descendants;
 mod files;
 mod python;
 mod standard_error;
+mod writers;
 
 pub use command::Command;
 pub use files::{Encoding, ReadLines, ReadRecords, WriteFile};
 use kahn_process::{Environment, Kind, Registry};
 pub use python::Python;
 pub use standard_error::Log;
+pub use writers::Writers;
 
 /// Adds them all.
 pub fn register(registry: &mut Registry) {

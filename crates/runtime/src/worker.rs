@@ -121,7 +121,8 @@ pub fn check_disk(directory: &Path, store: &Store) -> Result<()> {
             std::fs::read_dir(location).map_or_else(|error| error.kind() == ErrorKind::NotFound, is_empty);
         let leads_here = std::fs::canonicalize(location)
             .is_ok_and(|path| names.iter().any(|name| path == Path::new(name)));
-        Path::new(location).is_absolute() && (is_gone || leads_here)
+        // The original of a copy may only be unmounted.
+        Path::new(location).is_absolute() && (is_gone && !store.is_copy() || leads_here)
     };
     let run_in = |names: &[String]| JobRun { store: names.to_vec(), ..JobRun::default() };
     let is_own = |known: &[String]| {

@@ -36,6 +36,12 @@ pub fn sync_directory(path: &Path) -> Result<()> {
     File::open(path).and_then(|directory| directory.sync_all()).at(path)
 }
 
+/// Whether a file was born after it was last written, as one from `cp -a` is. It is all that tells a copy of what an earlier
+/// release made, which noted no time of birth.
+pub fn is_copy(path: &Path) -> bool {
+    fs::metadata(path).and_then(|file| Ok(file.created()? > file.modified()?)).unwrap_or(false)
+}
+
 /// Copies a file durably, unless its new name is taken. It is staged as an object's put is.
 pub(crate) fn copy_once(from: &Path, to: &Path) -> Result<()> {
     let (folder, name) = to.parent().zip(to.file_name()).expect("it is in the store");

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `place` | where the store is, as JSON |
 //! | `machine` | a fingerprint of a machine on which the store was at that place. Earlier releases lack it |
+//! | `urls` | those at which the store reaches etcd, with commas between. They lack that too |
 //! | `key` | a fingerprint of the cluster's key. Every change to a log is on condition that it is the writer's |
 //!
 //! A store from before these keys has none, and can only be read, until `kahn init` opens it.
@@ -22,6 +23,7 @@ use crate::place::{Place, this_machine};
 use crate::{Error, Result};
 
 const MACHINE: &str = "machine";
+const URLS: &str = "urls";
 
 /// etcd, as one store's logs reach it.
 pub struct Home {
@@ -41,6 +43,8 @@ pub struct Home {
     pub disregarded: Option<Place>,
     /// Whether the record was made on another machine, where the same location may be another place.
     pub was_recorded_elsewhere: bool,
+    /// The URLs by which the store at that place knows its etcd. This one may be a snapshot of that.
+    pub recorded_urls: Vec<String>,
 }
 
 /// What to do about the record at opening.
@@ -85,9 +89,11 @@ impl Home {
             is_original_in_sight: false,
             disregarded: None,
             was_recorded_elsewhere: false,
+            recorded_urls: Vec::new(),
         };
-        let [last, key, place_key, machine] = ["last", "key", "place", MACHINE].map(|name| home.key(name));
-        let look = || [&last, &key, &place_key, &machine].map(|key| Operation::get(key)).to_vec();
+        let keys = ["last", "key", "place", MACHINE, URLS].map(|name| home.key(name));
+        let look = || Vec::from_iter(keys.iter().map(|key| Operation::get(key)));
+        let [last, key, place_key, machine, urls] = keys.clone();
         let first = Transaction { success: look(), ..Transaction::default() };
         let mut found = home.transact_unchecked(first, Length::Short).await?;
         let replaces = matches!(claim, Claim::Replace { .. });
@@ -96,10 +102,13 @@ impl Home {
             let record = vec![
                 Operation::put(&key, home.fingerprint.clone()),
                 Operation::put(&place_key, place.to_json()),
-                home.record_machine(),
             ];
             let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
-            let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
+            let transaction = Transaction {
+                compare,
+                success: [record, home.surroundings(descriptor), look()].concat(),
+                failure: look(),
+            };
             found = home.transact_unchecked(transaction, Length::Short).await?;
         }
         let (Some(recorded), Some(fingerprint)) = (found.value(&place_key), found.value(&key)) else {
@@ -109,7 +118,11 @@ impl Home {
         if claim == Claim::Disregard {
             let fingerprint = String::from_utf8_lossy(&fingerprint).into();
             let was_recorded_elsewhere = found.value(&machine).is_some_and(|it| it != this_machine());
-            return Ok(Self { fingerprint, disregarded: recorded.ok(), was_recorded_elsewhere, ..home });
+            let urls = found.value(&urls).unwrap_or_default();
+            let recorded_urls =
+                String::from_utf8_lossy(&urls).split_terminator(',').map(String::from).collect();
+            let disregarded = recorded.ok();
+            return Ok(Self { fingerprint, disregarded, was_recorded_elsewhere, recorded_urls, ..home });
         }
         let recorded = recorded.map_err(|error| Error::corrupt(&place_key, error))?;
         let (here, there) = (place.clone(), recorded.clone());
@@ -128,15 +141,16 @@ impl Home {
         if claim != Claim::None && found.value(&machine).is_none() {
             // If etcd takes no writes, the next writer tries again.
             _ = home
-                .transact(Transaction { success: vec![home.record_machine()], ..Transaction::default() })
+                .transact(Transaction { success: home.surroundings(descriptor), ..Transaction::default() })
                 .await;
         }
         Ok(home)
     }
 
-    /// It goes with each record of the place.
-    pub fn record_machine(&self) -> Operation {
-        Operation::put(&self.key(MACHINE), this_machine())
+    /// The puts that go with each record of the place.
+    pub fn surroundings(&self, descriptor: &Descriptor) -> Vec<Operation> {
+        let values = [(MACHINE, this_machine()), (URLS, descriptor.etcd.join(","))];
+        values.map(|(name, value)| Operation::put(&self.key(name), value)).into()
     }
 
     /// Whether etcd has recorded another key than this descriptor's.

@@ -5,6 +5,7 @@
 //! which a directory's file system begins. A process writes to any other only once it has proof that this leads to the
 //! same store. It gets that from a known address, or else by seeing another process's mark arrive.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,7 +111,7 @@ impl Site {
     }
 
     /// Fails unless a backup that is not to take over has this etcd to itself: it is the store that etcd knows, or etcd is
-    /// not the one that the backup `came_with`. An idle original's etcd has just what its snapshot has.
+    /// neither the one that the backup `came_with`, nor the one that the original has had since. An idle original's etcd has just what its snapshot has.
     pub async fn refuse_originals_etcd(
         &self,
         marks: &Marks,
@@ -119,7 +120,15 @@ impl Site {
     ) -> Result<()> {
         let home = &marks.home;
         let Some(recorded) = home.disregarded.clone() else { return Ok(()) };
-        if came_with.etcd != found.descriptor.etcd && !self.is_etcd_of(home, came_with).await? {
+        let (mut is_originals, mut original) = (false, came_with.clone());
+        for urls in
+            BTreeSet::from([&came_with.etcd, &home.recorded_urls]).into_iter().filter(|urls| !urls.is_empty())
+        {
+            original.etcd.clone_from(urls);
+            is_originals =
+                is_originals || *urls == found.descriptor.etcd || self.is_etcd_of(home, &original).await?;
+        }
+        if !is_originals {
             return Ok(());
         }
         let (place, location) = (found.place.clone(), recorded.location.clone());
@@ -212,12 +221,9 @@ impl Site {
 
 /// Has an etcd that is to be a copy's own forget the original, so that an `init` which is cut short can be run again.
 pub async fn forget_original(home: &Home, found: &Found) -> Result<()> {
-    let (start, end) = gateways(home);
-    let success = vec![
-        Operation::put(&home.key("place"), found.place.to_json()),
-        home.record_machine(),
-        Operation::delete(&start, &end),
-    ];
+    let ((start, end), mut success) = (gateways(home), home.surroundings(&found.descriptor));
+    success
+        .extend([Operation::put(&home.key("place"), found.place.to_json()), Operation::delete(&start, &end)]);
     home.transact(Transaction { success, ..Transaction::default() }).await.map(drop)
 }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{At, optional};
 use crate::etcd::{Operation, Transaction};
-use crate::files::{Staged, make_private_directory, off_thread, sync_directory};
+use crate::files::{Staged, is_copy, make_private_directory, off_thread, sync_directory};
 use crate::home::Home;
 use crate::log::{Absence, DirectoryLog};
 use crate::objects::Objects;
@@ -142,12 +142,14 @@ impl Lineage<'_> {
     }
 
     async fn is_of_this_directory(&self, noted: &Origin) -> Result<bool> {
-        let is_as_old = noted.born.zip(self.place.born).is_none_or(|(noted, own)| noted == own);
-        let (place, original) = (self.place.clone(), noted.location.clone());
-        let is_snapshot = move || Ok(!original.is_empty() && place.is_snapshot_of(&original, OBJECTS));
-        Ok(noted.directory == self.directory()
-            && is_as_old
-            && !off_thread(&self.place.location, is_snapshot).await?)
+        let (place, born, original) = (self.place.clone(), noted.born, noted.location.clone());
+        let is_another = move || {
+            let note = Path::new(&place.location).join(MARKS).join(FILE);
+            let is_younger =
+                place.born.is_some_and(|own| born.map_or_else(|| is_copy(&note), |born| born != own));
+            Ok(is_younger || !original.is_empty() && place.is_snapshot_of(&original, OBJECTS))
+        };
+        Ok(noted.directory == self.directory() && !off_thread(&self.place.location, is_another).await?)
     }
 
     fn directory(&self) -> String {

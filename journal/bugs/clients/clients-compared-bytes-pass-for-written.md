@@ -10,5 +10,7 @@
 
 **Test.** `clients/second_run_overwrites_zeros_in_another_file`, `clients/write_file_cannot_go_on_past_another_files_heading`.
 
-**Still open.** Moving the file away, where that is no longer advised, fails the job until it is put back (`clients/write_file_fails_once_a_file_with_its_heading_is_moved_away`, expected to fail).
-The checkpoint is past the equal bytes, and only that file has them. A fix would have to keep them, or take no checkpoint while a file is compared, which can last for all of a job's output. Neither was tried.
+**Moving the file away** then failed the job until it was put back, since the checkpoint is past the equal bytes, and only that file had them.
+Now the run that finds the difference first copies them to `.NAME.kahn-beginning`. A run that finds the path free makes the file of those, if they have the state's checksum.
+The test is `clients/write_file_fails_once_a_file_with_its_heading_is_moved_away`. The cost is that copy, once for each failure; if it cannot be made, the cause does not advise the move.
+Taking no checkpoint while a file is compared lost, since that can last for all of a job's output.

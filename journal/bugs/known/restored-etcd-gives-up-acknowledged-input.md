@@ -7,4 +7,4 @@
 - **Test:** `what_was_acknowledged_outlasts_etcd_though_nothing_is_deleted`; `known/restored_etcd_gives_up_input_that_was_acknowledged_long_ago`; `leads/restore_undoes_kahn_map_unnoticed`.
 - **Cost:** With etcd, a command that changes anything reads all the logs once, and puts them. Each acknowledgement of `feed --acks` takes one more read of etcd and one small put, and every 65th a whole copy.
 - **What is left:** A second tester (a model) showed that `set` prints a position that only the leader has logged, and that a `stop` which finds its request in the log makes no copy. By reading, nor does such a mend.
-  Each needs `confirm_changes` before it exits.
+  [Those are fixed](../tools/restore-moves-the-position-that-set-has-printed.md).

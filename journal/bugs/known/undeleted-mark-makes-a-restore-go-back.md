@@ -7,5 +7,4 @@
 - **Test:** `known/mark_that_was_not_deleted_makes_a_restore_go_back`.
 - **Cost:** One more small write to etcd for each mark, which is every two or three seconds under load.
 - **What it broke:** A second tester (a model) showed the reverse. If a mark's delete was slow or failed, a backup that is copied over the store is now caught up from, where 36bdd967 went back.
-  Marks alone cannot tell the two cases apart, so the restore should refuse and ask when an old mark is there that is not known to have been deleted. That is not built yet.
-  The fix stays meanwhile: catching up says so and leaves the backup whole, while going back by mistake discarded acknowledged input.
+  Marks alone cannot tell the two cases apart, so the restore now [looks at the log's copies too, and asks if it is still in doubt](../../decisions/a-restore-in-doubt-asks.md).

@@ -10,4 +10,12 @@ Found by an independent tester (a model).
 
 **Test.** `tests/bugs/operator/interrupted_rm_on_full_disk_leaves_job_listed.py`.
 
-**Cost and limits.** With no reserve left, `rm` tries for 15 s and then deletes first, as before.
+## With the reserve spent
+
+It was a known issue that `rm` then deleted first, as before. Sixteen `cancel`s on a disk that stays full were enough.
+
+**Fix.** That path is deleted. The reserve's last file is only for a removal, and each removal makes it again out of one of the job's own files, before it deletes the rest. So no other writer can take that room.
+
+**Test.** `tools/rm_with_a_spent_reserve_deletes_before_it_logs`.
+
+**Cost.** On a disk that was already full when its store had no reserve left, `rm` exits 1 until 4 KiB are freed by other means.

@@ -10,7 +10,7 @@
   The test is `operator/copy_at_the_same_path_takes_over_the_originals_file.py`. So a backup that is put back without `--restored` now waits, and names the label.
 - **A file system's snapshot** has the original's inodes, which no longer count while the original is in sight on another device (`operator/snapshot_beside_the_original_takes_its_file.py`).
 - **What is left:** A snapshot that is mounted in the original's place is the same in every byte, inode and path, and device numbers don't outlast a mount. So no fix is possible, and run numbers alone decide.
-  `operator/snapshot_in_the_originals_place_takes_its_file.py` shows it, and is expected to fail.
+  `operator/snapshot_in_the_originals_place_adds_to_its_file.py` shows it, and is expected to fail.
   A second reader (a model) agrees: that image is also just what the original is when it is mounted again after a reboot, and must then go on by itself.
 - **A copy that ran first** made the file and took the label, so the original was the one that waited. A job that came with a copy now makes no file until `init --restored`. The test is `operator/copy_that_runs_first_takes_the_file.py`.
   A backup that is restored beside the original has had that command, and still could (`operator/restored_backup_that_runs_first_takes_the_file.py`). Making every restored job wait would hold up the usual restore.

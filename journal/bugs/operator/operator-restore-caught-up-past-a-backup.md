@@ -6,6 +6,6 @@
 - **Fix:** The copies lie within `objects/`, and so go back with it. A backup that is copied over the store brings its mark back beside the one that had replaced it. If that is the mark of the restored etcd,
   `init` deletes the copies and does not catch up. It says which it did.
 - **Tests:** `tests/bugs/operator/backup_copied_back_does_not_undo_rm.py` and `catching_up_passes_restored_objects.py`.
-- **Limits:** A backup's `objects/` that is copied over the newer one, without `marks/`, leaves no sign. The manual says to empty it first.
-  If the snapshot's mark was never deleted, and exactly one followed, as after a kill between the two steps, that passes for a backup. The restore then goes on from the snapshot, which is one mark old.
+- **`objects/` alone** (K24), copied over the newer one, brought back no mark, and the job was removed again with exit 0. It does bring back a copy of the log that a later one had replaced,
+  so the restore now [asks](../../decisions/a-restore-in-doubt-asks.md). The test is `known/objects_copied_back_do_not_undo_an_rm`.
 - **Rejected:** Catching up only if the snapshot names something that is gone. That would forget every job submitted since a snapshot of an idle cluster.

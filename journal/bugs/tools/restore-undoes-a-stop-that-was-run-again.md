@@ -5,4 +5,6 @@
 - **Promise:** "The copy has all that a command or `feed --acks` has acknowledged" (docs/backups.md).
 - **Cause:** `Client::try_commit` copies the log only if it has appended. The second `stop` finds its change there, and unlike `cancel` does not call `confirm_changes`.
   Nor does a first `stop` copy the ends that it gives to live streams.
+- **Fix:** [The same rule](../tools/restore-moves-the-position-that-set-has-printed.md) as for `set`.
+- **Cost:** With etcd, `stop` of a job that has already ended now needs a store that takes a put.
 - **Test:** `tests/bugs/tools/restore_undoes_a_stop_that_was_run_again.py`.

@@ -6,7 +6,6 @@
 - **Promise:** "A copy never changes the original, or what its jobs write outside the store" (docs/backups.md).
 - **Cause:** `Lineage::is_of_this_directory` (crates/store/src/origin.rs) tells such a copy by the `born` and `location` of `marks/origin`. 36bdd967 wrote neither, and a missing one counts as equal.
   So no job is inherited, and a user's own sinks would run too. Every backup from before the upgrade stays so.
-- **Suggested fix:** With no `born`, take a store for a copy if its `objects/` was born after `kahn-store.json` was last modified, or ask for `kahn init` once.
+- **Fix:** With no `born`, `marks/origin` itself decides: a file that was born after it was last written is a copy's (`files::is_copy`).
+- **Left:** A copy of such a store that keeps no times, as with `cp -r`, and that also gets the original's inode.
 - **Test:** `tests/bugs/upkeep/backup_from_before_the_upgrade_on_a_new_disk_takes_the_originals_file.py`.
-
-Open.

@@ -6,7 +6,6 @@
 - **Promise:** "A copy never changes the original, or what its jobs write outside the store" (docs/backups.md). The changelog names "a copied folder of `kahn cluster`".
 - **Cause:** `Cluster::serve` (crates/kahn/src/commands/cluster.rs) knows a copy only by a file `birth` that differs. 36bdd967 wrote none, and a missing one counts as equal.
   So the copy gets plain `init`, or on another port `init --moved`, and passes for the original. Its sinks of a user's own would run too.
-- **Suggested fix:** Take a folder that has a store and no `birth` for a copy, or tell by its files: in a copy made with `cp -a`, `environment` was born after it was last modified.
+- **Fix:** With no `birth`, the file `port` decides: a file that was born after it was last written is a copy's (`files::is_copy`). Taking every such folder for a copy would have held up the original's jobs after the upgrade.
+- **Left:** A copy that keeps no times, as with `cp -r`, of a folder that only 36bdd967 has started.
 - **Test:** `tests/bugs/upkeep/copy_of_the_last_releases_rehearsal_cluster_writes_the_originals_file.py`.
-
-Open.

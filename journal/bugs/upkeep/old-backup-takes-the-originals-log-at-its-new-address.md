@@ -6,7 +6,5 @@
 - **Promise:** "A copy never changes the original". Without `--take-over`, "a store in another place doesn't get the original's etcd" (docs/backups.md). The changelog says that this exits 2.
 - **Cause:** `refuse_originals_etcd` (crates/store/src/namesakes.rs) takes an etcd for the copy's own unless it answers at the URLs in the backup's descriptor. Those are dead, so it returns at once.
   It looks neither at the original's descriptor, which is in sight and names this etcd, nor at whether marks are being made elsewhere.
-- **Suggested fix:** Record the store's present URLs in etcd at each `init`, and refuse an etcd that is reached at those. Also ask `are_going_elsewhere` in every case.
+- **Fix:** etcd records the URLs that its store has for it, with the store's place. An etcd that answers at those is the original's too. An earlier release's store gets that record from its next writer.
 - **Test:** `tests/bugs/upkeep/old_backup_takes_the_originals_log_at_its_new_address.py`.
-
-Open.

@@ -7,7 +7,5 @@
 - **Cause:** `Switches::start` (crates/kahn/src/commands/run.rs) submits the job, which copies the logs, and only then calls `Sources::bind` and `set_expendable`. Nothing confirms those.
   A job that waits frees nothing, so no copy follows for as long as it waits. The restored job has no binding, and so keeps no samples: they are overwritten unless somebody submits it again in time.
   A network with no `start` would then be bound to a later one, and a lost `--expendable` lets a side job fill the disks (both read only).
-- **Suggested fix:** Call `confirm_changes` at the end of `Switches::start`. Give a job whose sources name antennas, and that has no binding, that as its cause.
+- **Fix:** [The same rule](../tools/restore-moves-the-position-that-set-has-printed.md) as for `set`. A `submit` that is killed before it binds has acknowledged nothing, and must be run again.
 - **Test:** `tests/bugs/upkeep/restore_leaves_a_submitted_night_without_its_antennas.py`.
-
-Open.

@@ -5,7 +5,5 @@
   The job's streams were open again, and it waited for the short one with no end.
 - **Promise:** "The copy has all that a command or `feed --acks` has acknowledged" (docs/backups.md). Its exception is a stop that was cut short and run again, which this was not.
 - **Cause:** `Stop::run` (crates/kahn/src/commands/stop.rs) confirms only its request. It then ends and fills the streams in the journal's logs, and exits with no `confirm_changes`.
-- **Suggested fix:** Call `confirm_changes` before each of its exits with 0.
+- **Fix:** [The same rule](../tools/restore-moves-the-position-that-set-has-printed.md) as for `set`.
 - **Test:** `tests/bugs/upkeep/restore_undoes_the_fill_of_a_recorded_stop.py`.
-
-Open.

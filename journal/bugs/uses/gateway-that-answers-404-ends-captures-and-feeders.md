@@ -10,6 +10,7 @@ The capture's samples were lost from then on, with those in its memory. Two capt
 **Cause.** Read. On a bucket, `put_copy` (`crates/store/src/objects/copies.rs`) converts errors with `convert`, which makes any 404 but `NoSuchBucket` a `NotFound`. That is not transient, so `Troubles::persist` gives up.
 Only a directory's puts use `convert_in_put`.
 
-**Suggested fix.** Use `convert_in_put` for a bucket's puts too: a put of a new key cannot rightly be "not found". Let a capture try again after any error but a refusal of its own, since its exit loses samples.
+**Fix.** Only a read of a key may be "not found" (`Absence`). For a put or a listing that answer passes, like a 502. A first fix, for puts alone, still lost the capture at the listing of the marks.
+A delete believed it too, so a mark that was still there passed for deleted, and a later restore took it for a backup's and gave up acknowledged input (`tools/failed_deletes_make_a_restore_give_up_input`). A delete or a copy now believes only `NoSuchKey`.
 
-**Test.** `uses/gateway_that_answers_404_ends_captures_and_feeders`, expected to fail.
+**Test.** `uses/gateway_that_answers_404_ends_captures_and_feeders`.

@@ -11,6 +11,8 @@ The capture's samples were lost from then on, with those in its memory. Two capt
 **Cause.** Read. Only objects are guarded by the `Anchor`. `DirectoryLog::checked` (`crates/store/src/log/directory.rs`) takes a missing folder for corruption, or for a job's removal, and neither is transient.
 So `Client::poll` and `Troubles::persist` give up. Workers likewise say that "the job has been removed, and its journal with it", and that false cause stayed in the status after the mount was back.
 
-**Suggested fix.** When a log's call finds something missing, ask the anchor first, as `Objects::call` does.
+**Fix.** Every call on a directory's log first opens the store's descriptor, and keeps it open, which also holds off a plain unmount. If that cannot be read, before the call or after a failure, the store is unavailable, and callers wait and say so.
 
-**Test.** `uses/unmounted_store_ends_captures_and_feeders`, expected to fail.
+**Cost.** A store that is deleted under a running command looks the same, so that command waits too.
+
+**Test.** `uses/unmounted_store_ends_captures_and_feeders`.

@@ -55,7 +55,9 @@ def trial(is_beside):
                 site.workers(store, 1, "--allow-programs")
                 done = site.kahn(store, "wait", "night", check=False, timeout=120)
                 if done.returncode:
-                    assert done.returncode == 1 and "from byte 8000 on it holds something else" in done.said, done
+                    assert (
+                        done.returncode == 1 and "from byte 8000 on it holds something else" in done.said
+                    ), done
                     assert file.read_bytes() == written
                 else:
                     finished.append(start + of_original)

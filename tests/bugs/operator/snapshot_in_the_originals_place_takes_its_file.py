@@ -6,6 +6,7 @@ from _snapshots import trial
 
 outcome = trial(is_beside=False)
 verdict(
-    outcome.finished != [outcome.file] and f"{len(outcome.finished)} jobs finished, and the file is not theirs",
+    outcome.finished != [outcome.file]
+    and f"{len(outcome.finished)} jobs finished, and the file is not theirs",
     "the file has one history",
 )

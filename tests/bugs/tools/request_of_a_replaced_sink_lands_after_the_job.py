@@ -10,8 +10,8 @@ import urllib.request
 
 import kahn
 import numpy as np
-from _harness.processes import end
 
+from _harness.processes import end
 from connectors._connectors import Site, verdict
 
 rows, is_held, is_released, has_landed = set(), threading.Event(), threading.Event(), threading.Event()

@@ -1,5 +1,6 @@
 //! Kinds that read and write files.
 
+mod beginning;
 mod fence;
 mod identity;
 mod label;

@@ -13,8 +13,8 @@ use kahn_process::prelude::*;
 use kahn_process::{Params, SAVED, Temporary};
 use rustix::fs::{Advice, fadvise};
 
-use super::fence;
 use super::label::Label;
+use super::{beginning, fence};
 
 /// So much of the end of what was written is compared at a restore.
 const TAIL_BYTES: usize = 4096;
@@ -215,13 +215,20 @@ impl WriteFile {
             return Err(anyhow::anyhow!("{cause} {label}").context(Temporary));
         }
         let is_new = earlier.is_none() && progress.has_only_compared();
-        // The first format had no labels, so nothing would show that the original writes it.
-        let may_have_no_label = matches!(progress.tail, Tail::Unknown | Tail::UnknownOfFirstFormat);
-        let is_unclaimed = earlier.is_none() && may_have_no_label && !(is_new && self.replace);
-        if self.run.is_in_copy() && (is_unclaimed || is_new && !self.path.try_exists()?) {
+        if self.run.is_in_copy() {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored --take-over`";
             return Err(anyhow::anyhow!(cause).context(Temporary));
+        }
+        let is_kept = || check_beginning(&beginning::path_of(&real_path), progress).is_ok();
+        if is_new
+            && progress.written > 0
+            && progress.whole().is_some()
+            && !self.path.try_exists()?
+            && is_kept()
+        {
+            beginning::put_back(progress.written, &real_path)?;
+            beginning::forget(&real_path);
         }
         if earlier.is_none() {
             check_beginning(&self.path, progress)?;
@@ -237,6 +244,7 @@ impl WriteFile {
             is_new && self.replace && self.replaced.is_some_and(|it| Some(it) == Replaced::at(&self.path));
         if replaces {
             self.replace_file(progress)?;
+            beginning::forget(&real_path);
         }
         let (elsewhere, mut options) =
             (self.noted_elsewhere(&self.run.job, earlier.as_ref())?, File::options());
@@ -285,11 +293,7 @@ impl WriteFile {
                 .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })?);
         }
         let (old, real_path) = (File::open(&self.path)?, self.path.canonicalize()?);
-        let mut new = tempfile::NamedTempFile::new_in(real_path.with_file_name(""))?;
-        new.as_file().set_permissions(old.metadata()?.permissions())?;
-        ensure!(io::copy(&mut io::Read::take(old, progress.written), &mut new)? == progress.written, CUT);
-        new.as_file().sync_all()?;
-        new.persist(real_path)?;
+        beginning::copy(&old, progress.written, &real_path)?.persist(real_path)?;
         Ok(())
     }
 }
@@ -331,9 +335,12 @@ impl Output {
 
     /// For a byte of the token at this offset. The job may have moved past those before it, and cannot write them again.
     fn other_contents(&self, offset: u64, index: usize) -> String {
-        let remedy = match (offset, self.label.is_some() || self.has_replace) {
-            (0, false) => "move it away, or set `replace = true`",
-            (0, true) => "move it away",
+        let can_move = offset == 0
+            || self.label.is_none() && beginning::keep(&self.file, offset, &self.real_path).is_ok();
+        let remedy = match (can_move, self.label.is_some() || self.has_replace) {
+            (true, false) if offset == 0 => "move it away, or set `replace = true`",
+            (true, false) => "move it away, or mend the job with `replace = true`",
+            (true, true) => "move it away",
             (_, false) => "copy it if you need it, and mend the job with `replace = true`",
             (_, true) if self.label.is_none() => {
                 "`replace` deletes only the file that the submitter saw, so start the job again after `kahn rm`"

@@ -49,16 +49,17 @@ impl Feed {
         input: impl AsyncRead + Unpin,
         acknowledge: impl FnMut(Progress, Range<u64>),
     ) -> Result<()> {
-        self.run_for(&Everything, journal, (folder, source), input, acknowledge).await
+        self.run_for(&Everything, journal, (folder, source), (input, || true), acknowledge).await
     }
 
-    /// Like [`Feed::run`], but acknowledges only what the job will read, and is [`Unwanted`] if there is more.
+    /// Like [`Feed::run`], but acknowledges only what the job will read, and is [`Unwanted`] if there is more. The
+    /// stream stays open unless `is_whole` says, at the input's end, that it has not been cut short.
     pub async fn run_for(
         self,
         demand: &impl Demand,
         journal: &Journal,
         (folder, source): (&str, &str),
-        mut input: impl AsyncRead + Unpin,
+        (mut input, is_whole): (impl AsyncRead + Unpin, impl Fn() -> bool),
         mut acknowledge: impl FnMut(Progress, Range<u64>),
     ) -> Result<()> {
         let names = [source.to_owned()];
@@ -100,7 +101,7 @@ impl Feed {
                 if end > progress().durable.max(offset) {
                     pieces.push(piece(offset, Content::Bytes(bytes.clone())));
                 }
-                if is_last && !self.keep_open {
+                if is_last && !self.keep_open && is_whole() {
                     pieces.push(piece(end, Content::End));
                 }
                 let writer = writer.clone();

@@ -15,6 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::bad_input;
 use kahn_network::ByteSize;
+use kahn_store::files;
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
@@ -102,10 +103,10 @@ impl Cluster {
         site.require_password(&etcd).await?;
         let notes = [(LAST_BIRTH, birth(&site.directory)?), (LAST_PORT, self.port.to_string())];
         let notes = notes.map(|(name, now)| (site.directory.join(name), now));
-        let adoption = match notes
-            .each_ref()
-            .map(|(file, now)| fs::read_to_string(file).is_ok_and(|last| last != *now))
-        {
+        let [is_reborn, has_other_port] =
+            notes.each_ref().map(|(file, now)| fs::read_to_string(file).ok().map(|last| last != *now));
+        let is_copy = is_reborn.unwrap_or_else(|| files::is_copy(&site.directory.join(LAST_PORT)));
+        let adoption = match [is_copy, has_other_port == Some(true)] {
             [true, _] => {
                 note(
                     "this is a copy of a cluster, whose jobs wait rather than write the original's files; if that is out of use, run `kahn init --restored --take-over`, and start this again",

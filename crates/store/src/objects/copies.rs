@@ -19,7 +19,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::errors::{convert, of_put, passing};
+use super::errors::{Absence, convert, passing};
 use super::{Objects, timeouts};
 use crate::error::{Kind, optional};
 use crate::{Error, ReadBack, Result, files, s3};
@@ -59,7 +59,7 @@ impl Objects {
             let (key, _) = self.locate(&name).expect("its start is a valid name");
             tried.lock().expect("no holder panics").push((name.clone(), key.clone()));
             async move {
-                ObjectStore::put_opts(server, &key, payload, options).await.map_err(of_put)?;
+                ObjectStore::put_opts(server, &key, payload, options).await?;
                 if read_back == ReadBack::Soon {
                     confirm_readable(server, &key).await?;
                 }
@@ -97,7 +97,8 @@ impl Objects {
         // The plain key may hold what a failed put left.
         let (source, to) = (sources.last().expect("it has the plain key"), &to);
         let attempt = |server| async move { ObjectStoreExt::copy(server, source, &spare_key(to)).await };
-        optional(self.call(&place, timeouts("copy", COPIED_BYTES), attempt).await).map(drop)
+        optional(self.call_on_key(&place, timeouts("copy", COPIED_BYTES), Absence::IfNamed, attempt).await)
+            .map(drop)
     }
 
     pub async fn repeat_put<T, E>(
@@ -115,7 +116,13 @@ impl Objects {
             let held = self.hold().await?;
             let put = |server: &s3::Server| {
                 let (server, payload) = (server.plain.clone(), payload.clone());
-                async move { server.put(path, payload).await.map_err(|error| convert(place, of_put(error))) }
+                // Its folder may have been cleared away just as it was being made.
+                async move {
+                    server
+                        .put(path, payload)
+                        .await
+                        .map_err(|error| convert(place, Absence::Impossible.judge(error)))
+                }
             };
             self.servers.call(place, timeouts.one_at_a_time(), put).await?;
             if let Some(held) = held {
@@ -198,13 +205,13 @@ async fn put_new_key(
         {
             Err(object_store::Error::AlreadyExists { .. }) => {}
             result => {
-                result.map_err(of_put)?;
+                result?;
                 return confirm_readable(server, path).await;
             }
         }
     }
     let spare = spare_key(path);
-    server.put_opts(&spare, payload, options).await.map_err(of_put)?;
+    server.put_opts(&spare, payload, options).await?;
     confirm_readable(server, &spare).await
 }
 

@@ -6,7 +6,7 @@ use object_store::Error::{AlreadyExists, NotFound, PermissionDenied};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 
-use super::errors::{convert_at_opening, of_put, passing};
+use super::errors::{Absence, convert_at_opening, passing};
 use super::{Objects, timeouts};
 use crate::{Result, s3};
 
@@ -23,7 +23,7 @@ impl Objects {
             async move {
                 match server.put_opts(path, payload.clone(), options.clone()).await {
                     Ok(_) | Err(AlreadyExists { .. }) => Ok(()),
-                    Err(error) => Err(convert_at_opening(place, of_put(error))),
+                    Err(error) => Err(convert_at_opening(place, Absence::Impossible.judge(error))),
                 }
             }
         };
@@ -87,7 +87,7 @@ async fn check_health(server: &dyn ObjectStore, prefix: &Path) -> object_store::
     match server.put(&trial, "?".into()).await {
         // Keys that can only read can't make a second store over the first.
         Err(PermissionDenied { .. }) => return Ok(()),
-        put => put.map_err(of_put)?,
+        put => put.map_err(|error| Absence::Impossible.judge(error))?,
     };
     let shown = read(server, &trial).await;
     server.delete(&trial).await?;

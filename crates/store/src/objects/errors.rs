@@ -57,15 +57,26 @@ pub fn convert_at_opening(place: &str, error: object_store::Error) -> Error {
     }
 }
 
-/// A put cannot rightly be "not found". A gateway with no server behind it says so, and so does a directory whose folder is
-/// cleared away just as it is made.
-pub fn of_put(error: object_store::Error) -> object_store::Error {
-    if matches!(error, NotFound { .. }) { passing(error) } else { error }
+/// What a call makes of "not found", which a gateway says to everything while it has no server behind it.
+#[derive(Clone, Copy)]
+pub enum Absence {
+    /// It reads a key. Whoever knows that this was stored has [doubts](Doubt) of their own.
+    Believed,
+    /// It has nothing to do if its key is missing, so the server must say just that.
+    IfNamed,
+    /// It is a put or a listing.
+    Impossible,
 }
 
-/// Nor has a bucket deleted anything if it says "not found", unless it names the key as what is missing.
-pub fn of_delete_in_bucket(error: object_store::Error) -> object_store::Error {
-    if has_code(&error, "NoSuchKey") { error } else { of_put(error) }
+impl Absence {
+    pub fn judge(self, error: object_store::Error) -> object_store::Error {
+        let is_believed = match self {
+            Self::Believed => true,
+            Self::IfNamed => has_code(&error, "NoSuchKey"),
+            Self::Impossible => false,
+        };
+        if matches!(error, NotFound { .. }) && !is_believed { passing(error) } else { error }
+    }
 }
 
 /// Whether the server asks for fewer calls.

@@ -22,7 +22,7 @@ use tokio::time::timeout;
 
 pub use self::descriptor::trial_name;
 pub use self::errors::DISBELIEF;
-use self::errors::{Doubt, convert, of_delete_in_bucket};
+use self::errors::{Absence, Doubt, convert};
 use crate::anchor::{Anchor, Held};
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::optional;
@@ -126,7 +126,20 @@ impl Objects {
         timeouts: Timeouts,
         attempt: impl Fn(&'a dyn ObjectStore) -> Attempt,
     ) -> Result<T> {
-        let attempt = |server: &'a s3::Server| attempt(&*server.plain).map_err(|error| convert(place, error));
+        self.call_on_key(place, timeouts, Absence::Impossible, attempt).await
+    }
+
+    async fn call_on_key<'a, T, Attempt: Future<Output = object_store::Result<T>>>(
+        &'a self,
+        place: &str,
+        timeouts: Timeouts,
+        absence: Absence,
+        attempt: impl Fn(&'a dyn ObjectStore) -> Attempt,
+    ) -> Result<T> {
+        let absence = if self.directory.is_some() { Absence::Believed } else { absence };
+        let attempt = |server: &'a s3::Server| {
+            attempt(&*server.plain).map_err(move |error| convert(place, absence.judge(error)))
+        };
         // A slow disk gains nothing from being asked twice.
         let timeouts = if self.directory.is_some() { timeouts.one_at_a_time() } else { timeouts };
         let _held = self.hold().await?;
@@ -139,8 +152,11 @@ impl Objects {
 
     pub async fn get_key(&self, path: Path, place: String, range: Option<Range<u64>>) -> Result<Bytes> {
         let options = GetOptions::new().with_range(range.clone());
-        let reply =
-            self.call(&place, timeouts("get", 0), |server| server.get_opts(&path, options.clone())).await?;
+        let reply = self
+            .call_on_key(&place, timeouts("get", 0), Absence::Believed, |server| {
+                server.get_opts(&path, options.clone())
+            })
+            .await?;
         if let Some(range) = range.filter(|range| *range != reply.range) {
             return Err(Error::corrupt(
                 place,
@@ -171,7 +187,7 @@ impl Objects {
     /// Fails unless a key is there. One that a dead server has locked is given up as a stalled download is.
     pub async fn find_key(&self, path: &Path, place: &str) -> Result<()> {
         let timeouts = Timeouts { give_up: SILENCE, may_stretch: true, ..timeouts("get", 0) };
-        self.call(place, timeouts, |server| server.head(path)).await.map(drop)
+        self.call_on_key(place, timeouts, Absence::Believed, |server| server.head(path)).await.map(drop)
     }
 
     /// Reads part of an object that is known to have been stored.
@@ -190,8 +206,8 @@ impl Objects {
     }
 
     pub async fn delete_key(&self, path: &Path, place: &str) -> Result<()> {
-        let judged = |error| if self.directory.is_some() { error } else { of_delete_in_bucket(error) };
-        optional(self.call(place, timeouts("delete", 0), |server| server.delete(path).map_err(judged)).await)
+        let timeouts = timeouts("delete", 0);
+        optional(self.call_on_key(place, timeouts, Absence::IfNamed, |server| server.delete(path)).await)
             .map(drop)
     }
 }

@@ -3,13 +3,16 @@
 //! The design is explained in `journal/decisions/feed-command.md`.
 
 use std::ffi::OsString;
+use std::fmt::Display;
 use std::ops::Range;
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
+use std::sync::OnceLock;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use kahn_client::ledger::JobState;
 use kahn_client::{Client, JobDemand, bad_input};
+use kahn_external::Writers;
 use kahn_ingest::{Journal, Progress, Refused, Unwanted};
 use tokio::process::Command;
 
@@ -47,6 +50,8 @@ pub struct Feed {
 
 impl Feed {
     pub async fn run(self) -> Result<()> {
+        // It comes first, since a producer that has died can no longer be found.
+        let writers = (self.producer.is_empty() && !self.keep_open).then(Writers::find);
         let mut client = self.job.open().await?;
         let (name, source) = (&self.job.name, &self.source);
         let job = client.job(name)?;
@@ -73,7 +78,8 @@ impl Feed {
             bail!(finished(name));
         }
         let (watcher, demand) = (client.clone(), JobDemand::new(&client, &journal, name, source)?);
-        let (reporter, fed) = (client.clone(), self.journal_input(&demand, &journal, &folder, acknowledge));
+        let (reporter, fed) =
+            (client.clone(), self.journal_input(writers, &demand, &journal, &folder, acknowledge));
         let told = async {
             journal.wait_for_end(&folder, source).await.ok()?;
             news_of_stop(&mut client, &journal, name, source).await
@@ -100,6 +106,7 @@ impl Feed {
 
     async fn journal_input(
         &self,
+        writers: Option<Writers>,
         demand: &JobDemand<'_>,
         journal: &Journal,
         folder: &str,
@@ -109,7 +116,15 @@ impl Feed {
         let stream = (folder, self.source.as_str());
         let [program, arguments @ ..] = &self.producer[..] else {
             rustix::pipe::fcntl_setpipe_size(std::io::stdin(), PIPE_BYTES).ok();
-            return feed.run_for(demand, journal, stream, tokio::io::stdin(), acknowledge).await;
+            let casualty = OnceLock::new();
+            let is_whole = || casualty.get_or_init(|| writers.as_ref()?.casualty()).is_none();
+            feed.run_for(demand, journal, stream, (tokio::io::stdin(), is_whole), acknowledge).await?;
+            return match casualty.into_inner().flatten() {
+                Some((id, status)) => {
+                    Err(self.left_open(format!("process {id}, which wrote the input,"), status))
+                }
+                None => Ok(()),
+            };
         };
         let name = program.display();
         let producer =
@@ -117,16 +132,14 @@ impl Feed {
         let mut producer = producer.map_err(|error| bad_input(format!("cannot run {name}: {error}")))?;
         let output = producer.stdout.take().context("its output is piped")?;
         rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES).ok();
-        kahn_ingest::Feed { keep_open: true, ..feed }
-            .run_for(demand, journal, stream, output, acknowledge)
-            .await?;
+        feed.run_for(demand, journal, stream, (output, || false), acknowledge).await?;
         let status = producer.wait().await?;
-        ensure!(
-            status.success(),
-            "{name} failed ({status}); what it wrote is durable, and `{}` stays open",
-            self.source
-        );
+        ensure!(status.success(), self.left_open(name, status));
         feed.run(journal, folder, &self.source, tokio::io::empty(), |_, _| {}).await
+    }
+
+    fn left_open(&self, producer: impl Display, status: ExitStatus) -> anyhow::Error {
+        anyhow!("{producer} failed ({status}); what it wrote is durable, and `{}` stays open", self.source)
     }
 }
 
