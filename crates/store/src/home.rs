@@ -3,6 +3,8 @@
 //! | key | value |
 //! | --- | --- |
 //! | `place` | where the store is, as JSON |
+//! | `machine` | a fingerprint of a machine on which the store was at that place. Earlier releases lack it |
+//! | `urls` | those at which the store reaches etcd, with commas between. They lack that too |
 //! | `key` | a fingerprint of the cluster's key. Every change to a log is on condition that it is the writer's |
 //!
 //! A store from before these keys has none, and can only be read, until `kahn init` opens it.
@@ -17,8 +19,11 @@ use crate::etcd::{Client, Compare, Length, NO_LOG, Operation, Outcome, Relation,
 use crate::files::off_thread;
 use crate::log::padded;
 use crate::objects::Objects;
-use crate::place::Place;
+use crate::place::{Place, this_machine};
 use crate::{Error, Result};
+
+const MACHINE: &str = "machine";
+const URLS: &str = "urls";
 
 /// etcd, as one store's logs reach it.
 pub struct Home {
@@ -36,6 +41,10 @@ pub struct Home {
     pub is_original_in_sight: bool,
     /// The place that is recorded, if that was [disregarded](Claim::Disregard).
     pub disregarded: Option<Place>,
+    /// Whether the record was made on another machine, where the same location may be another place.
+    pub was_recorded_elsewhere: bool,
+    /// The URLs by which the store at that place knows its etcd. This one may be a snapshot of that.
+    pub recorded_urls: Vec<String>,
 }
 
 /// What to do about the record at opening.
@@ -79,9 +88,12 @@ impl Home {
             is_new: false,
             is_original_in_sight: false,
             disregarded: None,
+            was_recorded_elsewhere: false,
+            recorded_urls: Vec::new(),
         };
-        let [last, key, place_key] = ["last", "key", "place"].map(|name| home.key(name));
-        let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
+        let keys = ["last", "key", "place", MACHINE, URLS].map(|name| home.key(name));
+        let look = || Vec::from_iter(keys.iter().map(|key| Operation::get(key)));
+        let [last, key, place_key, machine, urls] = keys.clone();
         let first = Transaction { success: look(), ..Transaction::default() };
         let mut found = home.transact_unchecked(first, Length::Short).await?;
         let replaces = matches!(claim, Claim::Replace { .. });
@@ -92,7 +104,11 @@ impl Home {
                 Operation::put(&place_key, place.to_json()),
             ];
             let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
-            let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
+            let transaction = Transaction {
+                compare,
+                success: [record, home.surroundings(descriptor), look()].concat(),
+                failure: look(),
+            };
             found = home.transact_unchecked(transaction, Length::Short).await?;
         }
         let (Some(recorded), Some(fingerprint)) = (found.value(&place_key), found.value(&key)) else {
@@ -101,7 +117,12 @@ impl Home {
         let recorded = serde_json::from_slice::<Place>(&recorded);
         if claim == Claim::Disregard {
             let fingerprint = String::from_utf8_lossy(&fingerprint).into();
-            return Ok(Self { fingerprint, disregarded: recorded.ok(), ..home });
+            let was_recorded_elsewhere = found.value(&machine).is_some_and(|it| it != this_machine());
+            let urls = found.value(&urls).unwrap_or_default();
+            let recorded_urls =
+                String::from_utf8_lossy(&urls).split_terminator(',').map(String::from).collect();
+            let disregarded = recorded.ok();
+            return Ok(Self { fingerprint, disregarded, was_recorded_elsewhere, recorded_urls, ..home });
         }
         let recorded = recorded.map_err(|error| Error::corrupt(&place_key, error))?;
         let (here, there) = (place.clone(), recorded.clone());
@@ -116,7 +137,20 @@ impl Home {
             );
             return Err(Error::refused(&place.location, cause));
         }
-        Ok(Self { is_recorded: true, is_original_in_sight, ..home })
+        let home = Self { is_recorded: true, is_original_in_sight, ..home };
+        if claim != Claim::None && found.value(&machine).is_none() {
+            // If etcd takes no writes, the next writer tries again.
+            _ = home
+                .transact(Transaction { success: home.surroundings(descriptor), ..Transaction::default() })
+                .await;
+        }
+        Ok(home)
+    }
+
+    /// The puts that go with each record of the place.
+    pub fn surroundings(&self, descriptor: &Descriptor) -> Vec<Operation> {
+        let values = [(MACHINE, this_machine()), (URLS, descriptor.etcd.join(","))];
+        values.map(|(name, value)| Operation::put(&self.key(name), value)).into()
     }
 
     /// Whether etcd has recorded another key than this descriptor's.

@@ -1,5 +1,6 @@
 //! Kinds that read and write files.
 
+mod beginning;
 mod fence;
 mod identity;
 mod label;
@@ -11,4 +12,4 @@ pub use identity::Identity;
 pub use read::{ReadLines, ReadRecords};
 pub use text::Encoding;
 pub use write::WriteFile;
-pub(crate) use write::is_alike;
+pub(crate) use write::{bequeath, is_alike};
