@@ -150,6 +150,8 @@ pub struct QueueUsage {
     pub full: u32,
     /// How many have their reader waiting.
     pub empty: u32,
+    /// How many of those readers have another of them too.
+    pub joined: u32,
     /// The longest of their backlogs.
     pub backlog: Backlog,
     /// The same, of those whose reader has not waited for seconds.
@@ -259,6 +261,7 @@ impl StageUsage {
             sum.capacity_bytes += queues.capacity_bytes;
             sum.full += queues.full;
             sum.empty += queues.empty;
+            sum.joined += queues.joined;
             sum.backlog = sum.backlog.max(queues.backlog);
             sum.busy_backlog = sum.busy_backlog.max(queues.busy_backlog);
         }

@@ -36,6 +36,8 @@ pub struct Selection {
     pub near: Option<u64>,
     /// What to make of VDIF timestamps that contradict each other.
     pub ruling: vdif::Ruling,
+    /// How many DADA parts its job began with, or 0 if it has yet to begin.
+    pub pinned_files: usize,
 }
 
 /// What the selected stream holds.

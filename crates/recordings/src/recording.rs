@@ -132,7 +132,17 @@ impl Recording {
         let &Self { thread, channel, polarization, sample_rate, start, ignore_start, reordered, .. } = self;
         let near = start.map(|start| start.as_second().max(0) as u64);
         let ruling = Ruling { leave_out: self.leave_out.clone(), reordered };
-        let selection = Selection { thread, channel, polarization, sample_rate, ignore_start, near, ruling };
+        let pinned_files = self.file_sums.len();
+        let selection = Selection {
+            thread,
+            channel,
+            polarization,
+            sample_rate,
+            ignore_start,
+            near,
+            ruling,
+            pinned_files,
+        };
         let survey =
             self.file_sums.first().and_then(|sum| serde_json::from_str(sum.survey.as_ref()?.as_str()?).ok());
         let reader = Reader::open_unchecked(&self.path, &selection, survey)?;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Workers talk only to builds with the same number. Raise it whenever a message changes.
-const PROTOCOL: u32 = 11;
+const PROTOCOL: u32 = 12;
 /// A worker's plan for the largest network is the longest frame.
 const LONGEST_FRAME: u32 = 1 << 30;
 

@@ -88,7 +88,10 @@ fn count_processes(processes: &Processes, channels: &Channels, age: Duration, st
             && let end = &channels[queue]
             && end.is_channel()
         {
-            stages.entry(end.stages.0).or_default().outputs.entry(end.stages.1).or_default().empty += 1;
+            let link = stages.entry(end.stages.0).or_default().outputs.entry(end.stages.1).or_default();
+            link.empty += 1;
+            link.joined +=
+                u32::from(process.inputs().any(|it| it != queue && channels[it].stages == end.stages));
         }
     }
 }

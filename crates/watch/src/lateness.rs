@@ -95,7 +95,7 @@ impl<'a> Lateness<'a> {
             for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
                 let awaits_no_other = |to| {
                     awaited.as_ref().is_some_and(|both| {
-                        both.iter().flat_map(|it| it.get(to)).flatten().all(|&it| it == from)
+                        both.iter().flat_map(|it| it.get(to)).flatten().all(|&it| it == (from, false))
                     })
                 };
                 links.extend(stage.outputs.keys().map(|to| ((from, *to), awaits_no_other(to))));
@@ -148,8 +148,9 @@ impl<'a> Lateness<'a> {
     }
 }
 
-/// For each stage, the timed ones that some of its processes wait for. A loop that waits for itself is only slow.
-fn awaited(usage: &Usage, timed: &BTreeSet<StageId>) -> BTreeMap<StageId, Vec<StageId>> {
+/// For each stage, the timed ones that some of its processes wait for, and whether they have several inputs from it.
+/// A loop that waits for itself is only slow.
+fn awaited(usage: &Usage, timed: &BTreeSet<StageId>) -> BTreeMap<StageId, Vec<(StageId, bool)>> {
     let links =
         usage.stages.iter().flat_map(|(&from, stage)| stage.outputs.keys().map(move |&to| (from, to)));
     let loops = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(links)).into_iter().enumerate();
@@ -157,10 +158,10 @@ fn awaited(usage: &Usage, timed: &BTreeSet<StageId>) -> BTreeMap<StageId, Vec<St
         BTreeMap::from_iter(loops.flat_map(|(index, all)| all.into_iter().map(move |id| (id, index))));
     let mut awaited = BTreeMap::<_, Vec<_>>::new();
     for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
-        for (&to, _) in
+        for (&to, queues) in
             stage.outputs.iter().filter(|(to, queues)| queues.empty > 0 && loop_of[to] != loop_of[&from])
         {
-            awaited.entry(to).or_default().push(from);
+            awaited.entry(to).or_default().push((from, queues.joined > 0));
         }
     }
     awaited

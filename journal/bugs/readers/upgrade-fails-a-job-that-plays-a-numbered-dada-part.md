@@ -5,5 +5,4 @@
 - **Promise:** "A build opens the stores of earlier ones, and resumes their jobs", and a job whose kinds have changed stays paused and names them (docs/formats.md).
 - **Cause:** `later_files` (crates/recordings/src/dada/sequels.rs) now finds more parts, and their checksums go into the one that `open_reader` compares with the pinned one. The job's `file_sums` say how many files it began with, and are not asked.
 - **Test:** `tests/bugs/readers/upgrade_fails_a_job_that_plays_a_numbered_dada_part.py`.
-
-Open.
+- **Fix:** A job that began with fewer parts keeps to those with its own number. It came with [the fix of numbered parts](../files/dada-numbered-parts.md).

@@ -8,8 +8,8 @@ const OFFSET_DIGITS: usize = 16;
 const NUMBER_DIGITS: usize = 6;
 
 /// Recorders name each file after its OBS_OFFSET. This finds those whose names differ from `path` only by a later
-/// offset, and perhaps by a file number after it, in order.
-pub(super) fn later_files(path: &Path, observation_offset: u64) -> Result<Vec<PathBuf>> {
+/// offset, and perhaps by a file number after it, in order. A job that has `pinned_files` keeps to those.
+pub(super) fn later_files(path: &Path, observation_offset: u64, pinned_files: usize) -> Result<Vec<PathBuf>> {
     let name = path.file_name().and_then(|name| name.to_str());
     let digits = format!("{observation_offset:0OFFSET_DIGITS$}");
     let Some((before, after)) = name.and_then(|name| name.rsplit_once(&digits)) else {
@@ -27,9 +27,10 @@ pub(super) fn later_files(path: &Path, observation_offset: u64) -> Result<Vec<Pa
     family.sort();
     // If two files have one offset, their numbers tell streams apart, and do not count files.
     let counts_files = family.windows(2).all(|pair| pair[0].0 != pair[1].0);
-    family.retain(|&(offset, has_own_number, _)| {
-        offset > observation_offset && (has_own_number || counts_files)
-    });
+    family.retain(|&(offset, ..)| offset > observation_offset);
+    if !counts_files || (1..=family.len()).contains(&pinned_files) {
+        family.retain(|&(_, has_own_number, _)| has_own_number);
+    }
     Ok(family.into_iter().map(|(.., path)| path).collect())
 }
 

@@ -57,7 +57,8 @@ impl Stream {
         let unrounded_rate = layout.unrounded_rate;
         let sample_rate =
             unrounded_rate.filter(|&rate| selection.sample_rate == Some(rate)).or(layout.sample_rate);
-        let (sequels, mut checksum) = (later_files(&file.path, first.observation_offset)?, file.checksum);
+        let (sequels, mut checksum) =
+            (later_files(&file.path, first.observation_offset, selection.pinned_files)?, file.checksum);
         let &Selection { thread, channel, polarization, .. } = selection;
         ensure!(thread.is_none(), "DADA has no `thread`; choose a `polarization` or a `channel`");
         check_choice("channel", channel, channels)?;
