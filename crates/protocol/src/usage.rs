@@ -158,24 +158,30 @@ pub struct QueueUsage {
     pub busy_backlog: Backlog,
 }
 
-/// Two measures of the tokens in a queue. Either may overstate their wait.
+/// Three measures of the wait of the tokens in a queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Backlog {
     /// Their part of all that has been written since the job first started.
     pub part: f32,
     /// How long they will take at their reader's recent pace.
     pub seconds: f32,
+    /// How long they took to come, lately. A burst after an outage makes it too little.
+    pub least_seconds: f32,
 }
 
 impl Backlog {
     /// The greater of each.
     pub fn max(self, other: Self) -> Self {
-        Self { part: self.part.max(other.part), seconds: self.seconds.max(other.seconds) }
+        Self {
+            part: self.part.max(other.part),
+            seconds: self.seconds.max(other.seconds),
+            least_seconds: self.least_seconds.max(other.least_seconds),
+        }
     }
 
-    /// Their wait, if the whole stream stands for so many seconds.
+    /// Their wait, if the whole stream stands for so many seconds. Either of the first two may be far too much.
     pub fn wait(self, stream_seconds: f64) -> f64 {
-        f64::from(self.seconds).min(f64::from(self.part) * stream_seconds)
+        f64::from(self.seconds).min(f64::from(self.part) * stream_seconds).max(self.least_seconds.into())
     }
 }
 

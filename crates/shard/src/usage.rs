@@ -19,8 +19,9 @@ type Stages = BTreeMap<StageId, StageUsage>;
 
 /// Times each queue's reader over the tokens that were waiting for it at one moment, and then over the next such.
 #[derive(Default)]
-pub(crate) struct Paces(Vec<Lap>);
+pub(crate) struct Paces(Vec<[Lap; 2]>);
 
+#[derive(Clone)]
 struct Lap {
     since: Time,
     tokens: Range<u64>,
@@ -30,15 +31,23 @@ impl Paces {
     fn measure(&mut self, channels: &Channels, now: Time) -> Vec<Backlog> {
         let lap = |queue: &Queue| Lap { since: now, tokens: queue.head()..queue.pushed() };
         if self.0.is_empty() {
-            self.0 = channels.queues().iter().map(lap).collect();
+            self.0 = channels.queues().iter().map(|queue| [lap(queue), lap(queue)]).collect();
         }
-        let measure = |(queue, own): (&Queue, &mut Lap)| {
-            let (waiting, taken) = (queue.len() as f32, queue.head().saturating_sub(own.tokens.start));
-            let seconds = (now - own.since) as f32 / SECOND as f32 * waiting / taken.max(1) as f32;
+        let measure = |(queue, [last, own]): (&Queue, &mut [Lap; 2])| {
+            let waiting = queue.len() as f32;
+            let at_pace = |lap: &Lap, reached: u64| {
+                let tokens = reached.saturating_sub(lap.tokens.start).max(1);
+                (now - lap.since) as f32 / SECOND as f32 * waiting / tokens as f32
+            };
+            let (seconds, least_seconds) = (at_pace(own, queue.head()), at_pace(last, queue.pushed()));
             if queue.head() >= own.tokens.end {
-                *own = lap(queue);
+                *last = std::mem::replace(own, lap(queue));
             }
-            Backlog { part: waiting / queue.pushed().max(1) as f32, seconds }
+            Backlog {
+                part: waiting / queue.pushed().max(1) as f32,
+                seconds,
+                least_seconds: least_seconds.min(seconds),
+            }
         };
         channels.queues().iter().zip(&mut self.0).map(measure).collect()
     }

@@ -5,5 +5,4 @@
 - **Promise:** A lone first or last frame counts as damaged only if it is within the others, a second from them, "or just where a flipped bit would put it" (docs/recordings.md). No flipped bit makes 9 of 17.
 - **Cause:** `is_loss` (crates/recordings/src/vdif/damaged.rs) asks whether the gap is a power of two, and not whether the claimed and the expected number differ in one bit.
 - **Test:** `tests/bugs/readers/sound_first_frame_before_a_loss_is_dropped.py`.
-
-Open.
+- **Fix:** The claimed and the expected number must differ in one bit.

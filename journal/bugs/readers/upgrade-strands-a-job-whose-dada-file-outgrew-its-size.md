@@ -5,5 +5,4 @@
 - **Promise:** "A build opens the stores of earlier ones, and resumes their jobs" (docs/formats.md).
 - **Cause:** `add_segment` (crates/recordings/src/dada/stream.rs) also refuses a file that a job has already pinned, and either remedy changes the pinned checksum.
 - **Test:** `tests/bugs/readers/upgrade_strands_a_job_whose_dada_file_outgrew_its_size.py`.
-
-Open.
+- **Fix:** Only a file that no job has pinned is refused.

@@ -162,7 +162,7 @@ impl Stream {
             bytes = self
                 .find_header(file, file_offset..file_offset + reach)?
                 .map_or(bytes, |at| at - file_offset);
-            if let Some(stated) = stated {
+            if let Some(stated) = stated.filter(|&stated| bytes < stated || selection.pinned_files == 0) {
                 ensure!(
                     bytes < stated,
                     "FILE_SIZE is {stated}, but {bytes} bytes follow. If they are all samples, correct FILE_SIZE; \

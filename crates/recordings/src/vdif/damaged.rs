@@ -27,7 +27,7 @@ pub(super) fn damaged<'a>(
         // The run may be the one that is mistimed, and then it has left a hole.
         let has_hole =
             || by_slot(others).windows(2).any(|pair| pair[1].slots.start - pair[0].slots.end >= -gap);
-        let may_be_right = if gap < 0 { has_hole() } else { is_loss(thread, before, after) };
+        let may_be_right = if gap < 0 { has_hole() } else { is_loss(thread, it, [before, after]) };
         it.claim == Claim::Impossible || !(may_be_right || fits_in || may_be_reordered(it, gap))
     };
     let is_run = |nearest: &Stretch, two: Option<&[&Stretch; 2]>| {
@@ -55,7 +55,7 @@ pub(super) fn damaged<'a>(
 
 /// Whether a loss explains the gap between a lone frame and a run. It does not if the gap is a second or more, as after
 /// a stale packet, or just what a flipped bit would make, unless the file has a place for each missing frame.
-fn is_loss(thread: &Thread, before: &Stretch, after: &Stretch) -> bool {
+fn is_loss(thread: &Thread, lone: &Stretch, [before, after]: [&Stretch; 2]) -> bool {
     let (mut gap, each_second) = (after.slots.start - before.slots.end, thread.slots_per_second());
     let turns = after.slots.start.div_euclid(each_second) - (before.slots.end - 1).div_euclid(each_second);
     if thread.sample_rate().is_none()
@@ -65,7 +65,9 @@ fn is_loss(thread: &Thread, before: &Stretch, after: &Stretch) -> bool {
         // Nothing tells where the earlier second ended.
         gap = 0;
     }
+    let in_step = if lone.index == before.index { after.slots.start - 1 } else { before.slots.end };
+    let flipped = lone.slots.start.rem_euclid(each_second) ^ in_step.rem_euclid(each_second);
     gap < GAP_PER_FRAME
-        || gap < thread.played_per_second() && gap.count_ones() > 1
+        || gap < thread.played_per_second() && !(flipped == gap && gap.count_ones() == 1)
         || thread.bytes_for(gap) <= after.bytes.start - before.bytes.end
 }
