@@ -1,0 +1,53 @@
+"""An installed package chooses astropy's cosmology as it is imported, and turns redshifts into distances. A script imports it at the
+top, and its only stage calls it.
+
+Right: the sink has what the same call gives in the script. With --control the package chooses the default."""
+
+import sys
+from pathlib import Path
+
+import kahn
+import numpy as np
+
+sys.path.append(str(Path(__file__).parents[1]))
+from connectors._connectors import Site, is_control, verdict
+
+PACKAGE = f"""
+from astropy.cosmology import default_cosmology
+default_cosmology.set("{"Planck18" if is_control() else "WMAP5"}")
+
+def distance(redshift):
+    return default_cosmology.get().luminosity_distance(redshift).value.round()
+"""
+
+with Site() as site:
+    packages = site.dir / "site-packages"
+    (record := packages / "observatory-1.dist-info").mkdir(parents=True)
+    (record / "METADATA").write_text("Name: observatory\nVersion: 1\n")
+    (packages / "observatory.py").write_text(PACKAGE)
+    site.env["PYTHONPATH"] += f":{packages}"
+    sys.path.append(str(packages))
+    import observatory
+
+    class Distance(kahn.Stage):
+        redshift = kahn.In(np.uint64, 1)
+        distance = kahn.Out(np.float64, 1)
+        memory = 256 << 20
+
+        def fire(self, state, redshift):
+            self.distance.write(observatory.distance(redshift))
+
+    network = kahn.Network("distances")
+    network.chain(
+        network.add("in", "count", start=1, tokens=1),
+        network.add("stage", Distance()),
+        network.add("out", "sink"),
+    )
+    site.worker()
+    job = site.cluster.submit(network)
+    job.wait(50)
+    saved, right = job.read("out", np.float64).item(), observatory.distance(1)
+    verdict(
+        saved != right and f"the job finished with {saved} Mpc, and the script gets {right}",
+        "the stage has the package's cosmology",
+    )
