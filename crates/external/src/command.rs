@@ -53,10 +53,15 @@ pub struct Command {
     stamps: BTreeMap<PathBuf, Stamp>,
 }
 
-/// Earlier releases pinned no files.
+/// Earlier releases pinned fewer files, or none.
 pub fn is_alike(old: &Params, new: &Params) -> bool {
     let mut new = new.clone();
-    new.remove("files");
+    if let Some(serde_json::Value::Object(mut files)) = new.remove("files")
+        && let Some(earlier) = old.get("files")
+    {
+        files.retain(|path, _| earlier.get(path).is_some());
+        new.insert("files".into(), files.into());
+    }
     *old == new
 }
 

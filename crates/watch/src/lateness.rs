@@ -149,20 +149,23 @@ impl<'a> Lateness<'a> {
 }
 
 /// For each stage, the timed ones that some of its processes wait for, and whether they have several inputs from it.
-/// A loop that waits for itself is only slow.
+/// A loop that waits for nothing but itself is only slow.
 fn awaited(usage: &Usage, timed: &BTreeSet<StageId>) -> BTreeMap<StageId, Vec<(StageId, bool)>> {
     let links =
         usage.stages.iter().flat_map(|(&from, stage)| stage.outputs.keys().map(move |&to| (from, to)));
     let loops = kosaraju_scc(&DiGraphMap::<_, ()>::from_edges(links)).into_iter().enumerate();
     let loop_of =
         BTreeMap::from_iter(loops.flat_map(|(index, all)| all.into_iter().map(move |id| (id, index))));
+    let stages = usage.stages.iter().filter(|(id, _)| timed.contains(id));
+    let links =
+        stages.flat_map(|(&from, stage)| stage.outputs.iter().map(move |(&to, queues)| (from, to, queues)));
+    let waits = Vec::from_iter(links.filter(|(.., queues)| queues.empty > 0));
+    let entries = waits.iter().filter(|(from, to, _)| loop_of[from] != loop_of[to]);
+    let held_from_outside = BTreeSet::from_iter(entries.map(|(_, to, _)| loop_of[to]));
     let mut awaited = BTreeMap::<_, Vec<_>>::new();
-    for (&from, stage) in usage.stages.iter().filter(|(id, _)| timed.contains(id)) {
-        for (&to, queues) in
-            stage.outputs.iter().filter(|(to, queues)| queues.empty > 0 && loop_of[to] != loop_of[&from])
-        {
-            awaited.entry(to).or_default().push((from, queues.joined > 0));
-        }
+    for (from, to, queues) in waits.into_iter().filter(|(_, to, _)| held_from_outside.contains(&loop_of[to]))
+    {
+        awaited.entry(to).or_default().push((from, queues.joined > 0));
     }
     awaited
 }

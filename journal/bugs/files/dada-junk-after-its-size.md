@@ -6,4 +6,4 @@
 - **Fix:** Such a file is refused, with both remedies. Stopping at the size would be a guess twice over: some recorders understate it, and some count the header in it.
 - **Test:** `reports/junk_after_a_dada_file_is_played_as_samples`, and `bytes_beyond_the_stated_size_are_refused`.
 - **Cost:** A file that understates its size played rightly, and now needs its header corrected.
-- **A check that changed:** One header of `a_header_reads_the_same_however_it_was_typed` stated 2 bytes for 4, and so required the bug. It states 4.
+- **A check that changed:** One header of `a_header_reads_the_same_however_it_was_typed` stated 2 bytes for 4, and so required the bug. It states 4. A tester (a model) who had not changed it judged that the old check was not wrong: it pinned that such a file plays whole, which this fix reverses on purpose.

@@ -5,5 +5,4 @@
 - **Promise:** `falling behind` means that "its lag is over 10 s", and "a queue counts unless its reader waits for another stream that a clock or live input drives" (docs/watching.md).
 - **Cause:** `awaited` (crates/watch/src/lateness.rs) leaves out every wait on a link within a loop, even while the loop's entry waits for the clock. So the join seems to wait for nothing, and its standing backlog counts whole.
 - **Test:** `tests/bugs/readers/delay_within_a_feedback_loop_is_called_falling_behind.py`.
-
-Open.
+- **Fix:** Waits within a loop are left out only while none of its stages waits for a stream from outside.

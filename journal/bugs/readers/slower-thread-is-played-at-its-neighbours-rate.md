@@ -5,5 +5,4 @@
 - **Promise:** VDIF that "contradicts the given rate" is refused (docs/recordings.md).
 - **Cause:** `objection` (crates/recordings/src/vdif/rate.rs) now takes the highest number of all threads together, so one thread vouches for another over any number of seconds.
 - **Test:** `tests/bugs/readers/slower_thread_is_played_at_its_neighbours_rate.py`.
-
-Open.
+- **Fix:** Threads vouch for each other only over one turn of a second.

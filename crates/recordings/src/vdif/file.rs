@@ -107,7 +107,8 @@ impl<'a> Frames<'a> {
     /// Whether a frame ends in the fill pattern, or in any word that goes on repeating over the next header's place.
     pub fn ends_in_filler(&mut self, frame: &Frame) -> Result<bool> {
         let around = self.window.bytes(frame.end() - 4, 12)?;
-        Ok(around.len() == 12 && around[..8] == around[4..] || self.is_filled(frame.end() - 11)?)
+        let repeats = around.len() == 12 && around[..8] == around[4..];
+        Ok(repeats && self.adjoining(frame.end())?.is_none() || self.is_filled(frame.end() - 11)?)
     }
 
     /// Evenly spread places, which fall on frames if the file has no junk, and in step with no pattern.

@@ -63,10 +63,9 @@ impl<'a> Order<'a> {
         self.stretches.iter().filter(|it| it.claim != Claim::Impossible).map(|it| &it.slots)
     }
 
-    /// The frames that begin a second, after one that ended early.
-    pub fn ticks(&self) -> impl Iterator<Item = &Stretch> {
-        let is_tick = |it: &&Stretch| it.slots.start.rem_euclid(self.thread.slots_per_second()) == 0;
-        self.stretches.iter().copied().filter(is_tick)
+    /// Where the frame lies that has this slot, if it follows a break.
+    pub fn byte_of(&self, slot: i64) -> Option<u64> {
+        self.stretches.iter().find(|it| it.slots.start == slot).map(|it| it.bytes.start)
     }
 
     pub fn frames(&self) -> i64 {

@@ -124,10 +124,8 @@ fn judge(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result<Verdic
         has_the_rate.then(|| (sender, track, Order::of(track, thread, ruling.reordered)))
     };
     let senders = Vec::from_iter(thread.all.iter().filter_map(commonest));
-    let invalid_count = senders.iter().map(|it| it.1.invalid_count).max().unwrap_or(0);
-    if let Some(objection) =
-        rate::objection(thread, &Vec::from_iter(senders.iter().map(|it| &it.2)), invalid_count)
-    {
+    let counts = Vec::from_iter(senders.iter().map(|(_, track, order)| (order, track.invalid_count)));
+    if let Some(objection) = rate::objection(thread, &counts) {
         return Ok(Verdict::Unrated(objection));
     }
 
