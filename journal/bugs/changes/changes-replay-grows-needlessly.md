@@ -17,4 +17,4 @@
 | an eighth of the gain, as for slack | It still passes the room, with ten times the events |
 | each channel's largest capacity in the log | The only exact and quick way. It changes the log's format and the plans, and needs a rule for a growth that died with its worker |
 
-**A fed journal also gives a short read** where a page of its index ends, or after many small pieces. That passes for its end. Measuring the journal would be exact, but that call fails while a holder is down, which is when jobs replay.
+**A fed journal also gives a short read** where a page of its index ends, or after many small pieces. That passes for its end, and so may an empty read from a stale view of its index. Measuring the journal would be exact, but that call fails while a holder is down, which is when jobs replay.

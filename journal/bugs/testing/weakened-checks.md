@@ -75,4 +75,13 @@ Each was judged by reading its commits.
 
 ## Scripts that run apart
 
-They have yet to be traced.
+The twelve were run once or twice, all at once on four cores. That is too few to take any out of `timed.txt`.
+
+| script | outcome |
+| --- | --- |
+| `core/ninth_spread_is_out_of_memory` | Failed twice of two. It had made its ten moves, and was still running at its deadline. It was not out of memory |
+| `core/dump_queues_grow_again_after_a_restart` | Failed once of two: each queue grew twice. **Not traced** |
+| `clients/set_or_stop_behind_written_file`, `leads/set_after_a_drain_is_behind_the_checkpoint` | Had not ended after 200 s, and were stopped |
+| the other eight | Passed |
+
+By reading, `clients/command_charged_workers_memory` passes if its job fails for any reason but memory. That is not repaired.
