@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `place` | where the store is, as JSON |
 //! | `machine` | a fingerprint of a machine on which the store was at that place. Earlier releases lack it |
-//! | `urls` | those at which the store reaches etcd, with commas between. They lack that too |
+//! | `etcd-urls` | those at which the store reaches etcd, with commas between. They lack that too |
 //! | `key` | a fingerprint of the cluster's key. Every change to a log is on condition that it is the writer's |
 //!
 //! A store from before these keys has none, and can only be read, until `kahn init` opens it.
@@ -23,7 +23,7 @@ use crate::place::{Place, this_machine};
 use crate::{Error, Result};
 
 const MACHINE: &str = "machine";
-const URLS: &str = "urls";
+const URLS: &str = "etcd-urls";
 
 /// etcd, as one store's logs reach it.
 pub struct Home {

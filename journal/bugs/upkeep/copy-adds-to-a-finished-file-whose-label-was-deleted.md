@@ -8,6 +8,6 @@
 - **Cause:** `open_output` (crates/external/src/files/write.rs) holds a job in a copy only if the label names another store, the state is of the first format, or the file does not exist.
   With no label it checks the file's beginning, puts a label of its own, and then appends, and writes over zeros. So tidying a label away counts as the word to take over.
   By the same test, a copy takes a file that exists, is empty or matches, and that the original has yet to begin (read only).
-- **Fix:** Every `write_file` in a copy waits for `init --restored --take-over`, as a user's own sink does.
+- **Fix:** Every `write_file` in a copy waits for `init --restored --take-over`, as a user's own sink does. If the file shows that the original has gone on, the job fails instead, as it does at the original's label, so that a `stop` ends.
 - **Cost:** Deleting the label is no longer enough to hand a file to a copy.
 - **Test:** `tests/bugs/upkeep/copy_adds_to_a_finished_file_whose_label_was_deleted.py`.

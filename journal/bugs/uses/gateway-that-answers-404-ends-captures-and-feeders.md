@@ -11,6 +11,6 @@ The capture's samples were lost from then on, with those in its memory. Two capt
 Only a directory's puts use `convert_in_put`.
 
 **Fix.** Only a read of a key may be "not found" (`Absence`). For a put or a listing that answer passes, like a 502. A first fix, for puts alone, still lost the capture at the listing of the marks.
-A delete believed it too, so a mark that was still there passed for deleted, and a later restore took it for a backup's and gave up acknowledged input (`tools/failed_deletes_make_a_restore_give_up_input`). A delete or a copy now believes only `NoSuchKey`.
+A delete believed it too, so a mark that was still there passed for deleted, and a later restore took it for a backup's and undid a `cancel` (`tools/failed_deletes_make_a_restore_undo_a_command`). A delete or a copy now believes only `NoSuchKey`.
 
 **Test.** `uses/gateway_that_answers_404_ends_captures_and_feeders`.

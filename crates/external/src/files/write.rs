@@ -218,6 +218,10 @@ impl WriteFile {
         if self.run.is_in_copy() {
             let cause = "this job came with a copy of a store, and the original may yet write the file; if this is \
                          to take its place, run `kahn init --restored --take-over`";
+            // It fails as above if the label is gone, but the file's length shows that the original has had it since.
+            let was_labelled = !is_new && matches!(progress.tail, Tail::Summed { .. } | Tail::Whole { .. });
+            let has_grown = fs::metadata(&self.path).is_ok_and(|file| file.len() > progress.written);
+            ensure!(!(was_labelled && earlier.is_none() && has_grown), "{cause}, and submit the job again");
             return Err(anyhow::anyhow!(cause).context(Temporary));
         }
         let is_kept = || check_beginning(&beginning::path_of(&real_path), progress).is_ok();
@@ -340,7 +344,8 @@ impl Output {
         let remedy = match (can_move, self.label.is_some() || self.has_replace) {
             (true, false) if offset == 0 => "move it away, or set `replace = true`",
             (true, false) => "move it away, or mend the job with `replace = true`",
-            (true, true) => "move it away",
+            (true, true) if offset == 0 => "move it away",
+            (true, true) => "move it away, or start the job again after `kahn rm`",
             (_, false) => "copy it if you need it, and mend the job with `replace = true`",
             (_, true) if self.label.is_none() => {
                 "`replace` deletes only the file that the submitter saw, so start the job again after `kahn rm`"
