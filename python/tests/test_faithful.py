@@ -1,9 +1,11 @@
 """Code and values that pickling would change give a stage what they give plain Python."""
 
 import abc
+import contextlib
 import dataclasses
 import decimal
 import enum
+import io
 import math
 import os
 import random
@@ -213,15 +215,54 @@ def test_a_cosmology_of_a_stages_own_is_no_other_stages():
     assert written == [50, cosmology.Planck18.H0.value]
 
 
-def test_a_trial_lacks_a_setting_that_workers_would_lack_unless_open_makes_it():
+def distance_stage():
     from astropy import coordinates
 
     stage = stage_of(lambda: [coordinates.Galactocentric().galcen_distance.value])
-    usual = coordinates.Galactocentric().galcen_distance.value
-    with coordinates.galactocentric_frame_defaults.set("pre-v4.0"):
-        assert tried(stage) == [usual] != [8.3]
-    type(stage).open = lambda self: coordinates.galactocentric_frame_defaults.set("pre-v4.0")
+    return stage, coordinates.galactocentric_frame_defaults
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays behind in the script")
+def test_a_setting_that_kahn_does_not_know_is_sent_or_refused():
+    stage, defaults = distance_stage()
+    with defaults.set("pre-v4.0"), contextlib.suppress(kahn.StageError):
+        assert tried(stage) == [8.3]
+
+
+def test_a_trial_has_the_settings_that_a_worker_would():
+    stage, defaults = distance_stage()
+    with defaults.set("pre-v4.0"):
+        code, in_a_trial = pack(stage)[0], tried(stage)
+    assert np.frombuffer(Instance(code).fire_apart([])[0][1]).tolist() == in_a_trial
+
+
+def test_a_state_of_astropys_that_open_sets_is_that_stages_alone():
+    stage, defaults = distance_stage()
+    usual = Instance(pack(stage)[0])
+    type(stage).open = lambda self: defaults.set("pre-v4.0")
     assert tried(stage) == [8.3]
+    (own := Instance(pack(stage)[0])).open()
+    assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (own, usual, own)] == [8.3, 8.122, 8.3]
+
+
+def test_an_ephemeris_is_opened_once_beside_a_stage_that_has_none(monkeypatch):
+    from astropy.coordinates import solar_system
+    from astropy.coordinates import solar_system_ephemeris as ephemeris
+
+    def kernel_of(name):
+        if name == "builtin":
+            return None
+        files.append(io.BytesIO())
+        return types.SimpleNamespace(daf=types.SimpleNamespace(file=files[-1]))
+
+    files, stage = [], stage_of(lambda: [ephemeris.kernel is not None])
+    monkeypatch.setattr(solar_system, "_get_kernel", kernel_of)
+    monkeypatch.setattr(ephemeris, "_kernel", None)
+    type(stage).open = lambda self: ephemeris.set("de432s")
+    own, other = Instance(pack(stage)[0]), Instance(pack(stage_of(lambda: [0]))[0])
+    own.open()
+    assert [np.frombuffer(it.fire_apart([])[0][1])[0] for it in (own, other, own)] == [1, 0, 1]
+    assert [file.closed for file in files] == [False]
 
 
 @pytest.mark.parametrize("module", [random, np.random])

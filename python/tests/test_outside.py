@@ -145,3 +145,69 @@ def test_an_array_that_changes_late_is_found_at_a_save(is_scratch):
         hosted.fire([], 0)
     with contextlib.nullcontext() if is_scratch else pytest.raises(kahn.StageError, match="self.baseline"):
         hosted.save()
+
+
+def flattening(size, begins=0, is_scratch=False):
+    """A stage that renews a baseline after every 100 tokens, and that takes it off from the token `begins` on."""
+
+    class Flatten(kahn.Stage):
+        number, out, memory = kahn.In(np.float64, 1), kahn.Out(np.float64, 1), 1 << 40
+        gain = kahn.Setting(1.0)
+
+        def open(self):
+            self.baseline = np.zeros(size)
+
+        def start(self, state):
+            state.seen = 0
+
+        def fire(self, state, number):
+            if number[0] != state.seen:
+                raise SystemExit
+            if is_scratch:
+                self.baseline[:] = number
+            self.out.write(self.gain * (number - self.baseline[0] * (state.seen >= begins)))
+            state.seen += 1
+            if state.seen % 100 == 0:
+                self.baseline[:] = state.seen
+
+    return pack(Flatten())[0]
+
+
+def hosting(code, **values):
+    return Hosted(mmap.mmap(-1, 4096), code, True, {}, values)
+
+
+def count(hosted, *ends):
+    for number in range(*ends):
+        hosted.memory[:8] = np.float64(number).tobytes()
+        hosted.fire([(0, 0, 8)], 64)
+
+
+@pytest.mark.parametrize("size", [1, 10_000])
+@pytest.mark.parametrize("begins", [0, 100])
+@pytest.mark.parametrize("values", [None, {}, {"gain": 2.0}])
+def test_such_an_array_fails_the_firing_after_the_save_even_beyond_a_restore(size, begins, values):
+    count(hosted := hosting(code := flattening(size, begins)), 100)
+    saved = hosted.save()
+    if values is not None:
+        (hosted := hosting(code, **values)).restore(saved)
+    with pytest.raises(kahn.StageError, match="self.baseline"):
+        count(hosted, 100, 101)
+
+
+@pytest.mark.parametrize("size", [1, 10_000])
+def test_scratch_space_is_tried_only_on_the_tokens_that_come_and_fills_no_checkpoint(size):
+    count(hosted := hosting(code := flattening(size, is_scratch=True)), 100)
+    hosted.save()
+    count(hosted, 100, 150)
+    saved = hosted.save()
+    assert len(saved) < 1000
+    (hosted := hosting(code, gain=2.0)).restore(saved)
+    count(hosted, 150, 160)
+
+
+def test_a_mend_takes_no_notice_of_what_the_old_code_left():
+    count(hosted := hosting(flattening(1)), 100)
+    (mended := hosting(flattening(1, is_scratch=True))).restore(hosted.save())
+    count(mended, 100, 110)
+    assert np.frombuffer(mended.memory, count=1, offset=64) == 0

@@ -148,13 +148,47 @@ def test_a_view_of_a_read_only_array_is_still_shared():
     assert new.state.holder.held.tolist() == [0, 1, 1]
 
 
-def test_a_column_of_an_indexed_table_fails_the_save_by_name():
+@pytest.mark.parametrize("index", ["key", ["key", "total"]])
+@pytest.mark.parametrize("cut", [lambda it: it["total"], lambda it: it["key"], lambda it: it["total"][1:]])
+def test_an_indexed_table_goes_on_sharing_its_columns_and_keeping_its_index(index, cut):
     from astropy.table import Table
 
-    old, table = opened(list), Table({"key": [1, 2], "total": [0, 0]})
-    table.add_index("key")
-    old.state.table, old.state.part = table, table["total"]
-    with pytest.raises(kahn.StageError, match="the column `total`"):
-        old.save()
-    old.state.part = table["total"].copy(), table[0]
-    old.check_saved(old.save())
+    old, new, table = opened(list), opened(list), Table({"key": [3, 1, 2], "total": [0, 1, 2]})
+    table.add_index(index)
+    old.state.table, old.state.part = table, cut(table)
+    old.check_saved(saved := old.save())
+    new.restore(saved)
+    for state in old.state, new.state:
+        state.table["key"][1], state.part[0] = 7, 5
+    assert new.state.table.iloc[:].as_array().tolist() == table.iloc[:].as_array().tolist()
+    assert new.state.part.tolist() == old.state.part.tolist()
+
+
+def timed_table():
+    from astropy.table import Table
+    from astropy.time import Time
+
+    return Table({"time": Time([60000, 60001], format="mjd"), "total": [0, 0]})
+
+
+def check_shared(table, name):
+    old, new = opened(list), opened(list)
+    old.state.table, old.state.part = table, table[name]
+    new.restore(old.save())
+    new.state.part[0] = new.state.part[1] + 1
+    assert new.state.table[name][0] == new.state.part[0]
+
+
+def test_a_column_is_never_parted_from_a_table_that_is_indexed_by_time():
+    (table := timed_table()).add_index("time")
+    try:
+        check_shared(table, "total")
+    except kahn.StageError as error:
+        assert "the column `total`" in str(error)
+
+
+@pytest.mark.xfail(strict=True, raises=kahn.StageError, reason="such an object is tied to its very table")
+@pytest.mark.parametrize("index, name", [("time", "total"), ("total", "time")])
+def test_a_table_with_times_is_saved_beside_its_column(index, name):
+    (table := timed_table()).add_index(index)
+    check_shared(table, name)

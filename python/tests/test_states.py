@@ -1,6 +1,7 @@
 """A stage that is shipped, saved and restored does what plain Python does with the user's own objects."""
 
 import collections
+import contextlib
 import enum
 import pickle
 import random
@@ -428,6 +429,67 @@ def test_a_global_that_was_not_sent_fails_by_name(look_up):
 
     with pytest.raises(kahn.StageError, match="found through `globals\\(\\)`, but is not sent"):
         kahn.Trial(Gained(), most_firings=1).run()
+
+
+GAIN_3, GAIN_4 = None, True
+
+
+def asked(question):
+    class Asks(kahn.Stage):
+        out = kahn.Out("i8", 1)
+
+        def fire(self, state):
+            self.out.write(question(lambda number: globals()[f"GAIN_{number}"]))
+
+    return kahn.Trial(Asks(), most_firings=1).run()["out"][0][0]
+
+
+@pytest.mark.parametrize(
+    "question",
+    [
+        lambda gain: type(gain(2)) is int and type(gain(4)) is bool and type(int).__name__ == "type",
+        lambda gain: gain(3) is None and gain(2) is not None,
+        lambda gain: isinstance(int, type) and int.__class__ is type,
+    ],
+)
+def test_a_global_that_was_not_sent_has_its_type(question):
+    assert asked(question)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stand-in has no say in `is`, or in Python's own `type`"
+)
+@pytest.mark.parametrize(
+    "question", [lambda gain: gain(4) is True, lambda gain: type(gain(2)) is int and isinstance(int, type)]
+)
+def test_a_global_that_was_not_sent_is_itself_or_fails_the_stage(question):
+    with contextlib.suppress(kahn.StageError):
+        assert asked(question)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is restored as a copy")
+@pytest.mark.parametrize("trouble", ["changed", "large", "late"])
+def test_a_state_goes_on_referring_to_any_object_of_the_codes(trouble):
+    class Mode:
+        def __init__(self, size):
+            self.table = [0.5] * size
+
+    class Moody(kahn.Stage):
+        out = kahn.Out("i8", 1)
+
+        def open(self):
+            self.modes = [object() for _ in range(20_000 * (trouble == "late"))]
+            self.modes.append(Mode(10_000 if trouble == "large" else 1))
+
+        def fire(self, state):
+            state.mode = self.modes[-1]
+            state.mode.table[0] += trouble == "changed"
+
+    (instance := Instance(pack(Moody())[0])).open()
+    instance.fire_apart([])
+    with contextlib.suppress(kahn.StageError):
+        instance.restore(instance.save())
+        assert instance.state.mode is instance.stage.modes[-1]
 
 
 def test_a_computed_name_that_the_script_lacks_is_absent():

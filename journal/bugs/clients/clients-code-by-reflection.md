@@ -15,5 +15,8 @@
 - **Fix:** Texts among the stage's attributes count too. Every other global is on the worker by name, as an object that fails the stage when it is used in any way.
 - **Test:** `test_a_global_whose_name_is_computed_is_sent` and `test_a_global_that_was_not_sent_fails_by_name`, which both failed before.
 - **Cost:** The names of a script's globals are part of a stage that calls `globals`. If they differ at another submission, that is another network.
-- **What is left:** `type(it)` and `is` cannot be intercepted, so a stage that only asks those of an unsent global gets another answer than in its script.
+- **`type(it)` and `is`:** They gave another answer than in the script. A file that only calls `type` now has one that knows a stand-in's class, and a global that is `None` is itself:
+  `clients/type_of_an_unsent_global_differs`, and `test_a_global_that_was_not_sent_has_its_type`.
+- **What is left:** Any other `is`, and `type` in a file that also uses it as a class or uses Numba (`test_a_global_that_was_not_sent_is_itself_or_fails_the_stage`, expected to fail).
+  A class in `type`'s place was written and dropped: a search of the globals would find it, and `it.__class__ is type` would turn false.
 - **What failed:** At first `isinstance` counted as a use, so a search of `globals()` for functions failed on any bystander, as a new tester (a model) showed. The stand-in now knows its class: `tests/bugs/clients/search_of_globals_fails_on_a_bystander.py`.

@@ -10,3 +10,5 @@
 - **What failed:** The first fix had [six faults of its own](../regression/regression-constants.md).
 - **What is left:** Objects that have changed, that hold over 64 KiB or that come after the first 20,000 are copies, as are lists and arrays. A state that holds
   both a constant and a list inside it gets a copy of that list.
+  `test_a_state_goes_on_referring_to_any_object_of_the_codes` is expected to fail for the first three. By reading, refusing them would stop sound stages that hand an object to their state,
+  and naming large ones needs two sets of tables at a `set`.

@@ -6,6 +6,6 @@
 
 **Cause.** NumPy gives `np.empty` the freed draws' memory, so the array does follow the draws.
 
-**Fix.** **Open.** The check cannot tell that array from a table of draws. It is kept, since the bug that it stops is a wrong answer, and this one is a refusal.
+**Fix.** While the check compares instances, `np.empty` and `np.empty_like` give zeros. A table of draws still differs.
 
-**Test.** `clients/scratch_array_after_a_warm_up_is_refused`, which is expected to fail.
+**Test.** `clients/scratch_array_after_a_warm_up_is_refused`.

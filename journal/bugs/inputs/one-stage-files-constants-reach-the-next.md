@@ -10,5 +10,10 @@ The second saved the Sun's mass of 2012, which is 0.03% off what it gives by its
 **Cause.** One Python describes all of a network's files (`ask` in `crates/external/src/python/mod.rs`). Between them, `settings.reset` in `python/src/kahn/stages/settings.py` cannot undo the constants, so `variables` sends them with every later stage.
 
 **Test.** `inputs/one_stage_files_constants_reach_the_next`.
+Also `python/tests/test_apart.py`.
 
-Open.
+**Fix.** Each file runs in a forked copy of that Python, which itself runs none (`python/src/kahn/stages/apart.py`). `settings.reset` and the purge of modules are gone.
+
+**Cost.** Each file imports its packages anew. The latest eight copies are kept, so stages that alternate among more files import them for each stage.
+
+**What is left.** Stages of one file share a copy, as those of one script do, so a setting that one's `__init__` makes reaches the next.

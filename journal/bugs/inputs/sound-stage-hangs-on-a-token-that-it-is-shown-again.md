@@ -11,5 +11,7 @@ The job stood still at an early checkpoint. After 30 s its status was still `run
 It allows for an exception, but not for time or memory. It came with 0a05a749.
 
 **Test.** `inputs/sound_stage_hangs_on_a_token_that_it_is_shown_again`.
+Also the last three of `python/tests/test_outside.py`.
 
-Open.
+**Fix.** The twin fires only on the tokens that follow the save. A recovery may come before them, so the checkpoint holds the changed arrays, and the first firing after a restore is tried too.
+[The decision](../../decisions/python-arrays-are-tried-on-real-tokens.md) has the options and the cost.

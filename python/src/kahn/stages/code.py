@@ -8,7 +8,7 @@ from collections.abc import Hashable, Iterable, Iterator
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from .reflection import mark_unsent, with_inner
+from .reflection import answer_type, mark_unsent, with_inner
 from .script_sets import ScriptSets, quietly_sorted
 from .sets import is_hashed_alike
 from .unpacking import unpack
@@ -44,6 +44,8 @@ class Code:
             # Numba knows only Python's own.
             if scripted and "numba" not in self.imports:
                 function.__globals__.setdefault("sorted", quietly_sorted)
+        if "numba" not in self.imports:
+            answer_type(self.functions)
         self._parts: dict[Name, Any] = {}
         # No `id` among the names may pass to another object.
         self._kept: list[object] = []

@@ -26,8 +26,10 @@ import numpy as np
 from .. import logs
 from ..errors import StageError
 from . import environment, likeness, saving, settings, shipping
-from .instance import Array, Instance
-from .outside import Outside, Scratch, Traces, copy_arrays
+from .apart import Apart
+from .instance import Array, Instance, Written
+from .outside import Left, Outside, Place, Scratch, Traces, copy_arrays
+from .setting import InForce
 from .stage import Temporary
 
 ALIGNMENT = 64
@@ -42,6 +44,8 @@ TRIED_BYTES = 8 << 20
 TRIED_SECONDS = 0.2
 # After so many times as long as a check of its arrays took, a process has another.
 REST_FACTOR = 20
+# So much of the arrays outside a state fits in the spare part of the default `state_bytes`.
+SPARE_BYTES = shipping.SPARE_STATE_BYTES // 4
 # Comparing two states takes up to this many times their pickle.
 COMPARING_FACTOR = 64
 # An error so soon after a SIGTERM is put down to that.
@@ -51,6 +55,14 @@ _terminated_at = float("-inf")
 
 Span = tuple[int, int, int]
 """A token's port, and its start and length in the shared memory."""
+
+
+def _bytes_in(spans: list[Span]) -> int:
+    return sum(size for _, _, size in spans)
+
+
+def _held(left: Left) -> int:
+    return sum(it.nbytes for it in left.values())
 
 
 class Lent:
@@ -83,8 +95,10 @@ class Hosted:
         self._is_checked = False
         self._outside: Outside | None = None
         self._traces: Traces | None = None
-        # By input: the token of an early firing.
-        self._examples: dict[int, bytes] = {}
+        # The last saved state, and the arrays that had changed outside it, until the next firing has shown whether they matter.
+        self._doubted: tuple[bytes, Left] | None = None
+        # The arrays that a firing has been seen to overwrite, with no regard for what earlier ones had left there.
+        self._scratch: set[Place] = set()
         self._rests_until = 0.0
         self._lent = Lent(memory, self.instance, [])
         self._writes: list[Span] = []
@@ -92,8 +106,8 @@ class Hosted:
         # By output: where its last token was, and the array there.
         self._places: dict[int, tuple[int, Array]] = {}
 
-    def _opened(self) -> Instance:
-        instance = Instance(self.code, self._values)
+    def _opened(self, values: dict[str, Any] | None = None) -> Instance:
+        instance = Instance(self.code, values or self._values)
         # A package may give its logger a class of its own as it is imported.
         logs.adopt(self._log_levels)
         instance.open()
@@ -101,18 +115,18 @@ class Hosted:
 
     def fire(self, inputs: list[Span], free: int) -> list[Span]:
         self._firings += 1
-        if not (self.is_watched and self._firings in TRIED_FIRINGS):
+        if self._doubted:
+            self._settle_doubt(inputs)
+        if not (self.is_watched and self.is_tried and self._firings in TRIED_FIRINGS):
             return self._fire(inputs, free)
-        read = sum(size for _, _, size in inputs)
-        if has_room := self._has_room(read):
-            self._examples.update(tokens := self._copies(inputs))
-        if not (self.is_tried and has_room):
+        if not self._has_room(read := _bytes_in(inputs)):
             return self._fire(inputs, free)
+        tokens, changed = self._copies(inputs), self._changed_arrays().keys()
         saved = self._checked_save()
         began = time.monotonic()
         writes = self._fire(inputs, free)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
-        written = sum(size for _, _, size in writes)
+        written = _bytes_in(writes)
         if self._has_room(read + 3 * written + len(saved) + self.instance.stage.table_bytes):
             twin = self._opened()
             twin.restore(saved)
@@ -123,38 +137,67 @@ class Hosted:
             if name := scratch.carried(self.instance.code):
                 raise self.instance.left_outside(name)
             self._check_outside()
+            self._scratch |= changed & scratch.written()
         return writes
 
     def save(self) -> bytes:
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
         self._is_checked = True
-        if self.is_watched and (began := time.monotonic()) >= self._rests_until and self._check_arrays(saved):
-            self._rests_until = time.monotonic() + REST_FACTOR * (time.monotonic() - began)
-        return saved
+        left = self._changed_arrays()
+        if not left or not self._has_room_to_try(len(saved), left, self._lent.spans):
+            return saved
+        if time.monotonic() >= self._rests_until:
+            self._doubted = saved, left
+        if self._doubted and not self.instance.reads:
+            self._settle_doubt([])
+            return saved
+        # Only the next tokens can show whether they matter, and a recovery may come first.
+        is_kept = _held(left) <= SPARE_BYTES or not left.keys() <= self._scratch
+        return self.instance.save(left) if is_kept else saved
 
-    def _check_arrays(self, saved: bytes) -> bool:
-        """Tries a firing from the saved state, without and with what firings have left in arrays outside it. Returns whether
-        there was any. Scratch space makes no difference for any tokens, so earlier ones will do."""
-        reads, arrays = self.instance.reads, self._traces and self._traces.since()
-        if not arrays or reads is None or not self._examples.keys() >= set(reads):
-            return False
-        tokens = [(number, self._examples[number]) for number in reads]
-        held = sum(len(token) for _, token in tokens) + sum(it.nbytes for it in arrays.values())
-        if not self._has_room(4 * held + COMPARING_FACTOR * len(saved) + self.instance.stage.table_bytes):
-            return False
+    def restore(self, saved: bytes) -> None:
+        left = self.instance.restore(saved)
+        self._doubted = (saved, left) if left else None
+
+    def _changed_arrays(self) -> Left:
+        return self._traces.since() if self._traces and self.instance.reads is not None else {}
+
+    def _has_room_to_try(self, state_bytes: int, left: Left, inputs: list[Span]) -> bool:
+        arrays = 4 * (_held(left) + _bytes_in(inputs))
+        return self._has_room(arrays + COMPARING_FACTOR * state_bytes + self.instance.stage.table_bytes)
+
+    def _settle_doubt(self, inputs: list[Span]) -> None:
+        """Tries the firing that follows a save, without and with what earlier ones had left in arrays outside the state. On any other
+        tokens, a sound stage may do anything."""
+        assert self._doubted
+        (saved, left), self._doubted, began = self._doubted, None, time.monotonic()
+        if not self._has_room_to_try(max(len(saved) - _held(left), 0), left, inputs):
+            return
+        values = (InForce.after(saved) or InForce({}, "")).values
         try:
-            (twin := self._opened()).restore(saved)
-            clean, state = (twin.fire_apart(tokens), twin.reads), twin.state
-            twin.restore(saved)
-            copy_arrays(arrays, twin.code)
-            is_same = (twin.fire_apart(tokens), twin.reads) == clean
+            matters = self._makes_a_difference(saved, left, values, self._copies(inputs))
         except Exception:  # noqa: BLE001
-            # Those tokens may not suit this state.
-            return True
-        if not is_same or saving.difference(state, twin.state, twin.code):
-            raise self.instance.left_outside(" or ".join(dict.fromkeys(name for name, _ in arrays)))
-        return True
+            # The real firing reports its own errors.
+            matters = False
+        if matters:
+            raise self.instance.left_outside(" or ".join(dict.fromkeys(name for name, _ in left)))
+        if values != self.instance.values:
+            # `open` may also set up packages, so the present values come last.
+            self._opened()
+        self._rests_until = time.monotonic() + REST_FACTOR * (time.monotonic() - began)
+
+    def _makes_a_difference(self, saved: bytes, left: Left, values: dict[str, Any], tokens: Written) -> bool:
+        (twin := self._opened(values)).restore(saved)
+        if twin.reads != self.instance.reads:
+            return False
+        scratch = Scratch(twin.code)
+        clean, state = (twin.fire_apart(tokens), twin.reads), twin.state
+        self._scratch |= left.keys() & scratch.written()
+        twin.restore(saved)
+        copy_arrays(left, twin.code)
+        is_same = (twin.fire_apart(tokens), twin.reads) == clean
+        return not is_same or saving.difference(state, twin.state, twin.code) is not None
 
     def _check_outside(self) -> None:
         if self._outside and self.instance.reads is not None and (name := self._outside.changed()):
@@ -212,12 +255,13 @@ class Host:
         self._memory = memory
         self._processes: dict[int, Hosted] = {}
         self._opened: collections.Counter[str] = collections.Counter()
+        self._apart = Apart(explain)
 
     def offer(self) -> list[str]:
         return environment.offered()
 
     def describe(self, file: str, name: str | None, parameters: dict[str, Any]) -> object:
-        return shipping.process_of(shipping.stage_in(file, name, parameters))["program"]
+        return self._apart.call(file, shipping.program_in, file, name, parameters)
 
     def is_alike(self, old: str, new: str) -> bool:
         return likeness.is_alike(old, new)
@@ -267,7 +311,7 @@ class Host:
 
     def restore(self, process: int, state: bytes) -> object:
         hosted = self._processes[process]
-        hosted.instance.restore(state)
+        hosted.restore(state)
         # The unpickler's buffers lay between the state's arrays, where they would count as the stage's.
         if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
             trim(0)

@@ -17,6 +17,7 @@ from ..errors import StageError
 from . import saving, script_sets, settings
 from .code import Code
 from .constants import Constants
+from .outside import Left
 from .ports import Bytes, In, Out, Port
 from .setting import InForce, declared_by
 from .stage import End, Sink, Stage, State
@@ -266,10 +267,16 @@ class Instance:
         self.fire([number for number, _ in tokens], arrays, allocate)
         return [(number, token.reshape(-1).view(np.uint8).tobytes()) for number, token in written]
 
-    def save(self) -> bytes:
-        return self._save(self._in_force)
+    @property
+    def values(self) -> dict[str, Any]:
+        """Those of its settings, once it is open."""
+        return self._in_force.values
 
-    def _save(self, in_force: InForce) -> bytes:
+    def save(self, left: Left | None = None) -> bytes:
+        """`left` is no part of the state. A restore under the same code only gives it back."""
+        return self._save(self._in_force, left)
+
+    def _save(self, in_force: InForce, left: Left | None) -> bytes:
         try:
             whole = (
                 vars(self.state),
@@ -277,6 +284,7 @@ class Instance:
                 self.reads,
                 self.code.identity,
                 self.code.sets.notes(),
+                *([{place: it.copy() for place, it in left.items()}] if left else []),
             )
             return saving.dumps(whole, self.code, self._constants, in_force.trailer())
         except Exception as error:  # noqa: BLE001
@@ -305,7 +313,7 @@ class Instance:
             fix = "keep it in plain arrays, containers and classes"
             raise self.mistake(f"`{place}` would be different after a recovery; {fix}")
 
-    def restore(self, saved: bytes) -> None:
+    def restore(self, saved: bytes) -> Left:
         # The old state goes first, so that there are never two.
         self.state, before = State(), InForce.after(saved) or self._in_force
         # After a mend, a constant is the one of its name.
@@ -321,7 +329,7 @@ class Instance:
             self.state, *_ = self._load(saved)
         self._longest_read, self.reads = longest_read, reads
         if self.reads is None:
-            return
+            return {}
         if not self._chooses:
             self.reads = self._every_input
         elif identity != [self.code.identity]:
@@ -329,6 +337,7 @@ class Instance:
             self._read_as_mended(saved)
         elif is_set:
             self._read_as_set(saved, before.values)
+        return later[2] if later[2:] and identity == [self.code.identity] else {}
 
     def _with_own_constants(self, saved: bytes, values: dict[str, Any]) -> bytes:
         """A state that was saved under these settings, with copies of the objects that `open` now makes otherwise."""
@@ -345,9 +354,9 @@ class Instance:
             # What they named may be gone. Objects that are as they were will still do.
             is_exact = False
         else:
-            earlier.restore(saved)
+            left = earlier.restore(saved)
             earlier._constants.refer_to(constants, (earlier._unopened, unopened))
-            saved, is_exact = earlier._save(in_force), True
+            saved, is_exact = earlier._save(in_force, left), True
         del earlier, constants, unopened
         gc.collect()
         self.open()

@@ -24,6 +24,12 @@ from .script_sets import Scripted
 WATCHED_BYTES = 1 << 20
 """Of a larger value, only so much and its length are watched."""
 
+Place = tuple[str, int]
+"""The name of something outside the state, and the number of an array in it."""
+
+Left = dict[Place, Array]
+"""Arrays outside the state, in which firings have left something."""
+
 # Any other object of an installed package may keep caches of its own, and is not looked into.
 DATA = (
     *(dict, list, tuple, set, collections.deque, array.array, SimpleNamespace, itertools.count),
@@ -58,6 +64,10 @@ class Scratch:
     def __init__(self, code: Code) -> None:
         self._code, self._before = code, _samples(code)
 
+    def written(self) -> set[Place]:
+        """After that firing, those that it has changed."""
+        return _changed(self._before, self._code)
+
     def carried(self, older: Code) -> str | None:
         """After that firing, the name of an array to which an older instance has written something else in it."""
         others = _samples(older)
@@ -75,13 +85,17 @@ class Traces:
     def __init__(self, code: Code) -> None:
         self._code, self._first = code, _samples(code)
 
-    def since(self) -> dict[tuple[str, int], Array]:
+    def since(self) -> Left:
         """Those that later firings have changed."""
-        arrays, samples = _arrays(self._code), _samples(self._code).items()
-        return {at: arrays[at] for at, now in samples if self._first.get(at, now).tobytes() != now.tobytes()}
+        changed = _changed(self._first, self._code)
+        return {place: it for place, it in _arrays(self._code).items() if place in changed}
 
 
-def copy_arrays(arrays: dict[tuple[str, int], Array], code: Code) -> None:
+def _changed(before: dict[Place, Array], code: Code) -> set[Place]:
+    return {at for at, now in _samples(code).items() if before.get(at, now).tobytes() != now.tobytes()}
+
+
+def copy_arrays(arrays: Left, code: Code) -> None:
     """Into another instance's of the same places."""
     for place, own in _arrays(code).items():
         if place in arrays and (own.shape, own.dtype) == (arrays[place].shape, arrays[place].dtype):
@@ -94,14 +108,14 @@ def checksums(code: Code) -> set[tuple[str, object]]:
     return {*sums, *((name, (at, zlib.crc32(it.tobytes()))) for (name, at), it in _samples(code).items())}
 
 
-def _arrays(code: Code) -> dict[tuple[str, int], Array]:
+def _arrays(code: Code) -> dict[Place, Array]:
     named: dict[str, list[Array]] = collections.defaultdict(list)
     for (name, _), value in values_of(code):
         named[name] += _Digest(code, value).arrays
     return {(name, number): it for name, found in named.items() for number, it in enumerate(found)}
 
 
-def _samples(code: Code) -> dict[tuple[str, int], Array]:
+def _samples(code: Code) -> dict[Place, Array]:
     arrays = _arrays(code)
     most = max(WATCHED_BYTES // max(len(arrays), 1), 1)
     return {

@@ -1,10 +1,12 @@
 """What a stage finds through `globals()`. A script's globals cannot all be sent, since they hold its files and clock
 times. Those that it seems to look up are, and any other is there by name and fails the stage that uses it."""
 
+import collections
 import dis
+import functools
 import sys
 import types
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from types import CodeType, FunctionType
 from typing import Any, NoReturn
 
@@ -73,7 +75,7 @@ def mark_unsent(names: dict[str, Any], classes: Iterable[type]) -> None:
         if unsent and isinstance(kind, type)
     }
     for name, lineage in unsent.items():
-        names.setdefault(name, Unsent(name, lineage, known))
+        names.setdefault(name, None if lineage == _lineage(None) else Unsent(name, lineage, known))
 
 
 class Unsent:
@@ -84,12 +86,36 @@ class Unsent:
         """It answers `isinstance`, with the nearest of its classes that the stage could name."""
         if attribute != "__class__":
             _fail(self)
-        _, lineage, known = object.__getattribute__(self, "facts")
-        for name in lineage.split():
-            module, _, title = name.partition(":")
-            if isinstance(kind := known.get(name) or getattr(sys.modules.get(module), title, None), type):
-                return kind
-        return object
+        return next(filter(None, _classes_of(self)), object)
+
+
+def _classes_of(unsent: Unsent) -> Iterator[type | None]:
+    """Its class and that one's bases, each if the stage could name it."""
+    _, lineage, known = object.__getattribute__(unsent, "facts")
+    for name in lineage.split():
+        module, _, title = name.partition(":")
+        kind = known.get(name) or getattr(sys.modules.get(module), title, None)
+        yield kind if isinstance(kind, type) else None
+
+
+def answer_type(functions: list[FunctionType]) -> None:
+    """An object has no say in what Python's `type` makes of it. So a file with stand-ins gets another, if all that it does with that
+    name is call it."""
+    are_calls: dict[int, list[bool]] = collections.defaultdict(list)
+    functions = [it for it in functions if UNSENT in it.__globals__]
+    for function in functions:
+        steps = (step for code in with_inner(function.__code__) for step in dis.get_instructions(code))
+        loads = (it for it in steps if it.opname in ("LOAD_GLOBAL", "LOAD_NAME") and it.argval == "type")
+        are_calls[id(function.__globals__)] += ["NULL" in it.argrepr for it in loads]
+    for function in functions:
+        if (uses := are_calls[id(function.__globals__)]) and all(uses):
+            # A search of the globals for functions must not find it.
+            function.__globals__.setdefault("type", functools.partial(_type_of))
+
+
+def _type_of(*arguments: Any, **keywords: Any) -> type:
+    kind: type = type(*arguments, **keywords)
+    return (kind is Unsent and next(_classes_of(arguments[0]))) or kind
 
 
 def _fail(unsent: Unsent, *_arguments: object, **_keywords: object) -> NoReturn:

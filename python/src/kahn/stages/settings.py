@@ -4,11 +4,12 @@ never run."""
 import contextvars
 import decimal
 import dis
+import functools
 import importlib
 import os
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from types import CodeType
 from typing import Any
 
@@ -22,6 +23,14 @@ PRINTING_DEFAULTS: dict[str, Any] = {**contextvars.Context().run(np.get_printopt
 ASTROPY_DEFAULTS = {
     "astropy.cosmology:default_cosmology": "Planck18",
     "astropy.coordinates:solar_system_ephemeris": "builtin",
+}
+ERFA = "astropy.coordinates.erfa_astrom"
+# By name: what each of astropy's states is as it is imported. Those that are not above stay behind in a script.
+ASTROPY_STATES: dict[str, Callable[[], object]] = {
+    **{name: functools.partial(str, default) for name, default in ASTROPY_DEFAULTS.items()},
+    "astropy.coordinates:galactocentric_frame_defaults": lambda: None,
+    f"{ERFA}:erfa_astrom": lambda: sys.modules[ERFA].ErfaAstrom(),
+    "astropy.utils.iers:earth_orientation_table": lambda: None,
 }
 ASTROPY_CONSTANTS = ["physical_constants", "astronomical_constants"]
 CONSTANTS_VARIABLE = "KAHN_ASTROPY_CONSTANTS"
@@ -84,10 +93,15 @@ def _of_decimal(context: decimal.Context) -> dict[str, Any]:
 
 
 def _of_astropy() -> dict[str, Any]:
-    loaded = (name for name in ASTROPY_DEFAULTS if name.partition(":")[0] in sys.modules)
-    values = {name: _state(name).get() for name in loaded}
+    values = {name: _state(name).get() for name in _loaded(ASTROPY_DEFAULTS)}
     named = {name: _by_name(it) for name, it in values.items()}
     return {name: it for name, it in named.items() if not isinstance(it, str) or it != ASTROPY_DEFAULTS[name]}
+
+
+def _loaded(names: Iterable[str]) -> list[str]:
+    return (
+        [name for name in names if name.partition(":")[0] in sys.modules] if "astropy" in sys.modules else []
+    )
 
 
 def _by_name(value: Any) -> object:
@@ -96,40 +110,35 @@ def _by_name(value: Any) -> object:
     return name if getattr(sys.modules.get("astropy.cosmology"), name, None) is value else value
 
 
+@functools.cache
 def _state(name: str) -> Any:
     module, _, title = name.partition(":")
     return getattr(importlib.import_module(module), title)
-
-
-def reset() -> None:
-    """Undoes what a file has set."""
-    _adopt({})
-    _swap_astropy({})
 
 
 def caller(settings: Settings) -> Callable[..., Any]:
     """Calls a function with these settings, which nothing else gets. What it changes of them holds for the next call."""
     context = contextvars.Context()
     context.run(_adopt, settings)
-    own = settings.get("astropy", {})
+    own = ASTROPY_DEFAULTS | (sent := settings.get("astropy", {}))
+    for name in sent:
+        _state(name)
 
     def call(function: Callable[..., Any], *arguments: object) -> Any:
-        nonlocal own
-        others = _swap_astropy(own)
+        # Astropy keeps its states for the whole Python. Their `get` and `set` would close an ephemeris's file each time.
+        others = {}
+        for name in _loaded(ASTROPY_STATES):
+            others[name] = (state := _state(name))._value
+            state._value = own.get(name, others[name])
         try:
             return context.run(function, *arguments)
         finally:
-            own = _swap_astropy(others)
+            for name in _loaded(ASTROPY_STATES):
+                state, other = _state(name), others[name] if name in others else ASTROPY_STATES[name]()
+                if name in own or state._value is not other:
+                    own[name], state._value = state._value, other
 
     return call
-
-
-def _swap_astropy(states: dict[str, Any]) -> dict[str, Any]:
-    """Astropy keeps its states for the whole Python. Both these and the result are those that are not the defaults."""
-    earlier = _of_astropy() if "astropy" in sys.modules else {}
-    for name in earlier | states:
-        _state(name).set(states.get(name, ASTROPY_DEFAULTS[name]))
-    return earlier
 
 
 def _adopt(settings: Settings) -> None:

@@ -2,6 +2,7 @@
 
 import base64
 import collections
+import contextlib
 import dis
 import functools
 import hashlib
@@ -18,6 +19,7 @@ import site
 import sys
 import sysconfig
 import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any, TypeVar
@@ -93,11 +95,10 @@ def _started(code: str) -> Instance:
     before, instance = _generators(), Instance(code)
     if (after := _generators()) != before:
         Instance(code)
-        if _generators() != after and (name := _follower_of_draws(code, instance, before)):
+        if _generators() != after and (name := _follower_of_draws(code)):
             raise instance.mistake(
                 f"`start` draws from a global random generator, which workers have not seeded, and {name} differs with "
-                "that; seed it in `start`, or make one there, as in `np.random.default_rng(42)`. Make scratch space with "
-                "`np.zeros`, since `np.empty` may hold earlier draws"
+                "that; seed it in `start`, or make one there, as in `np.random.default_rng(42)`"
             )
     return instance
 
@@ -106,8 +107,21 @@ def _generators() -> bytes:
     return pickle.dumps((random.getstate(), np.random.get_state(legacy=False)))
 
 
-def _follower_of_draws(code: str, first: Instance, generators: bytes) -> str | None:
-    """The name of something that differs after other draws than those of `first`, which began with `generators`."""
+@contextlib.contextmanager
+def _with_blank_memory() -> Iterator[None]:
+    """What `np.empty` gives may hold draws that have been thrown away."""
+    empty, empty_like = np.empty, np.empty_like
+    vars(np).update(empty=np.zeros, empty_like=np.zeros_like)
+    try:
+        yield
+    finally:
+        vars(np).update(empty=empty, empty_like=empty_like)
+
+
+@_with_blank_memory()
+def _follower_of_draws(code: str) -> str | None:
+    """The name of something that differs after other draws."""
+    generators, first = _generators(), Instance(code)
     saved, outside, differing = first.save(), checksums(first.code), set[str]()
 
     def differences(twin: Instance) -> set[str]:
@@ -128,8 +142,8 @@ def _follower_of_draws(code: str, first: Instance, generators: bytes) -> str | N
     return min(differing, default=None)
 
 
-def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:
-    """Makes the stage that a network file names."""
+def program_in(file: str, name: str | None, parameters: dict[str, Any]) -> object:
+    """That of the stage that a network file names. The file may do anything to this Python, which must run no other."""
     found = _stages_in(file)
     if name is None and len(found) == 1:
         (name,) = found
@@ -145,20 +159,12 @@ def stage_in(file: str, name: str | None, parameters: dict[str, Any]) -> Stage:
         signature.bind(**parameters)
     except TypeError as error:
         raise StageError(f"the `parameters` don't fit `{name}{signature}`: {error}") from None
-    return found[name](**parameters)
+    return process_of(found[name](**parameters))["program"]
 
 
-_FIRST_PATH = sys.path.copy()
-
-
-@functools.lru_cache(1)
+@functools.cache
 def _stages_in(file: str) -> dict[str, type[Stage]]:
-    # An earlier file's neighbours may have the same names as this one's.
-    for name, module in list(sys.modules.items()):
-        if _is_own(name, _place_of(module)):
-            del sys.modules[name]
-    sys.path[:] = [str(Path(file).parent), *_FIRST_PATH]
-    settings.reset()
+    sys.path.insert(0, str(Path(file).parent))
     names = runpy.run_path(file, run_name="__stage__")
     classes = {name: value for name, value in names.items() if inspect.isclass(value)}
     return {name: it for name, it in classes.items() if issubclass(it, Stage) and hasattr(it, "fire")}

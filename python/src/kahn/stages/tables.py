@@ -18,9 +18,10 @@ def is_table(value: object) -> bool:
 
 
 def can_share(table: Any) -> bool:
-    """An index is tied to its very columns, and a subclass may take other arguments."""
+    """A subclass may take other arguments, and an index of another object than a column is tied to that very one."""
     plain = sys.modules["astropy.table"].Table
-    return is_table(table) and not table.indices and type(table).__init__ is plain.__init__
+    indexed = (column for index in table.indices for column in index.columns)
+    return is_table(table) and type(table).__init__ is plain.__init__ and all(map(_is_column, indexed))
 
 
 def reduce(table: Any) -> tuple[Any, ...]:
@@ -35,6 +36,15 @@ def reduce(table: Any) -> tuple[Any, ...]:
         )
     # Other objects that serve as columns leave their link to the table behind when they are sliced.
     columns = {name: it if _is_column(it) else it[:] for name, it in table.columns.items()}
+    if table.indices:
+        return (
+            object.__new__,
+            (type(table),),
+            (columns, table.meta, table.primary_key),
+            None,
+            None,
+            _fill_indexed,
+        )
     return object.__new__, (type(table),), (columns, table.meta), None, None, _fill
 
 
@@ -59,6 +69,15 @@ def _fill(table: Any, parts: tuple[dict[str, object], object]) -> None:
     for name, column in columns.items():
         if isinstance(column, np.ma.MaskedArray):
             table[name]._mask = np.ma.getmask(column)
+
+
+def _fill_indexed(table: Any, parts: tuple[dict[str, Any], object, object]) -> None:
+    """An index is tied to its very columns, of which `__init__` would make views."""
+    columns, meta, primary_key = parts
+    table.__init__()
+    own = [it if _is_column(it) else it[:] for it in columns.values()]
+    table._make_table_from_cols(table, own, verify=False, names=list(columns))
+    table.meta, table.primary_key = meta, primary_key
 
 
 def _fill_copy(table: Any, parts: tuple[object, object]) -> None:
