@@ -182,3 +182,15 @@ def test_a_sink_is_not_cleared_before_it_has_reached_a_set(empty, start_worker, 
     with pytest.raises(kahn.BadInput, match="yet to reach"):
         empty.mend(network, clear="rows")
     assert len(table(tmp_path, "rows")) == 3
+
+
+def test_a_sink_that_takes_several_tokens_at_once_gets_the_last_few(empty, tmp_path):
+    class Batches(Rows):
+        numbers = kahn.In(np.uint64, 1, tokens=4)
+
+        def fire(self, state, numbers):
+            for number in numbers:
+                super().fire(state, number)
+
+    empty.run(into(Batches(tmp_path), "count", tokens=10), workers=1)
+    assert table(tmp_path, "rows") == [(number, number) for number in range(10)]

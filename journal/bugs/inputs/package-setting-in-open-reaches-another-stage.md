@@ -16,3 +16,12 @@ One worker was killed, and both stages then ran on the other. From there on one 
 
 **Still open** for any other package: `inputs/other_packages_setting_in_open_reaches_another_stage`. There the check of first firings fails the sound job by name. A Python for each stage that has an `open` would close it.
 That was not built, since `memory` is reserved once for each thread, and a job of a hundred such stages that fits today would need a hundred times as much.
+A Python takes 39 MiB, or 66 with `astropy.coordinates`. By reading, a fork saves nothing, since a worker adds up its children's resident pages.
+
+**What failed.** Finding what `open` changes, in order to swap it for each call. A prototype compared the plain values in all modules, classes, objects and dicts to a depth of four, with astropy, SciPy, Numba and pandas loaded.
+
+- It saw two of six settings: `calendar`'s and pandas'. It missed `iers.conf`, astropy's equivalencies, the locale and NumPy's seed.
+- It took the marks that Numba's runtime has been set up, and astropy's loaded IERS tables, for settings. Swapping those would set them up again for each stage.
+- Each look took a second and 59 MiB.
+
+**Left to try.** A Python for each stage that has an `open` while its worker has room, and for new jobs a reservation to match. That needs a change to placement.

@@ -222,7 +222,8 @@ class Instance:
         for number, token in zip(numbers, tokens, strict=True):
             arrays[number].append(token)
         short = [port for number, port in enumerate(self.inputs) if len(arrays[number]) < reads.count(number)]
-        if short and not (all(port.may_end for port in short) and (self._chooses or tokens)):
+        may_end = self.is_sink or all(port.may_end for port in short)
+        if short and not (may_end and (self._chooses or tokens)):
             self._call(self.stage.finish, self.state)
             raise End
         each = [
