@@ -105,6 +105,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Stages in Python](decisions/python-stages.md): they run in one child for each job and thread.
 - [Python reaches out](decisions/python-reaches-out.md): stages grow, have settings and write to other systems by the means that Rust's have.
 - [Python restores](decisions/python-restores-share-or-fail.md): what was shared is shared again, or the job fails and names it.
+- [Arrays outside a Python state](decisions/python-arrays-are-tried-on-real-tokens.md): tried only on the tokens that follow a save.
 - [A script's sets](decisions/script-sets.md): a stage gets them in the script's order. **Amended** by the next.
 - [Sets and NaNs in a mend](decisions/script-sets-tried-from-outside.md): a set's copies share one order, and a lone float is no exception.
 

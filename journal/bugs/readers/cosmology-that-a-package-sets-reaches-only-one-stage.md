@@ -5,5 +5,4 @@
 - **Promise:** A sink's output does not depend on where its processes run, and the manual says to "set up packages in `open`" (docs/python-stages.md).
 - **Cause:** `caller` (python/src/kahn/stages/settings.py) takes all that a call changes for that stage's own, and gives the others the defaults. Python imports a package once, so only the first stage to import it gets its choice.
 - **Test:** `tests/bugs/readers/cosmology_that_a_package_sets_reaches_only_one_stage.py`.
-
-Open.
+- **Fix:** A stage has to itself only the states that its script sent or its own calls changed. A change in a call that also imported a package may be that package's, so it also stays for the stages that have no value of their own.

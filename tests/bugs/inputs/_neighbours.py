@@ -1,6 +1,5 @@
 """Two Python stages that begin on two workers, and then share one."""
 
-import contextlib
 import sys
 from pathlib import Path
 
@@ -32,7 +31,8 @@ def saved_by(stages):
         if not is_control():
             workers[1].kill()
         feed(offset=32)
-        with contextlib.suppress(kahn.JobStopped):
+        try:
             job.wait(60)
-        print(job.status().cause)
+        except kahn.JobStopped as stop:
+            return f"only a part, since {stop}"
         return {it: job.read(f"{it}_out", np.float64).tolist() for it in stages}

@@ -33,6 +33,7 @@ ASTROPY_STATES: dict[str, Callable[[], object]] = {
     "astropy.utils.iers:earth_orientation_table": lambda: None,
 }
 ASTROPY_CONSTANTS = ["physical_constants", "astronomical_constants"]
+ASTROPYS_OWN = {"astropy", "astropy_iers_data", "erfa", "numpy", "scipy", "yaml"}
 CONSTANTS_VARIABLE = "KAHN_ASTROPY_CONSTANTS"
 LONGEST_FORMAT = 256
 TEXT_MAKERS = re.compile(
@@ -120,13 +121,13 @@ def caller(settings: Settings) -> Callable[..., Any]:
     """Calls a function with these settings, which nothing else gets. What it changes of them holds for the next call."""
     context = contextvars.Context()
     context.run(_adopt, settings)
-    own = ASTROPY_DEFAULTS | (sent := settings.get("astropy", {}))
-    for name in sent:
+    own = dict(settings.get("astropy", {}))
+    for name in own:
         _state(name)
 
     def call(function: Callable[..., Any], *arguments: object) -> Any:
         # Astropy keeps its states for the whole Python. Their `get` and `set` would close an ephemeris's file each time.
-        others = {}
+        others, modules = {}, len(sys.modules)
         for name in _loaded(ASTROPY_STATES):
             others[name] = (state := _state(name))._value
             state._value = own.get(name, others[name])
@@ -136,9 +137,16 @@ def caller(settings: Settings) -> Callable[..., Any]:
             for name in _loaded(ASTROPY_STATES):
                 state, other = _state(name), others[name] if name in others else ASTROPY_STATES[name]()
                 if name in own or state._value is not other:
-                    own[name], state._value = state._value, other
+                    # A package may set one as it is imported, which happens once for all the stages.
+                    may_be_shared = name not in own and _has_imported_a_package(modules)
+                    own[name], state._value = state._value, state._value if may_be_shared else other
 
     return call
+
+
+def _has_imported_a_package(earlier_modules: int) -> bool:
+    packages = {name.partition(".")[0] for name in list(sys.modules)[earlier_modules:]}
+    return not packages <= ASTROPYS_OWN | sys.stdlib_module_names
 
 
 def _adopt(settings: Settings) -> None:
