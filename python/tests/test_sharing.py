@@ -185,6 +185,9 @@ def test_a_column_is_never_parted_from_a_table_that_is_indexed_by_time():
         check_shared(table, "total")
     except kahn.StageError as error:
         assert "the column `total`" in str(error)
+    old = opened(list)
+    old.state.table, old.state.part = table, (table["total"].copy(), table[0])
+    old.check_saved(old.save())
 
 
 @pytest.mark.xfail(strict=True, raises=kahn.StageError, reason="such an object is tied to its very table")

@@ -39,7 +39,8 @@ impl Paces {
                 let tokens = reached.saturating_sub(lap.tokens.start).max(1);
                 (now - lap.since) as f32 / SECOND as f32 * waiting / tokens as f32
             };
-            let (seconds, least_seconds) = (at_pace(own, queue.head()), at_pace(last, queue.pushed()));
+            let seconds = at_pace(own, queue.head());
+            let least_seconds = at_pace(last, queue.pushed()).max(at_pace(own, queue.pushed()));
             if queue.head() >= own.tokens.end {
                 *last = std::mem::replace(own, lap(queue));
             }

@@ -24,6 +24,7 @@ def attempt(token_size):
         done = site.kahn("run", network, "--workers", 1, "--threads", PARTS, timeout=140)
         cause = done.stderr.decode().strip().splitlines()[-1] if done.returncode else ""
         print(f"backlog of 200 tokens of {token_size}: exit {done.returncode} {cause}", flush=True)
+        assert not done.returncode or "took" in cause, cause
         return "took" in cause
 
 

@@ -24,7 +24,7 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     name = leading if "other" not in sys.argv else next(it for it in rack.values() if it != leading)
     lost = [n for n in range(COUNT) if rack[cluster.ports[n]] == name]
     others = [it["address"] for it in cluster.members() if it["jobs"] and it["domain"] != name]
-    struck = time.time()
+    earlier, struck = len(cluster.events("night", "move")), time.time()
     cluster.signal(signal.SIGSTOP if "silent" in sys.argv else signal.SIGKILL, *lost)
     seconds = int(struck) - start + 2
     assert comes_true(lambda: cluster.saved_seconds("night") >= seconds, 90), "the night stands still"
@@ -34,7 +34,8 @@ with Cluster(COUNT, etcd=True, start=False) as cluster:
     def has_gone_on():
         """A worker's counters begin anew with each run. An event shows whom a move for slowness has set back."""
         ages = {it["address"]: it["counted_nanoseconds"] / 1e9 for it in cluster.members()}
-        moved = {worker for it in cluster.events("night", "move") for worker in it.get("replaced", others)}
+        moves = cluster.events("night", "move")[earlier:]
+        moved = {worker for it in moves for worker in it.get("replaced", others)}
         return all(ages.get(worker, 0) > time.time() - struck for worker in others if worker not in moved)
 
     faults += ["the other workers were restarted"] * (not comes_true(has_gone_on, 10))
