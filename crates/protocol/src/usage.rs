@@ -165,7 +165,7 @@ pub struct Backlog {
     pub part: f32,
     /// How long they will take at their reader's recent pace.
     pub seconds: f32,
-    /// How long they took to come, lately. A burst after an outage makes it too little.
+    /// How long the oldest has been there. After an outage it was due much earlier.
     pub least_seconds: f32,
 }
 

@@ -2,57 +2,19 @@
 //! they cost a worker or the leader doesn't depend on the number of processes.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
-use kahn_process::engine::Queue;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::{Backlog, KindUsage, StageId, StageUsage, Usage};
 
 use crate::channels::{Channels, Far};
+use crate::paces::Paces;
 use crate::processes::{Process, Processes, Tally, Wait};
 
 /// A reader that has not blocked for so long is not keeping its backlog by design.
 const BUSY_AFTER: Time = 5 * SECOND;
 
 type Stages = BTreeMap<StageId, StageUsage>;
-
-/// Times each queue's reader over the tokens that were waiting for it at one moment, and then over the next such.
-#[derive(Default)]
-pub(crate) struct Paces(Vec<[Lap; 2]>);
-
-#[derive(Clone)]
-struct Lap {
-    since: Time,
-    tokens: Range<u64>,
-}
-
-impl Paces {
-    fn measure(&mut self, channels: &Channels, now: Time) -> Vec<Backlog> {
-        let lap = |queue: &Queue| Lap { since: now, tokens: queue.head()..queue.pushed() };
-        if self.0.is_empty() {
-            self.0 = channels.queues().iter().map(|queue| [lap(queue), lap(queue)]).collect();
-        }
-        let measure = |(queue, [last, own]): (&Queue, &mut [Lap; 2])| {
-            let waiting = queue.len() as f32;
-            let at_pace = |lap: &Lap, reached: u64| {
-                let tokens = reached.saturating_sub(lap.tokens.start).max(1);
-                (now - lap.since) as f32 / SECOND as f32 * waiting / tokens as f32
-            };
-            let seconds = at_pace(own, queue.head());
-            let least_seconds = at_pace(last, queue.pushed()).max(at_pace(own, queue.pushed()));
-            if queue.head() >= own.tokens.end {
-                *last = std::mem::replace(own, lap(queue));
-            }
-            Backlog {
-                part: waiting / queue.pushed().max(1) as f32,
-                seconds,
-                least_seconds: least_seconds.min(seconds),
-            }
-        };
-        channels.queues().iter().zip(&mut self.0).map(measure).collect()
-    }
-}
 
 /// `age` is the job's.
 pub(crate) fn count(
@@ -67,7 +29,7 @@ pub(crate) fn count(
         usage.stages.insert(stage, StageUsage { firings, nanoseconds, ..StageUsage::default() });
     }
     count_processes(processes, channels, age, &mut usage.stages);
-    let kinds = count_queues(processes, channels, paces.measure(channels, now), &mut usage);
+    let kinds = count_queues(processes, channels, paces.measure(channels.queues(), now), &mut usage);
     for (tally, queues) in processes.tallies().iter().zip(kinds) {
         let lag_nanoseconds = usage.stages[&tally.stage].lag_nanoseconds.unwrap_or(0);
         let (firings, nanoseconds) = (tally.firings, tally.nanoseconds);

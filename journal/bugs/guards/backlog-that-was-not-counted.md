@@ -7,5 +7,5 @@
 - **Test:** `guards/job_late_after_an_outage_is_called_healthy`, `guards/job_late_behind_its_feedback_loop_is_called_healthy` and `guards/job_late_once_its_feed_has_ended_is_called_healthy`.
 - **Options, reasoned and not run:** The reader's pace alone, as was proposed, gives 120 s for output that is 24 s late, and any number for a reader that takes its tokens in bursts. The stream's part alone gives a job's whole age for a sparse stream's first token. Counting every queue would call an observation's dump buffer, or any delay line, late for good.
 - **What failed:** Telling loops by the channels that are marked as feedback. The mark can lie anywhere in a loop.
-- **Cost:** 48 bytes for each queue, and other counters between workers.
+- **Cost:** 56 bytes for each queue, and up to 1 KiB for one with a growing backlog, and other counters between workers.
 - **What is left:** A paced source that had ended before its run began no longer counts as timed. The simulator does not check the verdict.

@@ -5,4 +5,5 @@
 - **Promise:** A job whose "lag is over 10 s, and not falling" is `falling behind` (docs/watching.md).
 - **Cause:** `Backlog::wait` (crates/protocol/src/usage.rs) takes the lesser of two measures, as if each could only overstate. `part` understates once a branch's rate has fallen: 100 tokens of 20,100 stand for 0.15 s.
 - **Test:** `tests/bugs/readers/late_branch_is_healthy_after_a_busy_start.py`.
-- **Fix:** A third measure bounds the wait from below: the time in which the waiting tokens came, at the writer's pace over the last lap or two, whichever is slower. Two laps alone failed, since the earlier still had the quick tokens.
+- **Fix:** A third measure bounds the wait from below: the oldest token's age, from a few marks of how far the writer had got when.
+- **What failed:** The writer's pace over the reader's last lap or two. A lap that began among the quick tokens lasted until the job was far behind.
