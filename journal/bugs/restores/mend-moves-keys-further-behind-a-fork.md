@@ -1,0 +1,10 @@
+# A mend moves keys among stages that are further behind a fork
+
+- **Found by:** A tester (a model), by reading; then shown with a script.
+- **How it showed:** Two Python stages behind a `fork` each counted their own keys, and a mend gave both another hash. It was taken with no word, and every total began again at 1.
+  That happened with an unchanged Python stage before each, with a `gather` before each, and with a tap before one. 354aa458 does the same.
+- **Promise:** "A mend gives a part with a state another share of a stream only on your word" (docs/promises.md).
+- **Cause:** `picking_lines` (crates/protocol/src/mend/parts.rs) ends a branch at its first user's code, changed or not. It drops a branch at any process with two inputs or outputs.
+- **Test:** `tests/bugs/restores/mend_moves_keys_further_behind_a_fork.py`.
+
+Open.
