@@ -39,6 +39,8 @@ struct Segment {
     entries: u64,
     oldest: Block,
     newest: Block,
+    /// The windows that it has entries of. An owner that is behind adds old blocks to every new segment.
+    windows: BTreeSet<u64>,
 }
 
 /// The least worthy segment is freed first.
@@ -136,7 +138,11 @@ impl Segment {
     }
 
     fn worth(&self, kept: &Kept) -> Worth {
-        let claims = kept.within(self.reach()).filter(|_| !planted(Bug::NoOverwrite));
+        let has_some = |Claim { blocks, .. }: &&Claim| {
+            let first = self.windows.range((blocks.start / WINDOW).saturating_sub(1)..).next();
+            first.is_some_and(|&first| first <= blocks.end / WINDOW + 1) && !planted(Bug::NoOverwrite)
+        };
+        let claims = kept.within(self.reach()).filter(has_some);
         let worth = |claim: &Claim| if claim.is_expendable { Worth::Expendable } else { Worth::Kept };
         claims.map(worth).max().unwrap_or(Worth::Spent)
     }
@@ -247,10 +253,17 @@ impl State {
     }
 
     pub fn add_written(&mut self, label: Label, place: Place) {
-        let empty = Segment { bytes: 0, entries: 0, oldest: label.block, newest: label.block };
+        let empty = Segment {
+            bytes: 0,
+            entries: 0,
+            oldest: label.block,
+            newest: label.block,
+            windows: BTreeSet::new(),
+        };
         let segment = self.space.segments.entry(place.segment).or_insert(empty);
         let bytes = ENTRY_BYTES + u64::from(place.length);
         (segment.oldest, segment.newest) = (segment.oldest.min(label.block), segment.newest.max(label.block));
+        segment.windows.insert(label.block / WINDOW);
         segment.bytes += bytes;
         segment.entries += 1;
         self.space.entries += 1;
@@ -332,5 +345,21 @@ impl<W: World> Holder<W> {
                 self.lock().space.failed_at = Some(Instant::now());
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_segment_is_kept_only_for_blocks_near_its_own() {
+        let windows = [100 / WINDOW, 900 / WINDOW].into();
+        let segment = Segment { bytes: 0, entries: 0, oldest: 100, newest: 900, windows };
+        let is_kept = |blocks| {
+            segment.worth(&[Claim { blocks, is_expendable: false }].into_iter().collect()) == Worth::Kept
+        };
+        assert!([0..93, 108..200, 800..893, 908..Block::MAX].into_iter().all(is_kept));
+        assert!(![0..92, 120..880, 909..Block::MAX].into_iter().any(is_kept));
     }
 }

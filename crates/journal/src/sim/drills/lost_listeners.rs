@@ -228,13 +228,15 @@ async fn a_later_silence_does_not_end_the_wait_for_the_only_listener_that_was_ru
     }
 }
 
-/// Two listeners are down for 0.6 s, and the third is lost with what it has heard meanwhile. One of the two is then deaf.
+/// Two listeners are down together for 0.6 s, and the third is lost with what it has heard meanwhile. One of the two is then deaf.
 #[tokio::test(start_paused = true)]
 async fn a_restarted_listener_with_a_slow_date_does_not_pass_for_one_that_was_running() {
     let drill = Drill::new(1, 5, &[0, 1, 2]);
+    drill.at(2).await;
+    drill.kill(&[1], false);
     drill.at(5).await;
     drill.cut(&[2], 7, false);
-    drill.kill(&[0, 1], false);
+    drill.kill(&[0], false);
     drill.sim.lock().machines[1].loss = 1.0;
     drill.sim.lock().machines[1].date_lag = 36_000;
     sleep_until(drill.dusk + milliseconds(5600)).await;
