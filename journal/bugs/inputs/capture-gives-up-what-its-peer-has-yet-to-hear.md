@@ -14,4 +14,6 @@ So the first capture takes "I have none yet" for "I never will", and commits eac
 
 **Fix.** The answer says how far frames are overdue by the peer's own time, and no gap goes beyond that. A peer that is over 3 s behind is not waited for further.
 
-**Cost.** A gap is committed as much later as the peer's route is longer, or by 2 s if the peer hears nothing.
+**Cost.** A gap is committed as much later as the peer's route is longer.
+
+**A first form** took a peer with no time for one that would hear nothing, and lost 0.2 s in 4 of 33 runs. A capture believes no time while the journal is ahead of all that it hears, which is just this case.

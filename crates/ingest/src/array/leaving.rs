@@ -19,6 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(20);
 /// What is left when one of three holders leaves, until the next has copied the blocks.
 const COPIES_LEFT: usize = 2;
+const ADVICE: &str = "If they wait for a worker that is gone for good, run `kahn give-up` on a job that reads them. \
+                      SIGTERM ends this worker without handing them on";
 const STATIONS_AT_ONCE: usize = 16;
 
 impl Array {
@@ -36,7 +38,7 @@ impl Array {
             }
             let why =
                 format!("{worker} keeps {scarce} blocks of samples that fewer than two other workers have");
-            ensure!(moved_at.elapsed() < PATIENCE, "{why}, and nobody is copying them");
+            ensure!(moved_at.elapsed() < PATIENCE, "{why}, and nobody is copying them. {ADVICE}");
             complaints.make(format_args!("{why}; waiting for their copies"));
             sleep(LOOK_EVERY).await;
         }

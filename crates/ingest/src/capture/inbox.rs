@@ -24,6 +24,7 @@ struct Shared {
     assembler: Mutex<Assembler>,
     /// The assembler has been given every packet that came before this.
     read_to: Mutex<Duration>,
+    heard_at: Mutex<Option<Duration>>,
     unasked_to: AtomicU64,
 }
 
@@ -44,8 +45,15 @@ impl Inbox {
             assembler.start_at(rate.bytes(Duration::from_secs(start)));
         }
         let now = moment().now;
-        let inbox =
-            Self(Shared { assembler: assembler.into(), read_to: now.into(), unasked_to: 0.into() }.into());
+        let inbox = Self(
+            Shared {
+                assembler: assembler.into(),
+                read_to: now.into(),
+                heard_at: None.into(),
+                unasked_to: 0.into(),
+            }
+            .into(),
+        );
         let weak = Arc::downgrade(&inbox.0);
         let complaints = Complaints::default();
         let mut receiver = Receiver {
@@ -74,6 +82,11 @@ impl Inbox {
     /// For how much longer than usual packets may have waited in the socket, as after a pause.
     pub fn arrears(&self) -> Duration {
         moment().now.saturating_sub(*self.0.read_to.lock().expect("no holder panics") + 2 * TICK)
+    }
+
+    /// Whether a frame has come within this long.
+    pub fn has_heard(&self, within: Duration) -> bool {
+        self.0.heard_at.lock().expect("no holder panics").is_some_and(|at| moment().now < at + within)
     }
 
     /// The end of the last hole that was given up with no answer from the peer.
@@ -135,6 +148,9 @@ impl Receiver {
         );
         let Some(frame) = frame.transpose() else { return };
         let frame = self.overruns.vet(frame, sender, now, Rate(sample_rate));
+        if frame.is_ok() {
+            *inbox.0.heard_at.lock().expect("no holder panics") = Some(now);
+        }
         match frame.map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),

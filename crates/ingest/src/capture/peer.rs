@@ -37,7 +37,7 @@ struct Answer {
     arrears: Duration,
     /// The first of the frames that have come, and that it has yet to judge.
     awaited: Option<u64>,
-    /// How far frames are overdue by its own time, which a longer route puts behind.
+    /// How far frames are overdue by its own time, which a longer route puts behind, unless it hears none.
     overdue: Option<u64>,
 }
 
@@ -45,7 +45,7 @@ impl Answer {
     /// The position from which the peer may have more than it gave, if frames were `overdue` so far when it was asked.
     fn final_to(&self, overdue: u64, rate: Rate) -> u64 {
         let unread = overdue.saturating_sub(rate.bytes(self.arrears));
-        // One whose time stands, or is far behind, must not hold the stream up for good.
+        // One that has no time, or is far behind, must not hold the stream up for good.
         let unheard = self.overdue.map(|it| it.max(overdue.saturating_sub(rate.bytes(GIVE_UP_AFTER))));
         cut_short_at(&self.frames).into_iter().chain(self.awaited).chain(unheard).fold(unread, u64::min)
     }
@@ -71,12 +71,14 @@ fn cut_short_at(answer: &Frames) -> Option<u64> {
 pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<()> {
     let find = move |question: Question| {
         ensure!(question.folder == folder, "it captures for another job");
-        let (arrears, received) = (inbox.arrears(), inbox.lock());
+        let (arrears, hears, received) = (inbox.arrears(), inbox.has_heard(GIVE_UP_AFTER), inbox.lock());
+        // It believes no time while the journal is ahead of all that it hears.
+        let overdue = hears.then(|| received.overdue().unwrap_or(0));
         let awaited = received.overdue_of(question.station).filter(|&it| Some(it) < received.overdue());
         let held = received.stream(question.station);
         let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
         let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
-        Ok(Answer { frames: first_frames(frames), arrears, awaited, overdue: received.overdue() })
+        Ok(Answer { frames: first_frames(frames), arrears, awaited, overdue })
     };
     wire::serve(listener, find).await
 }
