@@ -10,12 +10,14 @@ mod descendants;
 mod files;
 mod python;
 mod standard_error;
+mod writers;
 
 pub use command::Command;
 pub use files::{Encoding, ReadLines, ReadRecords, WriteFile};
 use kahn_process::{Environment, Kind, Registry};
 pub use python::Python;
 pub use standard_error::Log;
+pub use writers::Writers;
 
 /// Adds them all.
 pub fn register(registry: &mut Registry) {
@@ -26,7 +28,10 @@ pub fn register(registry: &mut Registry) {
         .add_likeness(Python::NAME, python::is_alike);
     registry.add::<Command>().add_likeness(Command::NAME, command::is_alike);
     registry.add::<ReadLines>().add::<ReadRecords>();
-    registry.add::<WriteFile>().add_likeness(WriteFile::NAME, files::is_alike);
+    registry
+        .add::<WriteFile>()
+        .add_likeness(WriteFile::NAME, files::is_alike)
+        .add_bequest(WriteFile::NAME, files::bequeath);
     for kind in [Command::NAME, ReadLines::NAME, ReadRecords::NAME, WriteFile::NAME] {
         registry.add_environment(Environment::plain(kind));
     }

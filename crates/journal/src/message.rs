@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::assembler::{Belief, Choice, Objection};
+use crate::assembler::{Belief, Choice, Objection, Ruling};
 use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
@@ -98,6 +98,8 @@ pub enum Request {
     Aside { station: Station, within: Range<u64> },
     /// For which of those has the operator vouched?
     Accepted,
+    /// Other listeners have seen more of the station's clock.
+    Rule { station: Station, ruling: Ruling },
     /// Copy these released blocks from a machine, unless newer ones would have to make room.
     Copy { station: Station, epoch: u64, blocks: Range<Block>, from: SocketAddr },
 }

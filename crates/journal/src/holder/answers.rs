@@ -59,6 +59,10 @@ impl<W: World> Holder<W> {
             }
             Request::Aside { station, within } => self.read_aside(station, within).await,
             Request::Accepted => self.list_accepted().await,
+            Request::Rule { station, ruling } => {
+                self.lock().rulings.insert(station, ruling);
+                Reply::Done
+            }
             Request::Copy { station, epoch, blocks, from } => {
                 self.take_over(station, epoch, blocks, from).await?
             }

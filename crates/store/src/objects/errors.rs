@@ -57,9 +57,26 @@ pub fn convert_at_opening(place: &str, error: object_store::Error) -> Error {
     }
 }
 
-/// Like [`convert`], for a file whose folder may have been cleared away just as it was being made.
-pub fn convert_in_put(place: &str, error: object_store::Error) -> Error {
-    convert(place, if matches!(error, NotFound { .. }) { passing(error) } else { error })
+/// What a call makes of "not found", which a gateway says to everything while it has no server behind it.
+#[derive(Clone, Copy)]
+pub enum Absence {
+    /// It reads a key. Whoever knows that this was stored has [doubts](Doubt) of their own.
+    Believed,
+    /// It has nothing to do if its key is missing, so the server must say just that.
+    IfNamed,
+    /// It is a put or a listing.
+    Impossible,
+}
+
+impl Absence {
+    pub fn judge(self, error: object_store::Error) -> object_store::Error {
+        let is_believed = match self {
+            Self::Believed => true,
+            Self::IfNamed => has_code(&error, "NoSuchKey"),
+            Self::Impossible => false,
+        };
+        if matches!(error, NotFound { .. }) && !is_believed { passing(error) } else { error }
+    }
 }
 
 /// Whether the server asks for fewer calls.
