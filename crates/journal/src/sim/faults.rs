@@ -92,6 +92,25 @@ impl Sim {
         sleep_until(until).await;
     }
 
+    /// One listener is cut off, and alone hears the antennas for a while. Its process then ends, and is started again later.
+    pub async fn lose_the_only_hearer(&self) {
+        let (mut random, count) = (self.fork_random(), self.count());
+        let (hearer, until) = {
+            let state = &mut *self.lock();
+            let hearer = *random.choice(&state.listeners[&0]).unwrap();
+            let until = Instant::now() + milliseconds(random.u64(3000..15_000));
+            for other in (0..count).filter(|&it| it != hearer) {
+                state.machines[other].deaf_until = Some(until);
+                state.cuts.insert((hearer.min(other), hearer.max(other)), until);
+            }
+            (hearer, until)
+        };
+        sleep_until(until).await;
+        self.stop(hearer);
+        sleep(Duration::from_secs(random.u64(1..30))).await;
+        self.start(hearer);
+    }
+
     fn fork_random(&self) -> Rng {
         self.lock().random.fork()
     }
