@@ -13,6 +13,8 @@ The same holder and listener then join the cluster, so no frame is lost in betwe
 
 Its TCP port is bound and silent meanwhile. One that refused connections would pass for dead, and what it alone hears would become a gap.
 
+The copy may be out of date. What was drafted by one that the store then contradicts is [withdrawn](../bugs/skies/listener-with-an-old-map-saves-another-senders-frames.md); the first form missed that.
+
 **Cost.** A job waits for such a listener as for a paused one. It keeps the memory that the copied map needs.
 
 **Left.** It cannot know what jobs keep, so it overwrites nothing. A disk that has gone round then takes a quarter of its size, or 6 GiB. A new disk has no copy, and nor has one that only an earlier release has used.

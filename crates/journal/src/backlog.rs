@@ -1,6 +1,7 @@
 //! What a machine has heard of a station, and no epoch has decided.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use crate::block::FAR;
 use crate::message::Drafts;
@@ -10,21 +11,21 @@ use crate::{Block, Cluster, Doubt, Epoch, Reply, Request, Station};
 /// A listener's last blocks are always on their way to release, for up to 2 s of lateness and a round or two.
 const UNDER_WAY: u64 = 40;
 
-/// Over how many blocks a machine's undecided drafts reach. Those before `released` are decided, unless
-/// they are in doubt. It is 0 for a machine that doesn't answer.
+/// The runs of blocks over which a machine's undecided drafts reach. Those before `released` are decided, unless
+/// they are in doubt. There is none for a machine that doesn't answer.
 pub async fn backlog(
     cluster: &impl Cluster,
     (machine, station): (SocketAddr, Station),
     history: &[Epoch],
     released: Block,
-) -> u64 {
+) -> Vec<Range<Block>> {
     let drafts = async |from| -> Option<Drafts> {
         let request = Request::Drafts { station, term: None, from, until: from };
         let Ok(Reply::Drafts(drafts)) = ask(cluster, machine, request).await else { return None };
         Some(drafts)
     };
     // What a wrong clock has put in the future may never be released.
-    let (end, mut count) = (cluster.date() + FAR, 0);
+    let (end, mut runs) = (cluster.date() + FAR, Vec::new());
     let doubts = history.iter().filter(|epoch| epoch.doubt.is_some_and(|doubt| doubt != Doubt::Future));
     let open = history.last().map_or(0, |last| last.first_sealed).max(released)..end;
     for stretch in doubts.map(|epoch| epoch.start..epoch.first_sealed).chain([open]) {
@@ -35,8 +36,8 @@ pub async fn backlog(
         let Some(heard) = drafts(within.start).await else { break };
         let is_overdue = |block: &&Block| heard.over.is_none() || **block + UNDER_WAY < heard.heard;
         if let Some(first) = heard.digests.keys().next().filter(is_overdue).filter(|it| within.contains(it)) {
-            count += drafts(within.end).await.map_or(0, |it| it.heard_before.saturating_sub(*first));
+            runs.extend(drafts(within.end).await.map(|it| *first..it.heard_before));
         }
     }
-    count
+    runs
 }

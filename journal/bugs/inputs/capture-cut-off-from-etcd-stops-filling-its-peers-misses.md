@@ -12,4 +12,6 @@ The peer knows that position, and its `Question` does not carry it.
 
 **Test.** `inputs/capture_cut_off_from_etcd_stops_filling_its_peers_misses`.
 
-Open.
+**Fix.** Each capture tells its peer twice a second how far the journal has come. Telling it only with a question would come too late for a first miss.
+
+**Cost.** Two small calls a second for each station.

@@ -10,4 +10,6 @@
 
 **Test.** `skies/drain_waits_for_a_doubt_that_no_job_has`.
 
-Open.
+**Fix.** Undecided drafts that no job keeps hold a drain up only if no worker that stays has heard that stretch. The refusal says how to go on: `give-up` on a job that reads them, or SIGTERM.
+
+**Left.** Such drafts are not handed on. So the last listener that has them cannot be drained until they are overwritten, and frames that only an earlier one had leave with it.

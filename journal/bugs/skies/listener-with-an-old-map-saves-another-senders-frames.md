@@ -11,4 +11,6 @@ If the former map had another sample rate too, the night stood still at that gap
 
 **Test.** `skies/listener_with_an_old_map_saves_another_senders_frames`, also with `--rate`.
 
-Open.
+**Fix.** Before a listener goes by the map on its disk, it notes there from which segment on. When a worker joins, in that life or a later one, it withdraws those segments' drafts of every station whose senders, group, rate or sideband no longer hold. No other machine can ask it before that.
+
+**Cost.** If that changed only during the outage, its earlier drafts of the outage go too.

@@ -7,7 +7,6 @@ Each was read by a tester (a model) who had not changed it, unless the row says 
 | check | change | verdict |
 | --- | --- | --- |
 | `a_restarted_capture_still_doubts_a_stepped_clock_unless_it_is_remeasured` | its two clocks step by different amounts | The old one was not wrong. Two antennas that step alike now vouch for each other, and nothing tests that |
-| the holders' planted bug `CutOff` | a drill catches it, and not the search of seeds | The drill is valid, but the seeds no longer show that they reach that rule |
 | `known/sky_clears_*` | three scripts that send noise run under a sky too. Their noise forms stay as expected failures | The test of twins compares arrivals and timestamps, and not samples. None has the starved sender's swinging lag |
 | `frozen.rs` and `frozen.txt` | one sum changed. Versions must rise only for kinds that would replay an earlier network differently | The sum is justified. The solver broke even the new rule, and has since got a key in the network. The RFI filter still does, for a bright wide pulse |
 | `timed.txt` | gains three `sky_clears_*`, `clock-rule/sky_tells_a_step_from_a_delay` and `antennas/full_index_never_frees_the_open_segment` | All were new, so no check became looser. The first four need a sender that keeps time. The last two lose or mistime frames on starved cores, which is a bug that running apart hides. The known issues list both |
@@ -56,6 +55,7 @@ These were changed by the developer (a model) who read them, and have not been c
 | a job catches up in 15 s | A full disk adds its 300 s only while no spare with room could take that holder's place |
 | the excuse for a destroyed, silent listener | It holds only with disks that cannot fill. With small ones the wait must end by itself |
 | `a_listener_that_dies_behind_a_cut_is_waited_for_until_it_is_given_up` | It also runs with no operator, and must then end by itself and lose no later frame. The script of the dead antenna demands that already |
+| the planted bug `CutOff` | The search of seeds catches it again. A search of some twenty minutes of CPU had found none, so a fifth of the seeds now end with the loss of the only listener that hears |
 | the drill of disks that are too small | It runs four seeds for each set of sizes, or `KAHN_SEEDS`. Eight gave 176 whole seconds or more, where over 60 are asked |
 | the drills of full disks | Their spares' disks had no limit, since only three machines were restarted with their sizes. So the stand-in that frees nothing never filled, and was never replaced. Now it must be |
 | `has_old_plan` in `sim/job.rs` | It exempts no machine from any check. It is that drill's fault: the loop that it is in hands plans out, and this machine gets none. Without it the stand-in would free its disk, and the drill would show nothing |

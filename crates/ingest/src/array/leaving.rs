@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -92,7 +93,9 @@ impl Array {
                 }
                 _ => needed.len() + spent.len(),
             };
-            left + backlog(links, (worker, station), history, released).await as usize
+            let stays = |it: &SocketAddr| others.get(it).is_some_and(|it| it.stations.contains_key(&station));
+            let staying = Vec::from_iter(others.keys().copied().filter(stays));
+            left + self.undecided_of((worker, &staying), station, history, (kept, released)).await
         });
         Ok(stream::iter(counts)
             .buffer_unordered(STATIONS_AT_ONCE)
@@ -100,6 +103,25 @@ impl Array {
             .await
             .into_iter()
             .sum())
+    }
+
+    /// Over how many blocks a worker has drafts that must be decided first. Only `give-up` on a job may be able to decide
+    /// those that no job keeps, so for them it is enough that one of the `staying` has heard that stretch too.
+    async fn undecided_of(
+        &self,
+        (worker, staying): (SocketAddr, &[SocketAddr]),
+        station: Station,
+        history: &[Epoch],
+        (kept, released): (&Kept, Block),
+    ) -> usize {
+        let of = |&machine: &SocketAddr| backlog(&self.0.links, (machine, station), history, released);
+        let own = of(&worker).await;
+        let others = join_all(staying.iter().filter(|_| !own.is_empty()).map(of)).await.concat();
+        let count = |run: Range<Block>| {
+            let is_shared = others.iter().any(|it| it.start < run.end && run.start < it.end);
+            run.filter(|&block| !is_shared || kept.contains(block)).count()
+        };
+        own.into_iter().map(count).sum()
     }
 
     /// A worker's released blocks that too few others have, in order. If it doesn't answer, it is taken to have the kept

@@ -1,8 +1,9 @@
 //! Receiving packets, on a thread that waits for nothing else.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -26,6 +27,7 @@ struct Shared {
     read_to: Mutex<Duration>,
     heard_at: Mutex<Option<Duration>>,
     unasked_to: AtomicU64,
+    origin: OnceLock<u64>,
 }
 
 impl Inbox {
@@ -51,6 +53,7 @@ impl Inbox {
                 read_to: now.into(),
                 heard_at: None.into(),
                 unasked_to: 0.into(),
+                origin: OnceLock::new(),
             }
             .into(),
         );
@@ -82,6 +85,23 @@ impl Inbox {
     /// For how much longer than usual packets may have waited in the socket, as after a pause.
     pub fn arrears(&self) -> Duration {
         moment().now.saturating_sub(*self.0.read_to.lock().expect("no holder panics") + 2 * TICK)
+    }
+
+    /// Takes the position at which the job's journal begins.
+    pub fn start_at(&self, origin: u64) {
+        self.lock().start_at(*self.0.origin.get_or_init(|| origin));
+    }
+
+    /// The positions of a station that the journal is known to have.
+    pub fn journalled(&self, station: u16) -> Option<Range<u64>> {
+        Some(*self.0.origin.get()?..self.lock().stream(station)?.journalled()?)
+    }
+
+    /// Lets go of the frames that the peer says are journalled, if it speaks of the same journal.
+    pub fn release(&self, station: u16, told: Range<u64>) {
+        if self.journalled(station).is_some_and(|known| known.start == told.start && known.end < told.end) {
+            self.lock().stream_mut(station).release(told.end);
+        }
     }
 
     /// Whether a frame has come within this long.

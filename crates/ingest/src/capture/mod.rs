@@ -65,7 +65,6 @@ impl Capture {
         let routes = journal.troubles.persist(|| self.recall_routes(journal, folder)).await?;
         let inbox = Inbox::listen(self, &routes, journal.losses.clone()).with_context(cannot_listen)?;
         let credentials = journal.store.credentials();
-        let peer = self.peer.map(|address| Peer::new(address, credentials.clone(), folder.into()));
         let answer = async {
             if self.peer.is_none() {
                 return pending().await;
@@ -84,9 +83,13 @@ impl Capture {
         };
         tokio::select! {
             outcome = answer => outcome,
-            outcome = peer::settle(&inbox, Rate(self.sample_rate), peer) => outcome,
+            outcome = peer::settle(&inbox, Rate(self.sample_rate), self.peer(journal, folder)) => outcome,
             outcome = self.record(journal, folder, &inbox) => outcome,
         }
+    }
+
+    fn peer(&self, journal: &Journal, folder: &str) -> Option<Peer> {
+        self.peer.map(|address| Peer::new(address, journal.store.credentials(), folder.into()))
     }
 
     fn bytes_per_second(&self) -> u64 {
@@ -124,7 +127,7 @@ impl Capture {
             lanes.entry(seat.lane).or_default().push(Stream::new(station, name, seat.source));
         }
         let origin = self.agree_on_origin(journal, folder, inbox).await?;
-        inbox.lock().start_at(origin);
+        inbox.start_at(origin);
         let end = self.samples.map_or(u64::MAX, |samples| origin.saturating_add(samples.saturating_mul(2)));
         let record = |(lane, mut streams): (usize, Vec<Stream>)| async move {
             streams.sort_by_key(|stream| stream.source);
@@ -138,6 +141,7 @@ impl Capture {
         tokio::select! {
             outcome = try_join_all(lanes.into_iter().map(record)) => outcome.map(drop),
             outcome = self.record_routes(journal, folder, inbox) => outcome,
+            outcome = peer::keep_telling(inbox, self.peer(journal, folder)) => outcome,
         }
     }
 

@@ -1,5 +1,6 @@
 //! Settling overdue frames: each is asked of the other capture before it is given up.
 
+use std::future::pending;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -12,9 +13,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::inbox::Inbox;
+use crate::lane::unless_absent;
 use crate::{Complaints, wire};
 
 const SETTLE_EVERY: Duration = Duration::from_millis(20);
+const TELL_EVERY: Duration = Duration::from_millis(500);
 const BYTES_PER_QUESTION: u64 = 4 << 20;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// A peer that cannot be asked gets this long to commit what it has by itself.
@@ -25,6 +28,9 @@ struct Question {
     folder: String,
     station: u16,
     missing: Vec<Range<u64>>,
+    /// What the journal has, which a capture that is cut off from the log cannot see.
+    #[serde(deserialize_with = "unless_absent")]
+    journalled: Option<Range<u64>>,
 }
 
 /// By position. They stop once they come to [`BYTES_PER_QUESTION`].
@@ -71,6 +77,7 @@ fn cut_short_at(answer: &Frames) -> Option<u64> {
 pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<()> {
     let find = move |question: Question| {
         ensure!(question.folder == folder, "it captures for another job");
+        question.journalled.into_iter().for_each(|told| inbox.release(question.station, told));
         let (arrears, hears, received) = (inbox.arrears(), inbox.has_heard(GIVE_UP_AFTER), inbox.lock());
         // It believes no time while the journal is ahead of all that it hears.
         let overdue = hears.then(|| received.overdue().unwrap_or(0));
@@ -98,8 +105,13 @@ impl Peer {
         Self { address, credentials, folder, idle: None, failing: None, complaints: Complaints::default() }
     }
 
-    async fn ask(&mut self, station: u16, missing: Vec<Range<u64>>) -> Option<Answer> {
-        let question = Question { folder: self.folder.clone(), station, missing };
+    async fn ask(
+        &mut self,
+        station: u16,
+        missing: Vec<Range<u64>>,
+        journalled: Option<Range<u64>>,
+    ) -> Option<Answer> {
+        let question = Question { folder: self.folder.clone(), station, missing, journalled };
         let call = wire::call(self.idle.take(), connect(self.address, &self.credentials), &question);
         match timeout(ANSWER_WITHIN, call).await.context("it doesn't answer").flatten() {
             Ok((answer, stream)) => {
@@ -124,6 +136,21 @@ impl Peer {
     }
 }
 
+/// Tells the peer how far the journal has come, so that it has room for newer frames. It never returns.
+pub async fn keep_telling(inbox: &Inbox, peer: Option<Peer>) -> Result<()> {
+    let (Some(mut peer), stations) = (peer, Vec::from_iter(inbox.lock().stations())) else {
+        return pending().await;
+    };
+    loop {
+        sleep(TELL_EVERY).await;
+        for &station in &stations {
+            if peer.ask(station, Vec::new(), inbox.journalled(station)).await.is_none() {
+                break;
+            }
+        }
+    }
+}
+
 /// Moves each stream's `settled` position along behind the clock.
 pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>) -> Result<()> {
     let stations: Vec<_> = inbox.lock().stations().collect();
@@ -141,7 +168,7 @@ pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>) -> Result
                 };
                 let missing = inbox.lock().stream_mut(station).missing(positions.clone());
                 if let Some(peer) = peer.as_mut().filter(|_| !missing.is_empty()) {
-                    let answer = if has_failed { None } else { peer.ask(station, missing).await };
+                    let answer = if has_failed { None } else { peer.ask(station, missing, None).await };
                     has_failed = answer.is_none();
                     if has_failed && !peer.is_given_up() {
                         break;

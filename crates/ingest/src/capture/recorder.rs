@@ -156,7 +156,10 @@ impl Recorder {
     fn release_frames(&self, stream: &Stream) {
         let progress = self.writer.lane.progress(stream.source);
         let journalled = if progress.ended { u64::MAX } else { self.origin + progress.durable };
-        self.inbox.lock().stream_mut(stream.station).release(journalled);
+        let mut inbox = self.inbox.lock();
+        let held = inbox.stream_mut(stream.station);
+        // The peer may have told of more.
+        held.release(journalled.max(held.journalled().unwrap_or(0)));
     }
 
     fn pieces(&self, stream: &Stream) -> Vec<Piece> {

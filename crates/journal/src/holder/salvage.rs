@@ -1,4 +1,4 @@
-//! Frames that a listener brings back after they have become gaps. They are set aside, to be exported.
+//! Drafts that the stream must do without. Frames that a listener brings back after they have become gaps are set aside.
 
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
@@ -20,6 +20,24 @@ impl<W: World> Holder<W> {
     /// How often it has set samples aside that are older than others which it had.
     pub fn salvages(&self) -> u64 {
         self.lock().salvages
+    }
+
+    /// Takes back for good these stations' drafts that no epoch has sealed, from a segment on.
+    pub async fn withdraw_drafts(&self, stations: &[Station], first_segment: u32) -> Result<()> {
+        for &station in stations {
+            let state = &mut *self.lock();
+            let Some(shelf) = state.shelves.get(&station) else { continue };
+            for (&(block, checksum), version) in &shelf.versions {
+                let is_sealed = shelf.seals.range((block, 0)..(block + 1, 0)).next().is_some();
+                if !is_sealed && version.place.is_none_or(|place| place.segment >= first_segment) {
+                    state.space.push(
+                        Label { station, block, entry: Entry::Withdrawn(checksum) },
+                        Default::default(),
+                    );
+                }
+            }
+        }
+        self.sync().await
     }
 
     /// Goes once through each stretch that was decided without this machine. It never returns.

@@ -127,7 +127,11 @@ impl Drill {
     async fn backlog(&self, machine: usize) -> u64 {
         let history = self.sim.lock().logs[&0].clone();
         let read = self.sim.lock().read[0];
-        backlog(&Node::apart(&self.sim), (address(machine), 0), &history, read).await
+        backlog(&Node::apart(&self.sim), (address(machine), 0), &history, read)
+            .await
+            .into_iter()
+            .flatten()
+            .count() as u64
     }
 
     /// Checks that nothing was invented or has changed, and that the holders list just the gaps that were read.
@@ -336,7 +340,6 @@ async fn the_only_listener_that_heard_is_waited_for() {
     }
 }
 
-/// Random faults seldom need this rule, since only a listener whose process has ended is ever done without.
 #[tokio::test(start_paused = true)]
 async fn calling_a_lost_listeners_stretch_a_silence_is_caught() {
     for bug in [Some(Bug::CutOff), None] {

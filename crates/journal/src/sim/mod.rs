@@ -357,7 +357,7 @@ is_caught! {
     believing_a_restarted_holder: Witness 20,
     asking_no_listener_but_the_holders: AskHolders 8,
     taking_the_absent_for_lost: Vigil 17,
-    calling_a_lost_listeners_stretch_a_silence: CutOff 2,
+    calling_a_lost_listeners_stretch_a_silence: CutOff 7,
     ignoring_the_mark: Mark 1004,
     reading_any_epoch: EpochFromLog 3652,
     a_replaced_holder_that_deletes: KeepOnLeaving 42,

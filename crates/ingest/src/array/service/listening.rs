@@ -60,6 +60,7 @@ pub struct Listening {
     /// By multicast group, and the worker's own.
     sockets: BTreeMap<Option<SocketAddr>, Socket>,
     maps: watch::Receiver<Option<Arc<AntennaMap>>>,
+    tuned: watch::Sender<Option<Arc<AntennaMap>>>,
     tuning: Option<Tuning>,
     /// When a group's socket could last not be opened, if one is missing.
     failed_at: Option<Duration>,
@@ -75,12 +76,14 @@ impl Listening {
         address: SocketAddr,
         socket: Socket,
         maps: watch::Receiver<Option<Arc<AntennaMap>>>,
+        tuned: watch::Sender<Option<Arc<AntennaMap>>>,
     ) -> Self {
         Self {
             holder,
             address,
             sockets: [(None, socket)].into(),
             maps,
+            tuned,
             tuning: None,
             failed_at: None,
             lingers_until: None,
@@ -107,6 +110,7 @@ impl Listening {
                         let count = map.listening(self.address).stations.len();
                         tracing::info!("the map has this worker listen to {count} antennas");
                     }
+                    self.tuned.send_replace(Some(map));
                 }
             }
             let nap =

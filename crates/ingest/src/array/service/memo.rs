@@ -12,8 +12,8 @@ use kahn_journal::assembler::Statement;
 use kahn_journal::{Block, Claim, Plan, Station};
 use serde::{Deserialize, Serialize};
 
-use crate::array::AntennaMap;
 use crate::array::map::Array;
+use crate::array::{AntennaMap, Route};
 use crate::replica::{decode, encode};
 
 /// The map that a disk's worker followed last.
@@ -24,18 +24,43 @@ pub struct Memo {
     pub(super) cluster: String,
     pub(super) map: Arc<AntennaMap>,
     pub(super) statements: BTreeMap<Station, Statement>,
+    /// The first segment that was written by this map while the store could not be asked about it.
+    pub(super) unchecked_from: Option<u32>,
 }
 
 impl Memo {
     pub(super) fn of(location: &str, cluster: &str, array: &Array) -> Option<Self> {
         let (map, statements) = (array.map.clone()?, array.statements.clone());
-        Some(Self { location: location.into(), cluster: cluster.into(), map, statements })
+        Some(Self {
+            location: location.into(),
+            cluster: cluster.into(),
+            map,
+            statements,
+            unchecked_from: None,
+        })
     }
 
     /// A disk's, if it is of the store at this location, and has this address listen. It blocks.
     pub fn read(directory: &Path, location: &str, address: SocketAddr) -> Option<Self> {
-        let memo: Self = decode(&kahn_disk::noted_map(directory)?).ok()?;
+        let memo = Self::on(directory)?;
         (memo.location == location && !memo.map.listening(address).stations.is_empty()).then_some(memo)
+    }
+
+    pub(super) fn on(directory: &Path) -> Option<Self> {
+        decode(&kahn_disk::noted_map(directory)?).ok()
+    }
+
+    /// The stations of which it lets packets through that the present map does not.
+    pub(super) fn outdated(&self, present: Option<&AntennaMap>) -> Vec<Station> {
+        let AntennaMap { sample_rate, sideband, routes, .. } = &*self.map;
+        let present = present.filter(|it| (it.sample_rate, it.sideband) == (*sample_rate, *sideband));
+        let holds = |station: &Station, old: &Route| {
+            let new = present.and_then(|it| it.routes.get(station));
+            new.is_some_and(|new| {
+                new.group == old.group && old.senders.iter().all(|it| new.senders.contains(it))
+            })
+        };
+        routes.iter().filter(|(station, old)| !holds(station, old)).map(|it| *it.0).collect()
     }
 
     pub(super) fn write(&self, directory: &Path) -> Result<()> {

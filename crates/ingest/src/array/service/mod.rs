@@ -52,6 +52,8 @@ pub struct Service {
     address: SocketAddr,
     cluster: String,
     maps: watch::Sender<Option<Arc<AntennaMap>>>,
+    /// The map that the listener has last taken.
+    tuned: watch::Receiver<Option<Arc<AntennaMap>>>,
 }
 
 impl Service {
@@ -79,7 +81,7 @@ impl Service {
             Ok((state.plan(), state.map.clone()))
         };
         let known = journal.troubles.persist(look).await?;
-        Self::listen(settings, journal.store.cluster_id().into(), known, addresses, memory).await
+        Self::listen(settings, journal.store.cluster_id().into(), known, None, addresses, memory).await
     }
 
     /// The same without the store. Until it joins, it only keeps what it hears.
@@ -89,28 +91,42 @@ impl Service {
         addresses: (SocketAddr, SocketAddr),
         memory: u64,
     ) -> Result<Self> {
-        Self::listen(settings, memo.cluster.clone(), (memo.plan(), Some(memo.map)), addresses, memory).await
+        Self::listen(
+            settings,
+            memo.cluster.clone(),
+            (memo.plan(), Some(memo.map.clone())),
+            Some(memo),
+            addresses,
+            memory,
+        )
+        .await
     }
 
     async fn listen(
         settings: DiskSettings,
         cluster: String,
         (plan, map): (Plan, Option<Arc<AntennaMap>>),
+        memo: Option<Memo>,
         (listen, address): (SocketAddr, SocketAddr),
         memory: u64,
     ) -> Result<Self> {
         let socket = Socket::bind(listen, &[]).with_context(|| format!("cannot take packets at {listen}"))?;
         let label = cluster.clone();
         let (disk, found) = tokio::task::spawn_blocking(move || open(&settings, &label)).await??;
+        if let Some(mut memo) = memo {
+            memo.unchecked_from.get_or_insert(found.iter().map(|it| it.1.segment + 1).max().unwrap_or(0));
+            memo.write(disk.path())?;
+        }
         let holder = Arc::new(Holder::new(Machine::new(address, disk), address, memory / 2, plan, found));
         let maps = watch::Sender::new(map);
-        let listening = Listening::new(holder.clone(), address, socket, maps.subscribe());
+        let (tell, tuned) = watch::channel(None);
+        let listening = Listening::new(holder.clone(), address, socket, maps.subscribe(), tell);
         std::thread::Builder::new().name("listen".into()).spawn(|| listening.run())?;
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime =
             runtime.max_blocking_threads(STORE_THREADS).thread_name("store").enable_all().build()?;
         let service =
-            Self { holder: holder.clone(), runtime: runtime.handle().clone(), address, cluster, maps };
+            Self { holder: holder.clone(), runtime: runtime.handle().clone(), address, cluster, maps, tuned };
         let thread = std::thread::Builder::new().name("journal".into()).stack_size(crate::STACK_BYTES);
         thread.spawn(move || {
             // What the listener has read waits in memory for this thread and the disk's.
@@ -130,7 +146,11 @@ impl Service {
             self.directory().display()
         );
         let log = journal.troubles.persist(|| array.log()).await?;
-        let plan = log.view().state.plan();
+        let (plan, map) = {
+            let state = &log.view().state;
+            (state.plan(), state.map.clone())
+        };
+        self.withdraw_outdated(map.as_deref()).await?;
         holder.follow(plan);
         ensure!(array.0.links.here.set((*address, holder.clone())).is_ok(), "it has a disk already");
         let jobs = holder.world().join(array.clone());
@@ -142,6 +162,24 @@ impl Service {
         runtime.spawn(gaps::keep_reviewing_halts(array.clone(), *address));
         runtime.spawn(self.clone().follow(array, location.into()));
         Ok(())
+    }
+
+    /// Takes back what this life, or an earlier one, has drafted by a memo that the `present` map contradicts.
+    async fn withdraw_outdated(&self, present: Option<&AntennaMap>) -> Result<()> {
+        let Some(memo @ Memo { unchecked_from: Some(first), .. }) = Memo::on(&self.directory()) else {
+            return Ok(());
+        };
+        let (stations, map) = (memo.outdated(present), self.maps.borrow().clone());
+        if stations.is_empty() {
+            return Ok(());
+        }
+        if let Some(mut map) = map {
+            // The listener drafts what it still has of a station as it drops that.
+            Arc::make_mut(&mut map).routes.retain(|station, _| !stations.contains(station));
+            self.maps.send_replace(Some(map.clone()));
+            self.tuned.clone().wait_for(|it| it.as_ref() == Some(&map)).await?;
+        }
+        self.holder.withdraw_drafts(&stations, first).await
     }
 
     /// Keeps the holder's plan, the listener's map and the disk's memo up to date.
