@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
@@ -19,6 +20,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(20);
 /// What is left when one of three holders leaves, until the next has copied the blocks.
 const COPIES_LEFT: usize = 2;
+const ADVICE: &str = "If they wait for a worker that is gone for good, run `kahn give-up` on a job that reads them. \
+                      SIGTERM ends this worker without handing them on";
 const STATIONS_AT_ONCE: usize = 16;
 
 impl Array {
@@ -36,7 +39,7 @@ impl Array {
             }
             let why =
                 format!("{worker} keeps {scarce} blocks of samples that fewer than two other workers have");
-            ensure!(moved_at.elapsed() < PATIENCE, "{why}, and nobody is copying them");
+            ensure!(moved_at.elapsed() < PATIENCE, "{why}, and nobody is copying them. {ADVICE}");
             complaints.make(format_args!("{why}; waiting for their copies"));
             sleep(LOOK_EVERY).await;
         }
@@ -90,7 +93,9 @@ impl Array {
                 }
                 _ => needed.len() + spent.len(),
             };
-            left + backlog(links, (worker, station), history, released).await as usize
+            let stays = |it: &SocketAddr| others.get(it).is_some_and(|it| it.stations.contains_key(&station));
+            let staying = Vec::from_iter(others.keys().copied().filter(stays));
+            left + self.undecided_of((worker, &staying), station, history, (kept, released)).await
         });
         Ok(stream::iter(counts)
             .buffer_unordered(STATIONS_AT_ONCE)
@@ -98,6 +103,25 @@ impl Array {
             .await
             .into_iter()
             .sum())
+    }
+
+    /// Over how many blocks a worker has drafts that must be decided first. Only `give-up` on a job may be able to decide
+    /// those that no job keeps, so for them it is enough that one of the `staying` has heard that stretch too.
+    async fn undecided_of(
+        &self,
+        (worker, staying): (SocketAddr, &[SocketAddr]),
+        station: Station,
+        history: &[Epoch],
+        (kept, released): (&Kept, Block),
+    ) -> usize {
+        let of = |&machine: &SocketAddr| backlog(&self.0.links, (machine, station), history, released);
+        let own = of(&worker).await;
+        let others = join_all(staying.iter().filter(|_| !own.is_empty()).map(of)).await.concat();
+        let count = |run: Range<Block>| {
+            let is_shared = others.iter().any(|it| it.start < run.end && run.start < it.end);
+            run.filter(|&block| !is_shared || kept.contains(block)).count()
+        };
+        own.into_iter().map(count).sum()
     }
 
     /// A worker's released blocks that too few others have, in order. If it doesn't answer, it is taken to have the kept

@@ -1,8 +1,9 @@
 //! Receiving packets, on a thread that waits for nothing else.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -24,7 +25,9 @@ struct Shared {
     assembler: Mutex<Assembler>,
     /// The assembler has been given every packet that came before this.
     read_to: Mutex<Duration>,
+    heard_at: Mutex<Option<Duration>>,
     unasked_to: AtomicU64,
+    origin: OnceLock<u64>,
 }
 
 impl Inbox {
@@ -44,8 +47,16 @@ impl Inbox {
             assembler.start_at(rate.bytes(Duration::from_secs(start)));
         }
         let now = moment().now;
-        let inbox =
-            Self(Shared { assembler: assembler.into(), read_to: now.into(), unasked_to: 0.into() }.into());
+        let inbox = Self(
+            Shared {
+                assembler: assembler.into(),
+                read_to: now.into(),
+                heard_at: None.into(),
+                unasked_to: 0.into(),
+                origin: OnceLock::new(),
+            }
+            .into(),
+        );
         let weak = Arc::downgrade(&inbox.0);
         let complaints = Complaints::default();
         let mut receiver = Receiver {
@@ -74,6 +85,28 @@ impl Inbox {
     /// For how much longer than usual packets may have waited in the socket, as after a pause.
     pub fn arrears(&self) -> Duration {
         moment().now.saturating_sub(*self.0.read_to.lock().expect("no holder panics") + 2 * TICK)
+    }
+
+    /// Takes the position at which the job's journal begins.
+    pub fn start_at(&self, origin: u64) {
+        self.lock().start_at(*self.0.origin.get_or_init(|| origin));
+    }
+
+    /// The positions of a station that the journal is known to have.
+    pub fn journalled(&self, station: u16) -> Option<Range<u64>> {
+        Some(*self.0.origin.get()?..self.lock().stream(station)?.journalled()?)
+    }
+
+    /// Lets go of the frames that the peer says are journalled, if it speaks of the same journal.
+    pub fn release(&self, station: u16, told: Range<u64>) {
+        if self.journalled(station).is_some_and(|known| known.start == told.start && known.end < told.end) {
+            self.lock().stream_mut(station).release(told.end);
+        }
+    }
+
+    /// Whether a frame has come within this long.
+    pub fn has_heard(&self, within: Duration) -> bool {
+        self.0.heard_at.lock().expect("no holder panics").is_some_and(|at| moment().now < at + within)
     }
 
     /// The end of the last hole that was given up with no answer from the peer.
@@ -135,6 +168,9 @@ impl Receiver {
         );
         let Some(frame) = frame.transpose() else { return };
         let frame = self.overruns.vet(frame, sender, now, Rate(sample_rate));
+        if frame.is_ok() {
+            *inbox.0.heard_at.lock().expect("no holder panics") = Some(now);
+        }
         match frame.map(|frame| inbox.lock().hear(frame, sender, now)) {
             Ok(Ok(())) => {}
             Ok(Err(why @ Dropped::Unknown(_))) => self.complaints.make(cause(&why)),
