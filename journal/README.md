@@ -124,6 +124,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Full disks](decisions/full-disks.md): only what fits is sealed, and the rest waits while any listener keeps new samples.
 - [Side jobs](decisions/side-jobs.md): a job keeps only its own range, and an expendable one loses it before the night loses any.
 - [What is undecided is on a disk](decisions/undecided-frames-are-on-a-disk.md): waiting frames are written, doubted ones stay until `rm`, and a new job reads accepted ones.
+- [An audit finds hidden clocks](decisions/an-audit-finds-hidden-clocks.md): an antenna with no fringe is searched for one at another time.
 - [The sky judges clocks](decisions/the-sky-judges-clocks.md): after a break, a fringe decides whether frames are kept.
 - [Stopped jobs](decisions/stopped-jobs.md): their later samples give way to a running job's.
 

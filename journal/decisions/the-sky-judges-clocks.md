@@ -18,7 +18,7 @@ Leaving it to calibration lost too: beams, candidates and dumps use a mistimed a
 - **2,048 spectra a second,** at the same places for every antenna. Keeping all samples would double a listener's memory. This takes 2.2 MB an antenna at the default lateness, and a source must be 2.2 times as bright for it at 2.5 MS/s.
 - **That memory is not counted by `kahn map`.** Counting it was tried, and refused maps that 36bdd967 accepts: 22 antennas would fit a default worker, where 26 did.
   Unbounded, it took a worker of 64 MiB to 69. So it is at most an eighth of the room for frames, and fewer spectra are kept if need be.
-- **Nothing is computed between breaks.** The fringe from before a break is found after it, from the kept pieces. So it is recent, and of the very pair.
+- **The fringe from before a break is found after it,** from the kept pieces. So it is recent, and of the very pair.
 - **At most 128,000 spectra a second,** shared among the antennas that have broken off. What gets no verdict in its time goes to the rule of arrivals.
 - **A fringe in both halves, at one delay.** In a trial, one frame that correlated seems to have vouched for 64. The sum must reach 8 too: beside a loud tone, noise passed both halves with 6.8.
 - **Each spectrum has the same power, and a Hann window.** Otherwise one pulse, or one strong tone, is a fringe at any shift.
@@ -32,6 +32,6 @@ Leaving it to calibration lost too: beams, candidates and dumps use a mistimed a
 
 ## What it cannot do
 
-It needs a common signal, and an unbroken antenna at the same listener. It judges no clock when first heard, no step under 30 ms, and no step that leaves the timestamps unbroken or a steady delay as it was.
+It needs a common signal, and an unbroken antenna at the same listener. A clock that is wrong when first heard, a step under 30 ms, and one that leaves the timestamps unbroken or a steady delay as it was are left to [the audit](an-audit-finds-hidden-clocks.md).
 Judging frames that suddenly come later with no break was built, and caught a step back that a loss hid. It was taken out, since a stalled sender could then lose frames to a signal that comes and goes.
 An antenna whose amplifier dies just at a break that changes its delay is a gap.

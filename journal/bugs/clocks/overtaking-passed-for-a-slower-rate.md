@@ -6,4 +6,4 @@ Found by a tester (a model). Where each second's first frame overtook a few othe
 
 **Fix.** They still count for their own second, and its verdict follows them (`packets/shortfalls.rs`).
 
-**Tests.** `frames_that_the_next_second_has_overtaken_count_for_their_own`, and `inputs/overtaking_frames_pass_for_another_sample_rate`. It costs nothing.
+**Tests.** `frames_that_the_next_second_has_overtaken_count_for_their_own`, `jitter_shows_no_other_rate` and `inputs/overtaking_frames_pass_for_another_sample_rate`. It costs nothing.

@@ -40,6 +40,7 @@ impl Inbox {
         for &station in capture.stations.keys() {
             assembler.follow(station, Statement::default(), routes.get(&(capture.post(), station)).copied());
         }
+        capture.remeasure.iter().for_each(|&station| assembler.vouch_for(station));
         if let Some(start) = capture.start {
             assembler.start_at(rate.bytes(Duration::from_secs(start)));
         }

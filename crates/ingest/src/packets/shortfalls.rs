@@ -154,6 +154,22 @@ mod tests {
     }
 
     #[test]
+    fn jitter_shows_no_other_rate() {
+        for (seed, jitter) in (0..60).zip([5.0, 20.0, 100.0].into_iter().cycle()) {
+            let (mut shortfalls, mut random) = (Shortfalls::default(), fastrand::Rng::with_seed(seed));
+            let mut delay = || jitter / 1000.0 * (0..12).map(|_| random.f64()).sum::<f64>();
+            let at = |sent| (Duration::from_secs_f64(sent as f64 / 500.0 + delay()), sent);
+            for (now, sent) in std::collections::BTreeSet::from_iter((0..15_000u64).map(at)) {
+                let frame = Frame { station: 7, position: sent * 128, samples: vec![0; 128].into() };
+                assert!(
+                    shortfalls.vet(&frame, ([127, 0, 0, 1], 1).into(), now, Rate(32_000)).is_ok(),
+                    "{seed}"
+                );
+            }
+        }
+    }
+
+    #[test]
     fn frames_that_are_lost_at_every_seconds_end_show_no_other_rate() {
         for (lost, burst) in [(1, 1), (20, 1), (3, 10), (20, 10), (60, 25), (20, 100)] {
             assert_eq!(refused(burst, |_| (100, lost)), [0; 0], "{lost}, {burst}");

@@ -16,6 +16,10 @@ pub struct Floor {
     bytes: u64,
     /// Whether the last span differed from the one before.
     has_moved: bool,
+    /// By how much the leads have differed, in whichever of the last spans that was least.
+    pub spread: i64,
+    spreads: [i64; SPREADS as usize],
+    slowest: Option<i64>,
     /// The quickest lead of all.
     pub record: Option<i64>,
     /// The delay of the last span that agreed with the one before.
@@ -32,6 +36,7 @@ impl Floor {
     pub fn hear(&mut self, arrival: &Arrival, pace: &Pace, terms: &Terms) {
         let present = self.present.map_or(arrival.lead, |it| it.max(arrival.lead));
         (self.present, self.record) = (Some(present), self.record.max(Some(present)));
+        let slowest = *self.slowest.insert(self.slowest.map_or(arrival.lead, |it| it.min(arrival.lead)));
         self.bytes += arrival.frame.samples.len() as u64;
         if self.bytes < terms.measured_over {
             return;
@@ -45,7 +50,10 @@ impl Floor {
                 self.steady_delay = Some(terms.time - terms.lag - present);
             }
         }
-        (self.last, self.bytes) = (self.present.take(), 0);
+        self.spreads.rotate_left(1);
+        self.spreads[0] = present - slowest;
+        self.spread = self.spreads.into_iter().fold(i64::MAX, i64::min);
+        (self.last, self.slowest, self.bytes) = (self.present.take(), None, 0);
     }
 
     /// The lead at which the frames have settled, if they have.

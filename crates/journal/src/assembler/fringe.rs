@@ -28,6 +28,10 @@ static HANN: LazyLock<[f32; POINTS]> = LazyLock::new(|| {
     std::array::from_fn(|at| (std::f64::consts::PI * at as f64 / POINTS as f64).sin().powi(2) as f32)
 });
 
+pub fn phase(of: Complex32) -> Complex32 {
+    of / of.norm_sqr().sqrt().max(f32::MIN_POSITIVE)
+}
+
 pub struct Spectrum([Complex32; POINTS]);
 
 impl Spectrum {
@@ -68,7 +72,7 @@ impl Cross {
 
     /// Of the fringe at each delay.
     fn heights(&self) -> [f32; POINTS] {
-        let phases = self.0.map(|it| it / it.norm_sqr().sqrt().max(f32::MIN_POSITIVE));
+        let phases = self.0.map(phase);
         Spectrum::transform(phases).0.map(|it| (it.norm_sqr() / POINTS as f32).sqrt())
     }
 

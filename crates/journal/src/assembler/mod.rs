@@ -17,7 +17,7 @@ mod strays;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -32,6 +32,7 @@ use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
 pub(crate) use self::sheets::Stage;
+use self::sky::Finding;
 use self::spell::Spell;
 use self::strays::Sifted;
 use crate::{BLOCK_TIME, Station};
@@ -165,6 +166,8 @@ pub struct Assembler {
     clock: Clock,
     /// The id of the [`Statement`] that each route follows.
     statements: BTreeMap<Station, u64>,
+    /// The stations whose clocks the operator has said are right.
+    vouched_for: BTreeSet<Station>,
     streams: BTreeMap<Station, Held>,
     /// Frames before this position are of no interest.
     start: Option<u64>,
@@ -182,9 +185,19 @@ impl Assembler {
         lateness: Duration,
         memory: u64,
     ) -> Self {
-        let (clock, (streams, statements, sifted)) = (Clock::new(rate, lateness), Default::default());
-        let mut assembler =
-            Self { rate, memory, clock, statements, streams, start: None, makes_blocks: false, sifted };
+        let (clock, (streams, statements, vouched_for, sifted)) =
+            (Clock::new(rate, lateness), Default::default());
+        let mut assembler = Self {
+            rate,
+            memory,
+            clock,
+            statements,
+            vouched_for,
+            streams,
+            start: None,
+            makes_blocks: false,
+            sifted,
+        };
         assembler.listen_to(stations);
         assembler
     }
@@ -228,9 +241,17 @@ impl Assembler {
             let measured = measured.filter(|it| (it.statement, it.rate) == (id, self.rate.0));
             let route = Route::new(measured.map(|it| it.delay), delay.map(|it| self.rate.signed(it)));
             self.replace_route(station, route);
-            let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
-            spell.into_iter().for_each(|it| it.is_vouched_for = id != Statement::default().id);
+            if id != Statement::default().id {
+                self.vouch_for(station);
+            }
         }
+    }
+
+    /// Takes the operator's word that a station's clock is right, though its fringe may be at another time.
+    pub fn vouch_for(&mut self, station: Station) {
+        self.vouched_for.insert(station);
+        let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
+        spell.into_iter().for_each(|it| it.is_vouched_for = true);
     }
 
     /// What is known of a route that [follows](Assembler::follow) a statement.
@@ -339,8 +360,17 @@ impl Assembler {
             let stations = std::mem::take(&mut self.streams).into_keys();
             self.listen_to(stations);
         }
-        self.clock.judged.doubted.retain(|_| self.makes_blocks);
         dropped.extend(self.keep(0));
+        if let Some(Finding { station, late_by, has_stepped }) = self.clock.judged.sky.audit()
+            && let (Some(belief), _) = self.evidence(station)
+            && (has_stepped || !self.vouched_for.contains(&station))
+        {
+            self.adopt(
+                station,
+                Ruling::Wrong(belief, Objection { late_by, is_refuted: true, ..Objection::default() }),
+            );
+        }
+        self.clock.judged.doubted.retain(|_| self.makes_blocks);
         let lateness = self.clock.wait_for_holes();
         for (&station, held) in &mut self.streams {
             held.late.excuse(self.clock.routes.get(&station).and_then(|it| it.floor.record));

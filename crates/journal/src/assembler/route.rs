@@ -343,7 +343,7 @@ impl Route {
             );
             let ceiling = self.ceiling(&run, &stretches, terms).or(run.ceiling);
             run.ceiling = ceiling.map(|it| it.min(self.limit(terms).unwrap_or(it)));
-            let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
+            let joined = stretches.first().filter(|it| self.has_overtaken(&run, it, terms));
             // Arrivals decide only what the sky cannot.
             let may_guess = |stretch: &&Stretch| match all
                 .iter()
@@ -399,13 +399,23 @@ impl Route {
         self.awaited
     }
 
-    /// Whether a run's break has been filled by frames that it overtook. If they go on past an early one, its clock was
-    /// ahead for a moment.
-    fn has_overtaken(&self, run: &Run, terms: &Terms) -> bool {
+    /// Whether a run's break has been filled by frames that it overtook. If they go on past early ones, and have left
+    /// room for those, its clock may have been ahead for a moment.
+    fn has_overtaken(&self, run: &Run, stretch: &Stretch, terms: &Terms) -> bool {
+        let has_no_other_place = |Arrival { frame, lead, .. }: &Arrival| {
+            let reach = self.offset(*lead, 0, terms).unsigned_abs() + terms.lateness;
+            let [from, to] = [frame.position.saturating_sub(reach), frame.position]
+                .map(|at| self.notes.partition_point(|it| it.0 < at));
+            let length = frame.samples.len() as u64;
+            (reach / length).saturating_sub((to - from) as u64) * length
+                < stretch.pace.last.0 - frame.position
+        };
         let first = run.first().filter(|it| run.is_sound() && self.follows(it, terms));
-        first
-            .filter(|it| !self.contested.contains(&it.frame.position))
-            .is_some_and(|it| !self.is_behind(it.frame.position) || self.offset(it.lead, 0, terms) >= 0)
+        first.filter(|it| !self.contested.contains(&it.frame.position)).is_some_and(|it| {
+            !self.is_behind(it.frame.position)
+                || self.offset(it.lead, 0, terms) >= 0
+                || has_no_other_place(it)
+        })
     }
 
     /// Keeps one of a run's stretches, and those before it that it vouches for.

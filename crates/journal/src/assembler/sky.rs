@@ -8,14 +8,18 @@
 //! | too few samples yet | open. If no more come, arrivals decide, unless half as many as it needs have shown nothing |
 //! | anything else | unknown: [arrivals](super::route) decide |
 //!
-//! Between breaks nothing is computed. The reasons are in `journal/decisions/the-sky-judges-clocks.md`.
+//! Between breaks there is only an [audit]. The reasons are in `journal/decisions/the-sky-judges-clocks.md`.
 
+mod audit;
 mod pieces;
+mod search;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use self::audit::Audit;
+pub use self::audit::Finding;
 use self::pieces::{Grid, Piece, Ring};
 use super::fringe::{CLEAR, Cross, FAINT, Halves, PIECE, Spectrum};
 use super::{Arrival, Rate};
@@ -71,6 +75,11 @@ struct Antenna {
     sure_from: u64,
     /// By partner.
     before: BTreeMap<Station, Before>,
+    /// When the audit last found its fringe, and last searched for it.
+    agreed_at: Option<Duration>,
+    searched_at: Option<Duration>,
+    /// Whether it had none when most last had one. It is then deaf or wrong, and is no partner.
+    is_at_odds: bool,
 }
 
 /// One stretch's running sums.
@@ -119,12 +128,23 @@ pub struct Sky {
     /// The spectra that may yet be computed, and how many of those for one stretch at a time.
     credit: i64,
     share: i64,
+    audit: Audit,
 }
 
 impl Sky {
     pub fn new(rate: Rate) -> Self {
-        let (antennas, patience, now) = Default::default();
-        Self { rate, memory: 0, grid: Grid::new(rate, ECHO, 0), antennas, patience, now, credit: 0, share: 0 }
+        let (antennas, patience, now, audit) = Default::default();
+        Self {
+            rate,
+            memory: 0,
+            grid: Grid::new(rate, ECHO, 0),
+            antennas,
+            patience,
+            now,
+            credit: 0,
+            share: 0,
+            audit,
+        }
     }
 
     /// Changes what all antennas' pieces should fit in.
@@ -135,6 +155,7 @@ impl Sky {
     /// Forgets all that was believed.
     pub fn forget(&mut self) {
         self.antennas.values_mut().for_each(|it| *it = Antenna::default());
+        self.audit = Audit::default();
     }
 
     /// Takes the time, and every station with whether it has broken off.
@@ -157,6 +178,7 @@ impl Sky {
         let (length, has_others) = (self.grid.within(span(self.patience)), self.antennas.len() > 1);
         if let Some(antenna) = self.antennas.get_mut(&frame.station).filter(|_| has_others) {
             antenna.kept.keep(frame, self.grid, length);
+            self.audit.hear(frame);
             (antenna.kept_at, antenna.is_broken_off) = (antenna.kept_at.max(*at), false);
         }
     }
@@ -180,7 +202,7 @@ impl Sky {
     /// Finds the fringe that a station's last kept frames had with a partner's, unless that is known. Returns false if
     /// that has to wait.
     fn look_back(&mut self, station: Station, partner: Station) -> bool {
-        let (own, other, grid) = (&self.antennas[&station], &self.antennas[&partner], self.grid);
+        let (own, other) = (&self.antennas[&station], &self.antennas[&partner]);
         let end = own.kept.end;
         // A fresh look is due once there are as many new pieces as the last one took.
         let is_known = |it: &Before| {
@@ -192,21 +214,10 @@ impl Sky {
         } else if self.credit <= 0 {
             return false;
         }
-        let first = end.saturating_sub(grid.within(self.patience + ECHO)).max(other.sure_from);
-        let both = (first..end)
-            .rev()
-            .filter_map(|at| Some((at, own.kept.get(at, grid)?, other.kept.get(at, grid)?)));
-        let (mut sum, mut before) = (Halves::default(), Before { pieces: end..end, needed: None });
-        for (number, one, other) in both.take(MOST_BEFORE as usize) {
-            (before.pieces.start, self.credit) = (number, self.credit - 2);
-            let look = sum.add(&Spectrum::of(one), &Spectrum::of(other));
-            before.needed = look.filter(|it| it.is_proof && it.height >= CLEAR).map(|it| it.spectra);
-            if before.needed.is_some() {
-                break;
-            }
-        }
+        let (mut before, spectra) = self.last_fringe(own, other, other.sure_from);
+        self.credit -= 2 * spectra as i64;
         // Too few pieces in common say nothing against the fringe that they had.
-        let old = own.before.get(&partner).filter(|it| it.needed > Some(sum.spectra()));
+        let old = own.before.get(&partner).filter(|it| it.needed > Some(spectra));
         if let Some(old) = old.filter(|it| it.pieces.start >= other.sure_from) {
             before = Before { pieces: old.pieces.start..end, needed: old.needed };
         }
@@ -214,10 +225,28 @@ impl Sky {
         true
     }
 
+    /// That of one antenna's last pieces with another's, back to the `first` at most, and how many of them it has compared.
+    fn last_fringe(&self, own: &Antenna, other: &Antenna, first: u64) -> (Before, u64) {
+        let (end, grid) = (own.kept.end, self.grid);
+        let numbers = (end.saturating_sub(grid.within(self.patience + ECHO)).max(first)..end).rev();
+        let both = numbers.filter_map(|at| Some((at, own.kept.get(at, grid)?, other.kept.get(at, grid)?)));
+        let (mut sum, mut before) = (Halves::default(), Before { pieces: end..end, needed: None });
+        for (number, one, other) in both.take(MOST_BEFORE as usize) {
+            let look = sum.add(&Spectrum::of(one), &Spectrum::of(other));
+            before.pieces.start = number;
+            before.needed = look.filter(|it| it.is_proof && it.height >= CLEAR).map(|it| it.spectra);
+            if before.needed.is_some() {
+                break;
+            }
+        }
+        (before, sum.spectra())
+    }
+
     /// Those with which it had a fringe come first, and then those that have been believed for longest.
     fn choose_partners(&mut self, station: Station, turns: usize) -> Option<Vec<Station>> {
         let mut all =
             Vec::from_iter(self.antennas.keys().copied().filter(|&it| it != station && self.can_witness(it)));
+        all.retain(|it| !self.antennas[it].is_at_odds);
         all.sort_by_key(|&it| (self.needed(station, it).is_none(), self.antennas[&it].sure_from));
         let mut found = 0;
         for &partner in all.iter().take(CANDIDATES) {

@@ -6,6 +6,7 @@
 //! antennas, since a sender that has been starved from the first has never shown its own.
 
 use super::{Delay, Route, Terms};
+use crate::assembler::pace::Pace;
 use crate::assembler::run::{Run, Stretch};
 
 impl Route {
@@ -86,9 +87,10 @@ impl Route {
         self.floor.settled(terms).is_some_and(|it| (it - lead).abs() <= terms.jitter)
     }
 
-    /// Whether that is what a steady route has had.
+    /// Whether that is what a steady route has had, up to its last frame. That may have been the first of a burst.
     pub(super) fn is_usual(&self, lead: i64, terms: &Terms) -> bool {
-        self.floor.steadiness > 0 && self.is_settled_at(lead, terms)
+        let was_on_time = |it: Pace| it.latest + terms.jitter >= it.quickest - self.floor.spread;
+        self.floor.steadiness > 0 && self.is_settled_at(lead, terms) && self.pace().is_some_and(was_on_time)
     }
 
     /// Whether its kept frames had settled at this lead, though its delay may not have followed yet.

@@ -88,10 +88,10 @@ impl Route {
             {
                 None
             }
-            Ruling::Wrong(_, Objection { late_by, .. }) => Some(Self {
+            Ruling::Wrong(_, Objection { late_by, is_refuted, .. }) => Some(Self {
                 delay: Some(Delay::steady(terms.time - self.pace()?.quickest - late_by)),
                 is_recalled: false,
-                was_refuted: late_by == 0,
+                was_refuted: is_refuted,
                 // Its last drafts may yet be voted on.
                 belief: self.belief,
                 ..Self::new(self.delay, None)
@@ -100,7 +100,8 @@ impl Route {
     }
 
     pub fn objection(&self, terms: &Terms) -> Objection {
-        let run = self.sender().and_then(|it| self.runs.get(&it));
+        let run =
+            self.runs.iter().find(|(sender, _)| self.sender().is_none_or(|it| it == **sender)).map(|it| it.1);
         let doubt = self.doubts(terms).find(|(sender, ..)| self.sender().is_none_or(|it| it == *sender));
         Objection {
             broke_at: run.and(self.pace()).map(|it| terms.rate.block(it.last.0)),

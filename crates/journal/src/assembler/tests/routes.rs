@@ -311,6 +311,27 @@ fn a_step_is_a_gap_though_packets_are_lost_and_overtaken() {
 }
 
 #[test]
+fn frames_that_overtake_together_are_kept_but_not_those_of_a_clock_that_was_ahead() {
+    let cases = [(2, false), (3, false), (8, false), (2, true), (3, true)];
+    for ((count, is_ahead), tick) in cases.into_iter().flat_map(|it| (1..6).map(move |tick| (it, tick))) {
+        let (mut night, early) = (Night::new(3, 0, true), 500..500 + count);
+        for now in 0..800 {
+            // The right frames for their time are lost, if the clock is ahead.
+            if !(early.contains(&now) || is_ahead && early.contains(&(now + 20))) {
+                night.deliver(now, now);
+            }
+            if early.contains(&(now + 20)) {
+                night.deliver(now + 20, if is_ahead { now } else { now + 20 });
+            }
+            (1..3).for_each(|station| night.send(station, 0, 1));
+            if now % tick == 0 { night.step() } else { night.now += 1 }
+        }
+        let (gaps, wrong) = night.flaws(0);
+        assert!(wrong.is_empty() && (is_ahead || gaps.is_empty()), "{count}, {tick}: {gaps:?}, {wrong:?}");
+    }
+}
+
+#[test]
 fn a_first_frame_that_was_held_up_does_not_set_the_delay() {
     for first in [10, 500] {
         let mut night = Night::new(3, 0, true);

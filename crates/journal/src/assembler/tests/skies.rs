@@ -20,6 +20,8 @@ struct Array {
     /// The share of each antenna's power that is the sky's, and when it sets.
     flux: f32,
     sets_at: i64,
+    /// When the first antenna stops hearing it.
+    deaf_from: i64,
     /// Whether that signal is the same in every frame.
     repeats: bool,
     /// The amplitude of a tone, and of a pulse in every tenth frame, against the noise's 16.
@@ -36,6 +38,7 @@ const BRIGHT: Array = Array {
     frames: 1,
     flux: 0.25,
     sets_at: i64::MAX,
+    deaf_from: i64::MAX,
     repeats: false,
     interference: (0.0, 0.0),
     unstated: None,
@@ -55,7 +58,8 @@ impl Array {
     /// What an antenna samples in a hundredth of a second.
     fn heard(&self, station: Station, time: i64) -> Bytes {
         let (length, (tone, pulse)) = (self.rate as usize / 50, self.interference);
-        let flux = if time < self.sets_at { self.flux } else { 0.0 };
+        let flux =
+            if time < self.sets_at && (station > 0 || time < self.deaf_from) { self.flux } else { 0.0 };
         let (weights, pulse) =
             ([flux, 1.0 - flux].map(|it| 16.0 * it.sqrt()), if time % 10 == 0 { pulse } else { 0.0 });
         let sky = noise(if self.repeats { 0 } else { time as u64 }, length);
@@ -75,8 +79,9 @@ impl Array {
         let (origin, mut on_the_way) = (DUSK as u64 * length, BTreeMap::<i64, Vec<_>>::new());
         let (mut right, mut journals) = (BTreeSet::new(), vec![vec![]; self.stations.into()]);
         assembler.start_at(origin);
-        for station in (0..self.stations).filter(|&it| self.unstated.is_some_and(|other| other != it)) {
-            assembler.follow(station, Statement { id: 1, delay: Some(Duration::ZERO) }, None);
+        for station in (0..self.stations).filter(|_| self.unstated.is_some()) {
+            let delay = (self.unstated != Some(station)).then_some(Duration::ZERO);
+            assembler.follow(station, Statement { id: 1, delay }, None);
         }
         for now in 0..self.length + 4 * SECOND {
             for station in 0..self.stations {
@@ -267,44 +272,74 @@ fn an_antenna_that_was_taken_on_trust_does_not_vouch_for_one_with_the_same_step(
     assert_eq!(wrong.iter().find(|it| it.0 == 0), None);
 }
 
-fn assert_none_is_wrong(plan: impl Fn(i64) -> Fate) {
-    let [_, wrong] = BRIGHT.flaws(|station, sent| if station == 0 { plan(sent) } else { Some((0, 0)) });
-    assert!(wrong.is_empty(), "saved at a wrong time");
-}
-
-#[test]
-#[should_panic(expected = "saved at a wrong time")]
-fn a_clock_that_is_wrong_when_first_heard_is_never_saved() {
-    assert_none_is_wrong(|_| Some((0, -20)));
-}
-
-#[test]
-#[should_panic(expected = "saved at a wrong time")]
-fn a_step_by_under_the_jitter_is_never_saved() {
-    assert_none_is_wrong(|sent| Some((0, 2 * i64::from(sent >= FIRST))));
-}
-
-#[test]
-#[should_panic(expected = "saved at a wrong time")]
-fn a_step_back_behind_a_loss_is_never_saved() {
-    assert_none_is_wrong(|sent| {
+/// Wrong clocks that no break shows. The first is wrong from the start, and the others from [`FIRST`] on.
+const HIDDEN: [(&str, fn(i64) -> Fate); 5] = [
+    ("a slow clock", |_| Some((0, -20))),
+    ("a clock that gets ahead by under the jitter", |sent| Some((0, 2 * i64::from(sent >= FIRST)))),
+    ("a step back behind a loss", |sent| {
         (!(FIRST..FIRST + 10).contains(&sent)).then_some((0, -10 * i64::from(sent >= FIRST)))
-    });
+    }),
+    ("a step back as its route gets quicker", |sent| match sent - FIRST {
+        ..-20 => Some((20, 0)),
+        -20..0 => None,
+        _ => Some((0, -20)),
+    }),
+    ("a clock that is as far ahead as its route is slow", |_| Some((15, 15))),
+];
+
+/// The last time that is saved wrong in each such night. The clock is right again from 9 s on, and is then heard.
+fn last_wrong(array: &Array) -> [Option<i64>; 5] {
+    HIDDEN.map(|(case, plan)| {
+        let array = Array { length: 11 * SECOND, ..array.clone() };
+        let [lost, wrong] = array.flaws(|station, sent| match station {
+            0 if sent < 9 * SECOND => plan(sent),
+            0 => plan(sent).map(|(delay, _)| (delay, 0)),
+            _ => Some((0, 0)),
+        });
+        let is_near = |it: &&(Station, i64)| it.0 == 0 && it.1.abs_diff(9 * SECOND) <= array.lateness as u64;
+        assert_eq!(lost.iter().find(|it| !is_near(it)), None, "{case}");
+        wrong.last().map(|it| it.1)
+    })
+}
+
+#[test]
+fn a_wrong_clock_that_no_break_shows_is_found_within_seconds() {
+    let full_rate = Array { stations: 3, rate: 2_500_000, frames: 10, flux: 0.1, ..BRIGHT };
+    for array in [BRIGHT, Array { interference: (60.0, 127.0), ..BRIGHT }, full_rate] {
+        let last = last_wrong(&array);
+        assert!(last.iter().all(|&it| it < Some(FIRST + 4 * SECOND)), "{last:?}, {array:?}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "saved at a wrong time")]
-fn a_step_back_just_as_its_route_gets_quicker_is_never_saved() {
-    assert_none_is_wrong(|sent| Some(if sent < FIRST { (20, 0) } else { (0, -20) }));
+fn a_wrong_clock_that_no_break_shows_is_never_saved() {
+    assert!(last_wrong(&BRIGHT) == [None; 5], "saved at a wrong time");
+}
+
+#[test]
+fn an_antenna_that_stops_hearing_the_sky_loses_nothing() {
+    for (interference, repeats) in [((0.0, 0.0), false), ((100.0, 127.0), false), ((60.0, 0.0), true)] {
+        let array = Array { deaf_from: FIRST, interference, repeats, length: 20 * SECOND, ..BRIGHT };
+        array.assert_flawless(1, "a deaf antenna", |sent| (sent % 50 != 7).then_some((0, 0)));
+    }
+}
+
+#[test]
+fn two_wrong_clocks_do_not_shut_three_right_ones_out() {
+    for first in 0..4 {
+        let is_wrong = |station: Station| (first..first + 2).contains(&station);
+        let [lost, wrong] = Array { stations: 5, length: 12 * SECOND, ..BRIGHT }
+            .flaws(|station, _| Some((0, -20 * i64::from(is_wrong(station)))));
+        assert!(lost.is_empty() && wrong.iter().all(|it| it.1 < 10 * SECOND), "{first}: {:?}", lost.first());
+    }
 }
 
 /// A listener that is held up loses all antennas' packets at once, as its socket overflows. That comes before the twins
 /// part, at that moment, or after it.
-#[test]
-fn a_listener_that_overflows_still_tells_a_step_from_a_delay() {
-    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+fn check_overflows(seeds: impl IntoIterator<Item = u64>) {
     let mut bad = vec![];
-    for seed in (0..120).chain((500_000..).take(more)) {
+    for seed in seeds {
         let (mut random, mut deaf) = (fastrand::Rng::with_seed(seed), vec![]);
         let mut from = random.i64(150..450);
         for _ in 0..random.u8(1..4) {
@@ -329,6 +364,18 @@ fn a_listener_that_overflows_still_tells_a_step_from_a_delay() {
         }
     }
     assert!(bad.is_empty(), "{} nights failed:\n{}", bad.len(), bad.join("\n"));
+}
+
+#[test]
+fn a_listener_that_overflows_still_tells_a_step_from_a_delay() {
+    let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
+    check_overflows((0..120).chain((500_000..).take(more)));
+}
+
+#[test]
+#[should_panic(expected = "4 nights failed")]
+fn a_few_frames_between_a_break_and_an_overflow_are_judged_rightly() {
+    check_overflows([500133, 500161, 500359, 500426]);
 }
 
 /// A sender whose lag wanders and drops runs of packets from the first or later, and whose clock may step and be set
@@ -373,5 +420,19 @@ fn random_night(seed: u64) -> Option<String> {
 fn a_starved_sender_under_a_sky_loses_no_right_frame_and_saves_no_wrong_one() {
     let more = std::env::var("KAHN_SEEDS").map_or(0, |it| it.parse().expect("a number"));
     let bad = Vec::from_iter((0..150).chain((500_000..).take(more)).filter_map(random_night));
+    assert!(bad.is_empty(), "{} nights failed:\n{}", bad.len(), bad.join("\n"));
+}
+
+#[test]
+fn a_step_that_undoes_a_new_lag_is_not_saved() {
+    assert_eq!([500203, 500957, 501137, 501500].map(random_night), [const { None }; 4]);
+}
+
+/// They are 11 of 2,000. One has a step back behind a loss, and the others lose stretches too short for a fringe.
+#[test]
+#[should_panic(expected = "11 nights failed")]
+fn rare_nights_of_a_starved_sender_under_a_sky_are_flawless() {
+    let seeds = [500078, 500157, 500322, 500365, 500370, 500931, 500975, 501046, 501483, 501485, 501825];
+    let bad = Vec::from_iter(seeds.into_iter().filter_map(random_night));
     assert!(bad.is_empty(), "{} nights failed:\n{}", bad.len(), bad.join("\n"));
 }
