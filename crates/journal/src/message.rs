@@ -215,8 +215,8 @@ pub enum Reply {
     Epochs(Member, BTreeMap<u64, u64>),
     /// With their position.
     Aside(u64, Bytes),
-    /// With the stations that it still doubts.
-    Accepted(BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>),
+    /// With the stations that it hears, each with the statement by which it keeps its frames, unless it doubts them.
+    Accepted(BTreeMap<Station, Vec<Range<u64>>>, BTreeMap<Station, Option<u64>>),
 }
 
 /// A station's gaps, from the position that was asked about.

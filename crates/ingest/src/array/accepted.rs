@@ -51,16 +51,16 @@ impl Index {
     }
 }
 
-/// What a listener was told is right, and the stations that it still doubts.
-type Answer = (SocketAddr, BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>);
+/// What a listener was told is right, and how it judges each station now: see [`Reply::Accepted`].
+type Answer = (SocketAddr, BTreeMap<Station, Vec<Range<u64>>>, BTreeMap<Station, Option<u64>>);
 
 impl Array {
     pub(super) async fn ask_accepted(&self, workers: impl IntoIterator<Item = SocketAddr>) -> Vec<Answer> {
         let ask = |worker| async move {
-            let Reply::Accepted(accepted, doubted) = self.ask_holder(worker, Request::Accepted).await? else {
+            let Reply::Accepted(accepted, heard) = self.ask_holder(worker, Request::Accepted).await? else {
                 return None;
             };
-            Some((worker, accepted, doubted))
+            Some((worker, accepted, heard))
         };
         let answers = stream::iter(Vec::from_iter(workers)).map(ask).buffer_unordered(CALLS_AT_ONCE);
         answers.collect::<Vec<_>>().await.into_iter().flatten().collect()

@@ -16,8 +16,8 @@ use crate::Refused;
 const JUDGED_WITHIN: Duration = Duration::from_secs(5);
 
 impl Array {
-    /// Gives these stations' routes a delay, or has their listeners measure it again. It waits for their doubts to
-    /// end, so that the next job reads what they have [accepted](super::accepted).
+    /// Gives these stations' routes a delay, or has their listeners measure it again. It waits for them to follow
+    /// that, so that the next job reads what they have [accepted](super::accepted).
     pub async fn state_delays(&self, delays: &BTreeMap<Station, Option<Duration>>) -> Result<()> {
         let map = self.map().await?.ok_or(Refused(NO_MAP.into()))?;
         for (station, &delay) in delays {
@@ -41,7 +41,7 @@ impl Array {
                 .await
                 .iter()
                 .flat_map(|it| &it.2)
-                .any(|it| delays.contains_key(it))
+                .any(|(station, by)| delays.contains_key(station) && *by != Some(id))
         {
             sleep(BLOCK_TIME).await;
         }

@@ -25,7 +25,7 @@ const FINAL_AFTER: Duration = Duration::from_secs(7);
 const LEAD: Duration = Duration::from_secs(30);
 
 /// One second of a station: runs of samples, each with its position.
-type Runs = Vec<(u64, Vec<u8>)>;
+type Runs = Vec<(u64, Bytes)>;
 
 fn folder_of(folder: &str, station: Station) -> String {
     format!("{folder}/doubted/{station}")
@@ -136,7 +136,7 @@ impl Array {
                 {
                     break;
                 }
-                let (mut runs, mut within) = (Runs::new(), first..until);
+                let (mut runs, mut within) = (Vec::<(u64, Vec<u8>)>::new(), first..until);
                 while let Some((position, samples)) = self.next_aside(me, station, &mut within).await? {
                     match runs.last_mut().filter(|(start, run)| start + run.len() as u64 == position) {
                         Some((_, run)) => run.extend_from_slice(&samples),
@@ -145,7 +145,8 @@ impl Array {
                 }
                 if !runs.is_empty() {
                     // Listeners that have heard the same frames store one object.
-                    let bytes = encode(&runs);
+                    let bytes =
+                        encode(&Runs::from_iter(runs.into_iter().map(|(start, run)| (start, run.into()))));
                     let name =
                         format!("{}/{second}-{:08x}", folder_of(folder, station), crc32fast::hash(&bytes));
                     store.put_again(&name, vec![bytes]).await?;

@@ -70,7 +70,7 @@ pub struct Statement {
 /// What a listener has learnt of a station's route, for its next life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurement {
-    statement: u64,
+    pub(crate) statement: u64,
     rate: u32,
     delay: Delay,
 }
@@ -250,6 +250,7 @@ impl Assembler {
     /// Takes the operator's word that a station's clock is right, though its fringe may be at another time.
     pub fn vouch_for(&mut self, station: Station) {
         self.vouched_for.insert(station);
+        self.clock.judged.sky.excuse(station);
         let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
         spell.into_iter().for_each(|it| it.is_vouched_for = true);
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use super::shelf::Shelf;
 use super::{Entry, Holder, Label, State};
 use crate::assembler::Frame;
-use crate::{Block, Content, Reply, Station, World};
+use crate::{Block, Content, Reply, Station, World, blocks};
 
 /// A listener that has refused no frame for this long has stopped doubting.
 const DOUBTS_FOR: Duration = Duration::from_millis(500);
@@ -85,14 +85,16 @@ impl<W: World> Holder<W> {
 
     /// It waits for its disk, so the answer covers all that its listener has told it.
     pub(super) async fn list_accepted(&self) -> Reply {
-        let doubted = self.lock().shelves.iter().filter(|it| it.1.is_doubting()).map(|it| *it.0).collect();
+        let statement = |(&station, shelf): (&Station, &Shelf)| match shelf.is_doubting() {
+            true => Some((station, None)),
+            false if shelf.over? > shelf.drafted + blocks(DOUBTS_FOR) => None,
+            false => Some((station, Some(shelf.route?.2?.statement))),
+        };
+        let heard = self.lock().shelves.iter().filter_map(statement).collect();
         _ = self.sync().await;
         let state = self.lock();
         let accepted = state.shelves.iter().filter(|it| !it.1.accepted.is_empty());
-        Reply::Accepted(
-            BTreeMap::from_iter(accepted.map(|(&it, shelf)| (it, shelf.accepted.clone()))),
-            doubted,
-        )
+        Reply::Accepted(BTreeMap::from_iter(accepted.map(|(&it, shelf)| (it, shelf.accepted.clone()))), heard)
     }
 
     /// Where the first samples that it has set aside begin, from a position on, and how far its listener has come.

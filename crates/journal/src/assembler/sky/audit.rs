@@ -51,6 +51,11 @@ impl Audit {
 }
 
 impl Sky {
+    /// Forgets that a station has had a fringe, so that its present clock counts as no step.
+    pub fn excuse(&mut self, station: Station) {
+        self.antennas.entry(station).and_modify(|it| it.agreed_at = None);
+    }
+
     /// Does a moment's work.
     pub fn audit(&mut self) -> Option<Finding> {
         if self.now >= self.audit.rests_until {

@@ -135,6 +135,23 @@ fn a_step_within_a_backlog_is_not_saved_because_it_is_soon_set_right() {
 }
 
 #[test]
+#[should_panic(expected = "right frames are lost")]
+fn a_backlog_with_a_break_is_kept_though_it_does_not_fit_in_memory() {
+    let (mut night, lateness) = (Night::new(3, 0, true), 10 * SECOND);
+    night.assembler.set_lateness(span(lateness), (lateness + 3 * SECOND) as u64 * (FRAME + FRAME_OVERHEAD));
+    night.assembler.listen_to(0..3);
+    let mut next = 310;
+    for now in 0..30 * SECOND {
+        while now >= 12 * SECOND && next <= now.min(310 + 10 * (now - 12 * SECOND)) {
+            night.deliver(next, next);
+            next += 1;
+        }
+        night.run(1, |station, now| (station > 0 || now < 300).then_some(0));
+    }
+    assert!(night.flaws(0).0.len() == 10, "right frames are lost");
+}
+
+#[test]
 fn a_sender_that_sticks_at_one_frame_after_a_break_holds_no_gap_back() {
     let mut night = Night::new(3, 0, true);
     for now in 0..6 * SECOND {
