@@ -82,6 +82,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Held up by the store](decisions/held-up-by-the-store.md): every request gets an answer, so a long one is the store's doing.
 - [Calls to etcd](decisions/asking-etcd-only-for-news.md): lasting watches and one login for each process take the place of polling.
 - [A store's identity](decisions/store-identity.md): it covers the objects, the log and their place. **Partly replaced** by the next.
+- [A restore in doubt](decisions/a-restore-in-doubt-asks.md): it goes back only on proof, and asks if failed deletes could have left the same signs.
 - [Who a store is](decisions/only-init-says-who-a-store-is.md): only `kahn init` says, and never the first writer or a matching path.
 - [Confirming](decisions/what-was-not-checked-is-not-confirmed.md): no command says "done" of what it could not check.
 - [Small sinks](decisions/small-sinks-in-the-log.md): the log has the shortest segments of output too, so reading them takes no call for each.
@@ -150,7 +151,10 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [What later products need](decisions/freeing-and-stated-positions.md): freeing stops at a whole integration, positions come back as stated, and a band may begin at 0 Hz.
 - [Products as they come](decisions/products-as-they-come.md): a span is a folder, and is freed only while that folder is there.
 - [Alerts](decisions/alerts.md): an id is the night's start and the candidate's number, so the reader keeps the only state.
+- [Listening without the store](decisions/listening-without-the-store.md): each disk has a copy of the map.
 - [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
+- [A night keeps its rules](decisions/nights-keep-their-rules.md): what a later release has learnt is left out of its network.
+- [Fluxes before blame](decisions/fluxes-are-fitted-before-antennas-are-blamed.md): a spoilt fit is tried with other fluxes, and a lasting one without its misfits.
 - [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
 - [Sizing beforehand](decisions/sizing-beforehand.md): a plan is the leader's own placement of the declared graph, and a few fitted constants.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.

@@ -173,6 +173,10 @@ pub struct Logged {
 }
 
 impl Bound {
+    pub fn new(binding: Binding) -> Self {
+        Self { binding: binding.into(), needed: Some(0), logged: Logged::default() }
+    }
+
     /// The positions whose gaps no event has yet.
     pub fn unlogged(&self) -> Range<u64> {
         let end = self.binding.length.unwrap_or(u64::MAX / 4);
@@ -223,7 +227,7 @@ pub struct Array {
     /// The folders of the jobs whose samples give way to others'.
     pub expendable: BTreeSet<String>,
     /// See [`Plan::statements`].
-    statements: BTreeMap<Station, Statement>,
+    pub statements: BTreeMap<Station, Statement>,
     /// As the workers named them when a map was last made.
     pub domains: Arc<Domains>,
     /// The most workers that any map has named.
@@ -234,8 +238,12 @@ pub struct Array {
     /// By the job's folder: the index of what it reads in place of gaps. A snapshot of format 3 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     pub accepted: BTreeMap<String, Stored>,
+    /// The blocks that were given up. A snapshot of format 3 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    pub lost: Runs,
 }
 
+pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
 type Cuts = BTreeMap<String, BTreeMap<Station, Cut>>;
 type Dropped = BTreeMap<Station, BTreeMap<SocketAddr, Block>>;
 
@@ -286,6 +294,8 @@ pub enum Change {
     MapAt(AntennaMap, Block),
     Halt(String, Halt),
     BindAccepted(String, Binding, Stored),
+    /// They are added.
+    Lost(Runs),
 }
 
 impl State for Array {
@@ -315,10 +325,7 @@ impl State for Array {
                 self.follow(map);
             }
             Change::Bind(folder, binding) => {
-                self.jobs.insert(
-                    folder,
-                    Bound { binding: binding.into(), needed: Some(0), logged: Logged::default() },
-                );
+                self.jobs.insert(folder, Bound::new(binding));
             }
             Change::BindAccepted(folder, binding, index) => {
                 self.accepted.insert(folder.clone(), index);
@@ -343,6 +350,9 @@ impl State for Array {
             Change::State(statements) => self.statements.extend(statements),
             Change::Domains(domains) => self.domains = domains.into(),
             Change::Halt(folder, halt) => _ = self.halts.insert(folder, halt),
+            Change::Lost(runs) => runs
+                .into_iter()
+                .for_each(|(station, runs)| self.lost.entry(station).or_default().extend(runs)),
             Change::Forget(folder) => {
                 self.halts.remove(&folder);
                 self.accepted.remove(&folder);
@@ -413,18 +423,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_third_format_is_read() {
-        let mut array = Array::from_snapshot(&[3, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7, 0]).unwrap();
-        array.apply(Array::from_record(&[3, 10, 1, b'b', 1]).unwrap());
-        assert!(array.expendable.len() == 2 && array.accepted.is_empty());
-    }
-
-    #[test]
     fn the_second_format_is_read() {
         // No map, jobs, cuts or dropped listeners, one expendable job, no statements or domains, and seven machines.
         let mut array = Array::from_snapshot(&[2, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7]).unwrap();
         assert!(array.expendable.contains("a") && array.most_machines == 7);
         array.apply(Array::from_record(&[2, 10, 1, b'a', 0]).unwrap());
+        assert!(array.expendable.is_empty());
+    }
+
+    #[test]
+    fn the_third_format_is_read() {
+        // The same, and one halt: of job `a`, over, with no place, a hole from block 5 to 9, and no next one.
+        let snapshot = [3, 0, 0, 0, 0, 1, 1, b'a', 0, 0, 7, 1, 1, b'a', 0, 0, 1, 5, 9, 0];
+        let mut array = Array::from_snapshot(&snapshot).unwrap();
+        assert!(
+            array.halt("a").outside_holes(0..20) == [0..5, 9..20]
+                && array.lost.is_empty()
+                && array.accepted.is_empty()
+        );
+        array.apply(Array::from_record(&[3, 10, 1, b'a', 0]).unwrap());
         assert!(array.expendable.is_empty());
     }
 }

@@ -278,11 +278,16 @@ impl Shelf {
         self.undecided.remove(&key);
     }
 
-    /// Forgets the entries in a segment, none of which is after `newest`.
+    /// Forgets the entries in a segment, none of which is after `newest`. As a witness, it must still list its last seals.
     pub fn free(&mut self, segment: u32, newest: Block) {
         let is_in = |place: Place| place.segment == segment;
         self.versions.extract_if(..(newest + 1, 0), |_, version| version.place.is_some_and(is_in)).count();
-        self.seals.extract_if(..(newest + 1, 0), |_, seal| seal.segment == segment).count();
+        let held = self.held_in().map(|epoch| (self.released_in(epoch), epoch));
+        let is_last =
+            |&(block, of): &(Block, u64)| held.is_some_and(|(next, epoch)| of == epoch && block >= next);
+        self.seals
+            .extract_if(..(newest + 1, 0), |key, seal| seal.segment == segment && !is_last(key))
+            .count();
         self.aside.retain(|_, (_, place)| !is_in(*place));
     }
 
@@ -347,6 +352,16 @@ impl Shelf {
     /// The epoch in which this process holds the station now.
     pub fn held_in(&self) -> Option<u64> {
         self.named_in.filter(|epoch| !self.fenced.contains(epoch))
+    }
+
+    /// The segments that have entries of the blocks around its owner's next.
+    pub fn segments_at_work(&self) -> impl Iterator<Item = u32> {
+        self.held_in().map(|epoch| self.released_in(epoch)).into_iter().flat_map(|next| {
+            let (first, end) = (next.saturating_sub(WINDOW), next + WINDOW + 1);
+            let versions = self.versions.range((first, 0)..(end, 0)).filter_map(|(_, it)| it.place);
+            let seals = self.seals.range((first, 0)..(end, 0)).map(|(_, it)| it.segment);
+            versions.map(|place| place.segment).chain(seals)
+        })
     }
 
     pub fn released_in(&self, epoch: u64) -> Block {

@@ -19,7 +19,7 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::errors::{convert_in_put, passing};
+use super::errors::{Absence, convert, passing};
 use super::{Objects, timeouts};
 use crate::error::{Kind, optional};
 use crate::{Error, ReadBack, Result, files, s3};
@@ -97,7 +97,8 @@ impl Objects {
         // The plain key may hold what a failed put left.
         let (source, to) = (sources.last().expect("it has the plain key"), &to);
         let attempt = |server| async move { ObjectStoreExt::copy(server, source, &spare_key(to)).await };
-        optional(self.call(&place, timeouts("copy", COPIED_BYTES), attempt).await).map(drop)
+        optional(self.call_on_key(&place, timeouts("copy", COPIED_BYTES), Absence::IfNamed, attempt).await)
+            .map(drop)
     }
 
     pub async fn repeat_put<T, E>(
@@ -115,7 +116,13 @@ impl Objects {
             let held = self.hold().await?;
             let put = |server: &s3::Server| {
                 let (server, payload) = (server.plain.clone(), payload.clone());
-                async move { server.put(path, payload).await.map_err(|error| convert_in_put(place, error)) }
+                // Its folder may have been cleared away just as it was being made.
+                async move {
+                    server
+                        .put(path, payload)
+                        .await
+                        .map_err(|error| convert(place, Absence::Impossible.judge(error)))
+                }
             };
             self.servers.call(place, timeouts.one_at_a_time(), put).await?;
             if let Some(held) = held {
