@@ -97,6 +97,7 @@ impl Listener {
         for station in Vec::from_iter(self.assembler.stations()) {
             let (sender, statement, measured) = holder.route(station);
             self.assembler.stream_mut(station).senders.recalled = sender;
+            self.assembler.note_aside(station, holder.aside_end(station));
             self.assembler.follow(station, statement, measured);
         }
     }
@@ -335,6 +336,35 @@ mod tests {
         let has = |bytes: &[u8], number| bytes.chunks(FRAME as usize).any(|it| it == samples(number));
         assert!((300..409).all(|it| has(&drafted, it)));
         assert!((419..500).all(|it| has(&aside, it) && !has(&drafted, it)));
+    }
+
+    #[test]
+    fn a_remeasure_does_not_vouch_for_times_that_an_earlier_clock_has_claimed() {
+        let (mut listener, mut accepted) = (Listener::new(RATE, span(30), 1 << 20), vec![]);
+        listener.listen_to(&[0, 1, 2], |_, _| {});
+        for now in 0..1200u64 {
+            if now == 1100 {
+                listener.assembler.follow(0, crate::assembler::Statement { id: 1, delay: None }, None);
+            }
+            // It is 4 s ahead, then an hour, and then right, by a slower route.
+            let first = match now {
+                ..300 => now,
+                300..400 => now + 400,
+                400..450 => now + 360_000,
+                _ => now - 6,
+            };
+            for (station, stamp) in [(0, first), (1, now), (2, now)] {
+                let samples = (now + 1).to_le_bytes().repeat(8).into();
+                let frame = Frame { station, position: (DUSK + stamp) * FRAME, samples };
+                _ = listener.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now + 1));
+            }
+            listener.tick(Moment { now: span(now + 1), date: span(DUSK + now + 1) }, |_, heard| {
+                if let Heard::Accepted(positions) = heard {
+                    accepted.push(positions.start / FRAME - DUSK);
+                }
+            });
+        }
+        assert_eq!(accepted, [800]);
     }
 
     #[test]

@@ -98,6 +98,8 @@ pub enum Request {
     Aside { station: Station, within: Range<u64> },
     /// For which of those has the operator vouched?
     Accepted,
+    /// The first of them among these positions.
+    AcceptedAside { station: Station, within: Range<u64> },
     /// Other listeners have seen more of the station's clock.
     Rule { station: Station, ruling: Ruling },
     /// Copy these released blocks from a machine, unless newer ones would have to make room.

@@ -5,8 +5,9 @@ Right: every frame is saved, since "repeats and reordering cost nothing". With -
 
 import sys
 
-from _harness.verdicts import verdict
 from _uneven import night, spans
+
+from _harness.verdicts import verdict
 
 FIRST = 20 if "--control" in sys.argv else 0
 

@@ -1,6 +1,6 @@
 """`sender_that_falls_behind_across_a_drop_loses_timely_frames`, where the antennas see a common source.
 
-With noise alone, a stepped clock sends the same packets: see the assembler's `tests/twins.rs`.
+With noise alone, a stepped clock sends the same packets for as long as it lags: see the assembler's `tests/twins.rs`.
 """
 
 from _skies import run_under_a_sky

@@ -82,7 +82,8 @@ impl Array {
                     let mut pieces = Vec::<(u64, Bytes)>::new();
                     for [from, to] in index.lacks(station, [run.start.max(origin), run.end.min(end)]) {
                         let mut within = from..to;
-                        while let Some(piece) = self.next_aside(worker, station, &mut within).await? {
+                        let request = |within| Request::AcceptedAside { station, within };
+                        while let Some(piece) = self.next_aside(worker, request, &mut within).await? {
                             pieces.push(piece);
                             if pieces.iter().map(|it| it.1.len()).sum::<usize>() >= OBJECT_BYTES {
                                 index

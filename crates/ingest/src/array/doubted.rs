@@ -36,13 +36,13 @@ impl Array {
     pub(super) async fn next_aside(
         &self,
         worker: SocketAddr,
-        station: Station,
+        request: impl Fn(Range<u64>) -> Request,
         within: &mut Range<u64>,
     ) -> Result<Option<(u64, Bytes)>> {
         if within.is_empty() {
             return Ok(None);
         }
-        match self.ask_holder(worker, Request::Aside { station, within: within.clone() }).await {
+        match self.ask_holder(worker, request(within.clone())).await {
             Some(Reply::Aside(start, samples)) => {
                 let (first, last) = (start.max(within.start), within.end.min(start + samples.len() as u64));
                 within.start = last;
@@ -67,7 +67,9 @@ impl Array {
             for (source, &station) in binding.stations.iter().filter(|it| status.stations.contains_key(it.1))
             {
                 let mut within = origin..end;
-                while let Some((position, samples)) = self.next_aside(worker, station, &mut within).await? {
+                while let Some((position, samples)) =
+                    self.next_aside(worker, |within| Request::Aside { station, within }, &mut within).await?
+                {
                     take(source, position - origin, &samples)?;
                 }
             }
@@ -142,7 +144,9 @@ impl Array {
                     break;
                 }
                 let (mut runs, mut within) = (Vec::<(u64, Vec<u8>)>::new(), first..until);
-                while let Some((position, samples)) = self.next_aside(me, station, &mut within).await? {
+                while let Some((position, samples)) =
+                    self.next_aside(me, |within| Request::Aside { station, within }, &mut within).await?
+                {
                     match runs.last_mut().filter(|(start, run)| start + run.len() as u64 == position) {
                         Some((_, run)) => run.extend_from_slice(&samples),
                         None => runs.push((position, samples.into())),

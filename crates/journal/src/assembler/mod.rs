@@ -168,6 +168,8 @@ pub struct Assembler {
     statements: BTreeMap<Station, u64>,
     /// The stations whose clocks the operator has said are right.
     vouched_for: BTreeSet<Station>,
+    /// The end of each station's furthest frame that has been set aside, in this life or an earlier one.
+    aside_ends: BTreeMap<Station, u64>,
     streams: BTreeMap<Station, Held>,
     /// Frames before this position are of no interest.
     start: Option<u64>,
@@ -185,7 +187,7 @@ impl Assembler {
         lateness: Duration,
         memory: u64,
     ) -> Self {
-        let (clock, (streams, statements, vouched_for, sifted)) =
+        let (clock, (streams, statements, vouched_for, aside_ends, sifted)) =
             (Clock::new(rate, lateness), Default::default());
         let mut assembler = Self {
             rate,
@@ -193,6 +195,7 @@ impl Assembler {
             clock,
             statements,
             vouched_for,
+            aside_ends,
             streams,
             start: None,
             makes_blocks: false,
@@ -310,7 +313,11 @@ impl Assembler {
                     .overdue_of(station)
                     .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         let (skew, limits) = (self.clock.skew(&arrival), self.clock.limits());
-        self.stream_mut(station).spell.get_or_insert_with(|| Spell::new(&arrival)).hear(&arrival, limits);
+        let claimed = self.aside_ends.get(&station).copied().unwrap_or(0);
+        self.stream_mut(station)
+            .spell
+            .get_or_insert_with(|| Spell::new(&arrival, claimed))
+            .hear(&arrival, claimed, limits);
         self.clock.judged.shows_step = false;
         let offset = self.clock.hear(arrival);
         let dropped = self.keep(skew).pop();
@@ -395,6 +402,7 @@ impl Assembler {
         self.clock.set_aside(since, &mut frames);
         self.streams.values_mut().for_each(|it| set_aside(it.strays.waiting_mut(), since, &mut frames));
         frames.retain(|it| it.position.abs_diff(time) < 2 * self.rate.bytes(clock::FAR_BACK));
+        frames.iter().for_each(|it| self.note_aside(it.station, it.end()));
         frames.sort_by_key(|it| (it.station, it.position));
         let runs = frames.chunk_by(|one, next| {
             (one.station, one.end(), self.rate.block(one.position))
@@ -402,6 +410,11 @@ impl Assembler {
         });
         let join = |run: &[Frame]| Vec::from_iter(run.iter().map(|it| &it.samples[..])).concat().into();
         runs.map(|run| Frame { samples: join(run), ..run[0] }).collect()
+    }
+
+    pub(crate) fn note_aside(&mut self, station: Station, end: u64) {
+        let known = self.aside_ends.entry(station).or_default();
+        *known = end.max(*known);
     }
 
     /// The positions that the operator has [vouched for](spell) since the last call.

@@ -23,22 +23,22 @@ pub struct Spell {
 }
 
 impl Spell {
-    pub fn new(arrival @ Arrival { frame, sender, .. }: &Arrival) -> Self {
-        let (pace, positions) = (Pace::new(arrival), frame.position..frame.end());
+    /// Earlier frames have been set aside up to `claimed`.
+    pub fn new(arrival @ Arrival { frame, sender, .. }: &Arrival, claimed: u64) -> Self {
+        let (pace, positions) = (Pace::new(arrival), frame.position.max(claimed)..frame.end().max(claimed));
         Self { sender: *sender, pace, positions, strays: Vec::new(), is_vouched_for: false }
     }
 
-    pub fn hear(&mut self, arrival @ Arrival { frame, .. }: &Arrival, limits: Limits) {
+    pub fn hear(&mut self, arrival @ Arrival { frame, .. }: &Arrival, claimed: u64, limits: Limits) {
         let (last, end) = (self.pace.last.0, self.positions.end);
         let is_loss = frame.position > last && arrival.lead.abs_diff(self.pace.quickest) <= limits.jitter;
         if arrival.sender == self.sender && (frame.position.abs_diff(last) <= limits.jitter || is_loss) {
             self.pace.hear(arrival);
             self.positions.end = end.max(frame.end());
         } else {
-            // Frames that are further ahead were not set aside.
-            let start = if end < frame.position + 4 * limits.reach { end } else { 0 }.max(frame.position);
-            let (positions, strays) = (start..start.max(frame.end()), std::mem::take(&mut self.strays));
-            *self = Self { positions, strays, ..Self::new(arrival) };
+            // The last frames may still wait to be set aside, unless they are too far ahead.
+            let claimed = if end < frame.position + 4 * limits.reach { end.max(claimed) } else { claimed };
+            *self = Self { strays: std::mem::take(&mut self.strays), ..Self::new(arrival, claimed) };
         }
     }
 

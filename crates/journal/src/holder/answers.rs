@@ -57,7 +57,8 @@ impl<W: World> Holder<W> {
             Request::Holdings { station, epoch, within } => {
                 Reply::Holdings(self.lock().shelf(station).holdings(epoch, within))
             }
-            Request::Aside { station, within } => self.read_aside(station, within).await,
+            Request::Aside { station, within } => self.read_aside(station, within, false).await,
+            Request::AcceptedAside { station, within } => self.read_aside(station, within, true).await,
             Request::Accepted => self.list_accepted().await,
             Request::Rule { station, ruling } => {
                 self.lock().rulings.insert(station, ruling);

@@ -12,12 +12,19 @@ use std::time::Duration;
 use super::shelf::Shelf;
 use super::{Entry, Holder, Label, State};
 use crate::assembler::Frame;
-use crate::{Block, Content, Reply, Station, World, blocks};
+use crate::{Block, Content, Place, Reply, Station, World, blocks};
 
 /// A listener that has refused no frame for this long has stopped doubting.
 const DOUBTS_FOR: Duration = Duration::from_millis(500);
 
 impl Shelf {
+    pub(super) fn accept(&mut self, positions: Range<u64>) {
+        let ends_after =
+            |(start, (_, place)): &(&u64, &(u32, Place))| **start + u64::from(place.length) > positions.start;
+        self.accepted_aside.extend(self.aside.range(..positions.end).filter(ends_after));
+        self.accepted.push(positions);
+    }
+
     pub(super) fn is_doubting(&self) -> bool {
         !self.refused.is_empty() && self.refusal().ago < DOUBTS_FOR
     }
@@ -100,6 +107,13 @@ impl<W: World> Holder<W> {
         Reply::Accepted(BTreeMap::from_iter(accepted.map(|(&it, shelf)| (it, shelf.accepted.clone()))), heard)
     }
 
+    /// Where the furthest samples that it has set aside end.
+    pub(crate) fn aside_end(&self, station: Station) -> u64 {
+        let state = self.lock();
+        let last = state.shelves.get(&station).and_then(|it| it.aside.last_key_value());
+        last.map_or(0, |(start, (_, place))| start + u64::from(place.length))
+    }
+
     /// Where the first samples that it has set aside begin, from a position on, and how far its listener has come.
     pub fn next_aside(&self, station: Station, from: u64) -> Option<(u64, Option<Block>)> {
         let state = self.lock();
@@ -108,12 +122,18 @@ impl<W: World> Holder<W> {
     }
 
     /// The first sound stretch that has any of these positions, and that was not drafted after all.
-    pub(super) async fn read_aside(&self, station: Station, mut within: Range<u64>) -> Reply {
+    pub(super) async fn read_aside(
+        &self,
+        station: Station,
+        mut within: Range<u64>,
+        is_accepted: bool,
+    ) -> Reply {
         let rate = self.lock().plan.rate;
         loop {
             let next = self.lock().shelves.get(&station).and_then(|shelf| {
                 let first = rate.positions(rate.block(within.start)).start;
-                let mut all = shelf.aside.range(first..).take_while(|(start, _)| **start < within.end);
+                let all = if is_accepted { &shelf.accepted_aside } else { &shelf.aside };
+                let mut all = all.range(first..).take_while(|(start, _)| **start < within.end);
                 let (&start, &it) =
                     all.find(|(start, it)| **start + u64::from(it.1.length) > within.start)?;
                 let versions = shelf.versions.range((rate.block(start), 0)..(rate.block(start) + 1, 0));

@@ -55,7 +55,7 @@ pub enum Entry {
     Aside { position: u64, checksum: u32 },
     /// The listener has taken back the undecided version with this checksum.
     Withdrawn(u32),
-    /// The operator has vouched for the time of what was set aside at these positions.
+    /// The operator has vouched for the time of what has so far been set aside at these positions.
     Accepted(Range<u64>),
 }
 
@@ -105,6 +105,8 @@ pub struct Shelf {
     pub aside: BTreeMap<u64, (u32, Place)>,
     /// Each [`Entry::Accepted`].
     pub accepted: Vec<Range<u64>>,
+    /// What was aside at those positions by then. A clock that steps later may claim the same.
+    pub accepted_aside: BTreeMap<u64, (u32, Place)>,
     /// The versions that no owner is told of, and whether each is being withdrawn.
     pub undecided: BTreeMap<(Block, u32), bool>,
     /// How the listener last chose between two senders, and when.
@@ -257,7 +259,7 @@ impl Shelf {
             // It has been added again since.
             Entry::Withdrawn(checksum) if self.unwritten.contains_key(&(block, checksum)) => {}
             Entry::Withdrawn(checksum) => self.forget((block, checksum)),
-            Entry::Accepted(positions) => self.accepted.push(positions),
+            Entry::Accepted(positions) => self.accept(positions),
             Entry::Seal { epoch, checksum, released } => {
                 self.note_release(epoch, released);
                 // A write that was torn may have left the record without its samples, and was never acknowledged.
@@ -289,6 +291,7 @@ impl Shelf {
             .extract_if(..(newest + 1, 0), |key, seal| seal.segment == segment && !is_last(key))
             .count();
         self.aside.retain(|_, (_, place)| !is_in(*place));
+        self.accepted_aside.retain(|_, (_, place)| !is_in(*place));
     }
 
     pub fn in_memory(&self, key: (Block, u32)) -> Option<Bytes> {

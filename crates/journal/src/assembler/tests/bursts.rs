@@ -157,9 +157,13 @@ fn an_uneven_senders_step_costs_no_more_than_the_lateness_around_it() {
 }
 
 #[test]
-#[should_panic(expected = "1 failed:\nseed 401872, station 0: lost (1,")]
 fn rare_nights_of_bursts_keep_their_margins() {
     check([401872, 501416], |plan| plan.losses.clear());
+}
+
+#[test]
+#[should_panic(expected = "1 failed:\nseed 401872, station 0: lost (1,")]
+fn rare_nights_of_bursts_keep_their_margins_among_losses() {
     check([401872, 501416], without_hiding_losses);
 }
 

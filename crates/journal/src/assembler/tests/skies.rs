@@ -273,13 +273,14 @@ fn an_antenna_that_was_taken_on_trust_does_not_vouch_for_one_with_the_same_step(
 }
 
 /// Wrong clocks that no break shows. The first is wrong from the start, and the others from [`FIRST`] on.
-const HIDDEN: [(&str, fn(i64) -> Fate); 5] = [
+const HIDDEN: [(&str, fn(i64) -> Fate); 6] = [
     ("a slow clock", |_| Some((0, -20))),
     ("a clock that gets ahead by under the jitter", |sent| Some((0, 2 * i64::from(sent >= FIRST)))),
     ("a step back behind a loss", |sent| {
         (!(FIRST..FIRST + 10).contains(&sent)).then_some((0, -10 * i64::from(sent >= FIRST)))
     }),
-    ("a step back as its route gets quicker", |sent| match sent - FIRST {
+    ("a step back as its route gets quicker", |sent| Some(if sent < FIRST { (20, 0) } else { (0, -20) })),
+    ("the same, and the frames that it overtakes are lost", |sent| match sent - FIRST {
         ..-20 => Some((20, 0)),
         -20..0 => None,
         _ => Some((0, -20)),
@@ -288,7 +289,7 @@ const HIDDEN: [(&str, fn(i64) -> Fate); 5] = [
 ];
 
 /// The last time that is saved wrong in each such night. The clock is right again from 9 s on, and is then heard.
-fn last_wrong(array: &Array) -> [Option<i64>; 5] {
+fn last_wrong(array: &Array) -> [Option<i64>; 6] {
     HIDDEN.map(|(case, plan)| {
         let array = Array { length: 11 * SECOND, ..array.clone() };
         let [lost, wrong] = array.flaws(|station, sent| match station {
@@ -312,9 +313,10 @@ fn a_wrong_clock_that_no_break_shows_is_found_within_seconds() {
 }
 
 #[test]
-#[should_panic(expected = "saved at a wrong time")]
+#[should_panic(expected = "6 of these nights save wrong frames")]
 fn a_wrong_clock_that_no_break_shows_is_never_saved() {
-    assert!(last_wrong(&BRIGHT) == [None; 5], "saved at a wrong time");
+    let count = last_wrong(&BRIGHT).iter().flatten().count();
+    assert!(count == 0, "{count} of these nights save wrong frames");
 }
 
 #[test]
