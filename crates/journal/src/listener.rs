@@ -344,6 +344,7 @@ mod tests {
         listener.listen_to(&[0, 1, 2], |_, _| {});
         for now in 0..1200u64 {
             if now == 1100 {
+                listener.assembler.adopt(0, Ruling::Vouched(1));
                 listener.assembler.follow(0, crate::assembler::Statement { id: 1, delay: None }, None);
             }
             // It is 4 s ahead, then an hour, and then right, by a slower route.

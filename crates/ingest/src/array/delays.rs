@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use kahn_journal::assembler::Statement;
-use kahn_journal::{BLOCK_TIME, Station};
+use futures_util::future::join_all;
+use kahn_journal::assembler::{Ruling, Statement};
+use kahn_journal::{BLOCK_TIME, Request, Station};
 use tokio::time::{Instant, sleep};
 
 use super::map::Change;
@@ -31,9 +32,18 @@ impl Array {
             }
         }
         let id = crate::unique();
+        let listeners = BTreeSet::from_iter(delays.keys().flat_map(|it| map.routes[it].listeners.clone()));
+        // The log may reach a listener much later, when its word no longer holds for the clock.
+        let answers = self.ask_accepted(listeners.clone()).await;
+        let heard = answers
+            .iter()
+            .flat_map(|(listener, _, heard)| heard.keys().map(move |&station| (*listener, station)));
+        let vouch = |(listener, station)| {
+            self.ask_holder(listener, Request::Rule { station, ruling: Ruling::Vouched(id) })
+        };
+        join_all(heard.filter(|(_, station)| delays.contains_key(station)).map(vouch)).await;
         let statements = delays.iter().map(|(&station, &delay)| (station, Statement { id, delay }));
         self.log().await?.change(|_| Ok(Some(Change::State(statements.clone().collect())))).await?;
-        let listeners = BTreeSet::from_iter(delays.keys().flat_map(|it| map.routes[it].listeners.clone()));
         let started = Instant::now();
         while started.elapsed() < JUDGED_WITHIN
             && self

@@ -254,8 +254,6 @@ impl Assembler {
     pub fn vouch_for(&mut self, station: Station) {
         self.vouched_for.insert(station);
         self.clock.judged.sky.excuse(station);
-        let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
-        spell.into_iter().for_each(|it| it.is_vouched_for = true);
     }
 
     /// What is known of a route that [follows](Assembler::follow) a statement.
@@ -421,9 +419,14 @@ impl Assembler {
     pub(crate) fn take_accepted(&mut self) -> Vec<(Station, Range<u64>)> {
         let mut accepted = Vec::new();
         for (&station, held) in &mut self.streams {
+            let statement = self.statements.get(&station).copied().unwrap_or_default();
             let kept = self.clock.routes.get(&station).and_then(Route::kept_to).unwrap_or(0);
-            accepted
-                .extend(held.spell.iter_mut().flat_map(|it| it.take_accepted(kept)).map(|it| (station, it)));
+            accepted.extend(
+                held.spell
+                    .iter_mut()
+                    .flat_map(|it| it.take_accepted(statement, kept))
+                    .map(|it| (station, it)),
+            );
         }
         accepted
     }
@@ -505,6 +508,10 @@ impl Assembler {
 
     /// Judges a station as the listeners do that have seen more.
     pub(crate) fn adopt(&mut self, station: Station, ruling: Ruling) {
+        let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
+        if let (Ruling::Vouched(statement), Some(spell)) = (ruling, spell) {
+            spell.vouched_by = Some(statement);
+        }
         self.clock.after(station, ruling).into_iter().for_each(|route| self.replace_route(station, route));
     }
 

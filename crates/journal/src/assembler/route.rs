@@ -141,6 +141,8 @@ pub struct Route {
     unproved: Option<i64>,
     /// Whether the sky has shown its clock to be wrong, since it last kept a frame after a break.
     was_refuted: bool,
+    /// See [`Objection::adopted_from`].
+    adopted_from: Option<crate::Block>,
     /// With the delay that it began with.
     belief: Option<(Belief, i64)>,
     pub floor: Floor,
@@ -438,7 +440,7 @@ impl Route {
             judged.doubted.extend(run.take(|it| it.frame.position < start || is_old(it)));
             self.right_from = start;
         }
-        self.was_refuted = false;
+        (self.was_refuted, self.adopted_from) = (false, None);
         let leads = all.iter().filter(|it| !run.is_early(it, terms)).map(|it| it.pace.quickest);
         let quickest = leads.fold(pace.quickest, i64::max);
         self.measuring = self.delay.map_or(Some(0), |_| self.measuring);

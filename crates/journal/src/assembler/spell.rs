@@ -18,15 +18,15 @@ pub struct Spell {
     /// No frame of an earlier spell has claimed a position from its start on.
     positions: Range<u64>,
     strays: Vec<Range<u64>>,
-    /// Whether the operator has spoken since it began, and nothing has come of that yet.
-    pub is_vouched_for: bool,
+    /// A statement that the operator has made since it began, if nothing has come of that yet.
+    pub vouched_by: Option<u64>,
 }
 
 impl Spell {
     /// Earlier frames have been set aside up to `claimed`.
     pub fn new(arrival @ Arrival { frame, sender, .. }: &Arrival, claimed: u64) -> Self {
         let (pace, positions) = (Pace::new(arrival), frame.position.max(claimed)..frame.end().max(claimed));
-        Self { sender: *sender, pace, positions, strays: Vec::new(), is_vouched_for: false }
+        Self { sender: *sender, pace, positions, strays: Vec::new(), vouched_by: None }
     }
 
     pub fn hear(&mut self, arrival @ Arrival { frame, .. }: &Arrival, claimed: u64, limits: Limits) {
@@ -44,7 +44,7 @@ impl Spell {
 
     /// Notes that two frames have come for one time.
     pub fn step(&mut self) {
-        (self.positions.start, self.is_vouched_for) = (self.positions.end, false);
+        (self.positions.start, self.vouched_by) = (self.positions.end, None);
     }
 
     /// Leaves out the time that a stray frame has claimed.
@@ -57,13 +57,13 @@ impl Spell {
         }
     }
 
-    /// What the operator has vouched for, once its frames are kept again. They are up to `kept`.
-    pub fn take_accepted(&mut self, kept: u64) -> Vec<Range<u64>> {
+    /// What the operator has vouched for, once its frames are kept by that `statement`. They are up to `kept`.
+    pub fn take_accepted(&mut self, statement: u64, kept: u64) -> Vec<Range<u64>> {
         let Range { mut start, end } = self.positions;
-        if !self.is_vouched_for || kept <= start || kept > end {
+        if self.vouched_by != Some(statement) || kept <= start || kept > end {
             return Vec::new();
         }
-        self.is_vouched_for = false;
+        self.vouched_by = None;
         let before = |stray: &Range<u64>| {
             let run = start..stray.start.min(kept);
             start = start.max(stray.end);

@@ -34,6 +34,8 @@ fn answers(belief: &Belief, objection: &Objection) -> bool {
         _ if objection.is_refuted => false,
         Some(block) if belief.since < block => !objection.has_seen_step,
         Some(_) => belief.is_proved,
+        // It may have been only the other's route that changed, and one that knew the delay before then can tell.
+        None if objection.adopted_from.is_some_and(|at| belief.taken_on_trust < Some(at)) => true,
         None => objection.has_delay && (belief.is_proved || belief.has_moved),
     }
 }
@@ -111,6 +113,10 @@ mod tests {
         assert!(!is_outvoted(&[Belief { is_proved: true, ..guessed }], &[broken, restarted]));
         assert!(is_outvoted(&[newcomer; 2], &[broken]));
         assert!(is_outvoted(&[guessed, unbroken], &[Objection { is_refuted: true, ..broken }]));
+
+        let adopted = Objection { adopted_from: Some(50), ..restarted };
+        assert!(!is_outvoted(&[Belief { taken_on_trust: Some(10), ..guessed }], &[adopted; 2]));
+        assert!(is_outvoted(&[newcomer], &[adopted; 2]));
 
         let stepped = Objection { has_seen_step: true, ..broken };
         for (belief, objection) in [(guessed, broken), (unbroken, stepped), (newcomer, restarted)] {

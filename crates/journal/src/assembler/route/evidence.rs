@@ -32,6 +32,8 @@ pub struct Objection {
     pub is_refuted: bool,
     /// By how many bytes they come later than they are due.
     pub late_by: i64,
+    /// Where another listener saw them break off, if it only goes by that one's word.
+    pub adopted_from: Option<Block>,
 }
 
 /// What a listener learns when others have seen more. It holds only while its own reasons are still these.
@@ -41,6 +43,8 @@ pub enum Ruling {
     Right(Objection),
     /// Those that it keeps are wrong, for another's reasons.
     Wrong(Belief, Objection),
+    /// The operator is about to make the statement with this id, of the clock as it now is.
+    Vouched(u64),
 }
 
 impl Route {
@@ -78,6 +82,7 @@ impl Route {
     /// The route that takes its place after a ruling, unless that is out of date.
     pub fn after(&self, ruling: Ruling, terms: &Terms) -> Option<Self> {
         match ruling {
+            Ruling::Vouched(_) => None,
             Ruling::Right(old) => {
                 let is_same = Objection { late_by: old.late_by, ..self.objection(terms) } == old;
                 (is_same && self.is_broken_off()).then(Self::default)
@@ -88,10 +93,11 @@ impl Route {
             {
                 None
             }
-            Ruling::Wrong(_, Objection { late_by, is_refuted, .. }) => Some(Self {
+            Ruling::Wrong(_, Objection { late_by, is_refuted, broke_at, .. }) => Some(Self {
                 delay: Some(Delay::steady(terms.time - self.pace()?.quickest - late_by)),
                 is_recalled: false,
                 was_refuted: is_refuted,
+                adopted_from: broke_at,
                 // Its last drafts may yet be voted on.
                 belief: self.belief,
                 ..Self::new(self.delay, None)
@@ -108,6 +114,7 @@ impl Route {
             has_delay: self.is_measured(),
             has_seen_step: run.is_some_and(|it| it.has_stepped) || self.unproved.is_some(),
             is_refuted: run.is_some_and(|it| it.is_refuted),
+            adopted_from: self.adopted_from,
             late_by: doubt.map_or(0, |it| it.2),
         }
     }

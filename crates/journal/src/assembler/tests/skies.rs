@@ -9,6 +9,8 @@ type Fate = Option<(i64, i64)>;
 
 type Delays = fn(i64) -> i64;
 
+type Fates = fn(i64) -> Fate;
+
 const FIRST: i64 = 3 * SECOND;
 
 #[derive(Clone, Debug)]
@@ -273,7 +275,7 @@ fn an_antenna_that_was_taken_on_trust_does_not_vouch_for_one_with_the_same_step(
 }
 
 /// Wrong clocks that no break shows. The first is wrong from the start, and the others from [`FIRST`] on.
-const HIDDEN: [(&str, fn(i64) -> Fate); 6] = [
+const HIDDEN: [(&str, Fates); 6] = [
     ("a slow clock", |_| Some((0, -20))),
     ("a clock that gets ahead by under the jitter", |sent| Some((0, 2 * i64::from(sent >= FIRST)))),
     ("a step back behind a loss", |sent| {
