@@ -98,6 +98,8 @@ pub enum Request {
     Aside { station: Station, within: Range<u64> },
     /// For which of those has the operator vouched?
     Accepted,
+    /// The first of them among these positions.
+    AcceptedAside { station: Station, within: Range<u64> },
     /// Other listeners have seen more of the station's clock.
     Rule { station: Station, ruling: Ruling },
     /// Copy these released blocks from a machine, unless newer ones would have to make room.
@@ -220,8 +222,8 @@ pub enum Reply {
     Epochs(Member, BTreeMap<u64, u64>),
     /// With their position.
     Aside(u64, Bytes),
-    /// With the stations that it still doubts.
-    Accepted(BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>),
+    /// With the stations that it hears, each with the statement by which it keeps its frames, unless it doubts them.
+    Accepted(BTreeMap<Station, Vec<Range<u64>>>, BTreeMap<Station, Option<u64>>),
 }
 
 /// A station's gaps, from the position that was asked about.

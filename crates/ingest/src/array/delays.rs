@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use kahn_journal::assembler::Statement;
-use kahn_journal::{BLOCK_TIME, Station};
+use futures_util::future::join_all;
+use kahn_journal::assembler::{Ruling, Statement};
+use kahn_journal::{BLOCK_TIME, Request, Station};
 use tokio::time::{Instant, sleep};
 
 use super::map::Change;
@@ -16,8 +17,8 @@ use crate::Refused;
 const JUDGED_WITHIN: Duration = Duration::from_secs(5);
 
 impl Array {
-    /// Gives these stations' routes a delay, or has their listeners measure it again. It waits for their doubts to
-    /// end, so that the next job reads what they have [accepted](super::accepted).
+    /// Gives these stations' routes a delay, or has their listeners measure it again. It waits for them to follow
+    /// that, so that the next job reads what they have [accepted](super::accepted).
     pub async fn state_delays(&self, delays: &BTreeMap<Station, Option<Duration>>) -> Result<()> {
         let map = self.map().await?.ok_or(Refused(NO_MAP.into()))?;
         for (station, &delay) in delays {
@@ -31,9 +32,18 @@ impl Array {
             }
         }
         let id = crate::unique();
+        let listeners = BTreeSet::from_iter(delays.keys().flat_map(|it| map.routes[it].listeners.clone()));
+        // The log may reach a listener much later, when its word no longer holds for the clock.
+        let answers = self.ask_accepted(listeners.clone()).await;
+        let heard = answers
+            .iter()
+            .flat_map(|(listener, _, heard)| heard.keys().map(move |&station| (*listener, station)));
+        let vouch = |(listener, station)| {
+            self.ask_holder(listener, Request::Rule { station, ruling: Ruling::Vouched(id) })
+        };
+        join_all(heard.filter(|(_, station)| delays.contains_key(station)).map(vouch)).await;
         let statements = delays.iter().map(|(&station, &delay)| (station, Statement { id, delay }));
         self.log().await?.change(|_| Ok(Some(Change::State(statements.clone().collect())))).await?;
-        let listeners = BTreeSet::from_iter(delays.keys().flat_map(|it| map.routes[it].listeners.clone()));
         let started = Instant::now();
         while started.elapsed() < JUDGED_WITHIN
             && self
@@ -41,7 +51,7 @@ impl Array {
                 .await
                 .iter()
                 .flat_map(|it| &it.2)
-                .any(|it| delays.contains_key(it))
+                .any(|(station, by)| delays.contains_key(station) && *by != Some(id))
         {
             sleep(BLOCK_TIME).await;
         }

@@ -17,7 +17,7 @@ mod strays;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
@@ -32,6 +32,7 @@ use self::route::{Delay, Route};
 pub use self::senders::Choice;
 use self::sheets::Sheets;
 pub(crate) use self::sheets::Stage;
+use self::sky::Finding;
 use self::spell::Spell;
 use self::strays::Sifted;
 use crate::{BLOCK_TIME, Station};
@@ -69,7 +70,7 @@ pub struct Statement {
 /// What a listener has learnt of a station's route, for its next life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurement {
-    statement: u64,
+    pub(crate) statement: u64,
     rate: u32,
     delay: Delay,
 }
@@ -165,6 +166,10 @@ pub struct Assembler {
     clock: Clock,
     /// The id of the [`Statement`] that each route follows.
     statements: BTreeMap<Station, u64>,
+    /// The stations whose clocks the operator has said are right.
+    vouched_for: BTreeSet<Station>,
+    /// The end of each station's furthest frame that has been set aside, in this life or an earlier one.
+    aside_ends: BTreeMap<Station, u64>,
     streams: BTreeMap<Station, Held>,
     /// Frames before this position are of no interest.
     start: Option<u64>,
@@ -182,9 +187,20 @@ impl Assembler {
         lateness: Duration,
         memory: u64,
     ) -> Self {
-        let (clock, (streams, statements, sifted)) = (Clock::new(rate, lateness), Default::default());
-        let mut assembler =
-            Self { rate, memory, clock, statements, streams, start: None, makes_blocks: false, sifted };
+        let (clock, (streams, statements, vouched_for, aside_ends, sifted)) =
+            (Clock::new(rate, lateness), Default::default());
+        let mut assembler = Self {
+            rate,
+            memory,
+            clock,
+            statements,
+            vouched_for,
+            aside_ends,
+            streams,
+            start: None,
+            makes_blocks: false,
+            sifted,
+        };
         assembler.listen_to(stations);
         assembler
     }
@@ -228,9 +244,16 @@ impl Assembler {
             let measured = measured.filter(|it| (it.statement, it.rate) == (id, self.rate.0));
             let route = Route::new(measured.map(|it| it.delay), delay.map(|it| self.rate.signed(it)));
             self.replace_route(station, route);
-            let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
-            spell.into_iter().for_each(|it| it.is_vouched_for = id != Statement::default().id);
+            if id != Statement::default().id {
+                self.vouch_for(station);
+            }
         }
+    }
+
+    /// Takes the operator's word that a station's clock is right, though its fringe may be at another time.
+    pub fn vouch_for(&mut self, station: Station) {
+        self.vouched_for.insert(station);
+        self.clock.judged.sky.excuse(station);
     }
 
     /// What is known of a route that [follows](Assembler::follow) a statement.
@@ -288,7 +311,11 @@ impl Assembler {
                     .overdue_of(station)
                     .unwrap_or(closed.saturating_sub(self.rate.bytes(self.clock.lateness)));
         let (skew, limits) = (self.clock.skew(&arrival), self.clock.limits());
-        self.stream_mut(station).spell.get_or_insert_with(|| Spell::new(&arrival)).hear(&arrival, limits);
+        let claimed = self.aside_ends.get(&station).copied().unwrap_or(0);
+        self.stream_mut(station)
+            .spell
+            .get_or_insert_with(|| Spell::new(&arrival, claimed))
+            .hear(&arrival, claimed, limits);
         self.clock.judged.shows_step = false;
         let offset = self.clock.hear(arrival);
         let dropped = self.keep(skew).pop();
@@ -339,8 +366,17 @@ impl Assembler {
             let stations = std::mem::take(&mut self.streams).into_keys();
             self.listen_to(stations);
         }
-        self.clock.judged.doubted.retain(|_| self.makes_blocks);
         dropped.extend(self.keep(0));
+        if let Some(Finding { station, late_by, has_stepped }) = self.clock.judged.sky.audit()
+            && let (Some(belief), _) = self.evidence(station)
+            && (has_stepped || !self.vouched_for.contains(&station))
+        {
+            self.adopt(
+                station,
+                Ruling::Wrong(belief, Objection { late_by, is_refuted: true, ..Objection::default() }),
+            );
+        }
+        self.clock.judged.doubted.retain(|_| self.makes_blocks);
         let lateness = self.clock.wait_for_holes();
         for (&station, held) in &mut self.streams {
             held.late.excuse(self.clock.routes.get(&station).and_then(|it| it.floor.record));
@@ -364,6 +400,7 @@ impl Assembler {
         self.clock.set_aside(since, &mut frames);
         self.streams.values_mut().for_each(|it| set_aside(it.strays.waiting_mut(), since, &mut frames));
         frames.retain(|it| it.position.abs_diff(time) < 2 * self.rate.bytes(clock::FAR_BACK));
+        frames.iter().for_each(|it| self.note_aside(it.station, it.end()));
         frames.sort_by_key(|it| (it.station, it.position));
         let runs = frames.chunk_by(|one, next| {
             (one.station, one.end(), self.rate.block(one.position))
@@ -373,13 +410,23 @@ impl Assembler {
         runs.map(|run| Frame { samples: join(run), ..run[0] }).collect()
     }
 
+    pub(crate) fn note_aside(&mut self, station: Station, end: u64) {
+        let known = self.aside_ends.entry(station).or_default();
+        *known = end.max(*known);
+    }
+
     /// The positions that the operator has [vouched for](spell) since the last call.
     pub(crate) fn take_accepted(&mut self) -> Vec<(Station, Range<u64>)> {
         let mut accepted = Vec::new();
         for (&station, held) in &mut self.streams {
+            let statement = self.statements.get(&station).copied().unwrap_or_default();
             let kept = self.clock.routes.get(&station).and_then(Route::kept_to).unwrap_or(0);
-            accepted
-                .extend(held.spell.iter_mut().flat_map(|it| it.take_accepted(kept)).map(|it| (station, it)));
+            accepted.extend(
+                held.spell
+                    .iter_mut()
+                    .flat_map(|it| it.take_accepted(statement, kept))
+                    .map(|it| (station, it)),
+            );
         }
         accepted
     }
@@ -461,6 +508,10 @@ impl Assembler {
 
     /// Judges a station as the listeners do that have seen more.
     pub(crate) fn adopt(&mut self, station: Station, ruling: Ruling) {
+        let spell = self.streams.get_mut(&station).and_then(|it| it.spell.as_mut());
+        if let (Ruling::Vouched(statement), Some(spell)) = (ruling, spell) {
+            spell.vouched_by = Some(statement);
+        }
         self.clock.after(station, ruling).into_iter().for_each(|route| self.replace_route(station, route));
     }
 

@@ -141,6 +141,8 @@ pub struct Route {
     unproved: Option<i64>,
     /// Whether the sky has shown its clock to be wrong, since it last kept a frame after a break.
     was_refuted: bool,
+    /// See [`Objection::adopted_from`].
+    adopted_from: Option<crate::Block>,
     /// With the delay that it began with.
     belief: Option<(Belief, i64)>,
     pub floor: Floor,
@@ -343,7 +345,7 @@ impl Route {
             );
             let ceiling = self.ceiling(&run, &stretches, terms).or(run.ceiling);
             run.ceiling = ceiling.map(|it| it.min(self.limit(terms).unwrap_or(it)));
-            let joined = stretches.first().filter(|_| self.has_overtaken(&run, terms));
+            let joined = stretches.first().filter(|it| self.has_overtaken(&run, it, terms));
             // Arrivals decide only what the sky cannot.
             let may_guess = |stretch: &&Stretch| match all
                 .iter()
@@ -399,13 +401,23 @@ impl Route {
         self.awaited
     }
 
-    /// Whether a run's break has been filled by frames that it overtook. If they go on past an early one, its clock was
-    /// ahead for a moment.
-    fn has_overtaken(&self, run: &Run, terms: &Terms) -> bool {
+    /// Whether a run's break has been filled by frames that it overtook. If they go on past early ones, and have left
+    /// room for those, its clock may have been ahead for a moment.
+    fn has_overtaken(&self, run: &Run, stretch: &Stretch, terms: &Terms) -> bool {
+        let has_no_other_place = |Arrival { frame, lead, .. }: &Arrival| {
+            let reach = self.offset(*lead, 0, terms).unsigned_abs() + terms.lateness;
+            let [from, to] = [frame.position.saturating_sub(reach), frame.position]
+                .map(|at| self.notes.partition_point(|it| it.0 < at));
+            let length = frame.samples.len() as u64;
+            (reach / length).saturating_sub((to - from) as u64) * length
+                < stretch.pace.last.0 - frame.position
+        };
         let first = run.first().filter(|it| run.is_sound() && self.follows(it, terms));
-        first
-            .filter(|it| !self.contested.contains(&it.frame.position))
-            .is_some_and(|it| !self.is_behind(it.frame.position) || self.offset(it.lead, 0, terms) >= 0)
+        first.filter(|it| !self.contested.contains(&it.frame.position)).is_some_and(|it| {
+            !self.is_behind(it.frame.position)
+                || self.offset(it.lead, 0, terms) >= 0
+                || has_no_other_place(it)
+        })
     }
 
     /// Keeps one of a run's stretches, and those before it that it vouches for.
@@ -428,7 +440,7 @@ impl Route {
             judged.doubted.extend(run.take(|it| it.frame.position < start || is_old(it)));
             self.right_from = start;
         }
-        self.was_refuted = false;
+        (self.was_refuted, self.adopted_from) = (false, None);
         let leads = all.iter().filter(|it| !run.is_early(it, terms)).map(|it| it.pace.quickest);
         let quickest = leads.fold(pace.quickest, i64::max);
         self.measuring = self.delay.map_or(Some(0), |_| self.measuring);
