@@ -91,10 +91,11 @@ impl Home {
             was_recorded_elsewhere: false,
             recorded_urls: Vec::new(),
         };
-        let keys = ["last", "key", "place", MACHINE, URLS].map(|name| home.key(name));
-        let look = || Vec::from_iter(keys.iter().map(|key| Operation::get(key)));
-        let [last, key, place_key, machine, urls] = keys.clone();
-        let first = Transaction { success: look(), ..Transaction::default() };
+        let [last, key, place_key, machine, urls] =
+            ["last", "key", "place", MACHINE, URLS].map(|name| home.key(name));
+        let look = || [&last, &key, &place_key].map(|key| Operation::get(key)).to_vec();
+        let success = [look(), vec![Operation::get(&machine), Operation::get(&urls)]].concat();
+        let first = Transaction { success, ..Transaction::default() };
         let mut found = home.transact_unchecked(first, Length::Short).await?;
         let replaces = matches!(claim, Claim::Replace { .. });
         home.is_new = found.value(&last).is_some_and(|index| index == padded(0));
@@ -104,11 +105,7 @@ impl Home {
                 Operation::put(&place_key, place.to_json()),
             ];
             let compare = Vec::from_iter((!replaces).then(|| Compare::absent(&key)));
-            let transaction = Transaction {
-                compare,
-                success: [record, home.surroundings(descriptor), look()].concat(),
-                failure: look(),
-            };
+            let transaction = Transaction { compare, success: [record, look()].concat(), failure: look() };
             found = home.transact_unchecked(transaction, Length::Short).await?;
         }
         let (Some(recorded), Some(fingerprint)) = (found.value(&place_key), found.value(&key)) else {
@@ -138,7 +135,8 @@ impl Home {
             return Err(Error::refused(&place.location, cause));
         }
         let home = Self { is_recorded: true, is_original_in_sight, ..home };
-        if claim != Claim::None && found.value(&machine).is_none() {
+        // After a new record, nothing of these has been read.
+        if claim != Claim::None && found.value(&urls).is_none_or(|urls| urls != descriptor.etcd.join(",")) {
             // If etcd takes no writes, the next writer tries again.
             _ = home
                 .transact(Transaction { success: home.surroundings(descriptor), ..Transaction::default() })
