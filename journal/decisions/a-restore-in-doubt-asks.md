@@ -7,6 +7,7 @@ It guessed from the marks, and each version guessed wrongly in some case.
 | --- | --- |
 | An old mark beside a newer one is a backup's (36bdd967) | one failed delete gave up acknowledged commands |
 | Only if it is known to have been deleted (fbd15852) | a slow delete kept a backup from taking effect |
+| either | a put of the mark that was given up, and lands late, brings it back too |
 | either | `objects/` alone brings no mark back |
 
 **No rule can do without the user.** Feed a job while deletes fail, and lose etcd. Or feed it while they take effect just after the command's end, and copy the backup over it. The store then has the same keys and bytes.
@@ -16,11 +17,13 @@ Their times differ, but a store that has been moved has any.
 
 | the snapshot's mark | the snapshot's copy of the log | the restore |
 | --- | --- | --- |
-| back, and known to have been deleted | any | goes back |
-| any other | gone | catches up: no backup has come |
+| back, and known to have been deleted | beside a later whole one | goes back |
+| any | gone | catches up: no backup has come |
 | gone, or the newest | still the last whole one | catches up |
 | otherwise | | changes nothing, and asks for `--go-back` or `--catch-up` |
 
-With a copy of the log that an earlier release has made, an old mark beside a newer one is always a doubt. `--go-back` is refused where neither sign is there.
+A backup of 36bdd967 or earlier may have no copy of the log, so with its snapshot an old mark beside a newer one is a doubt even if that is gone. `--go-back` is refused where neither sign is there.
+
+**Left.** A late put of the snapshot's mark together with a failed delete of its copy of the log passes for a backup.
 
 **Not built.** Asking at every doubt of the mark alone would hold up a restore after one failed delete, which the second sign settles. Having commands wait for their deletes would slow every acknowledgement, and a delete can still fail.

@@ -42,6 +42,8 @@ pub struct Guard {
     /// When the log was last known to be current.
     current_at: Mutex<Instant>,
     has_unmarked_appends: AtomicBool,
+    /// See [`Store::copying_logs`](crate::Store::copying_logs).
+    pub has_uncopied_appends: AtomicBool,
     is_marking: AtomicBool,
     has_marked: tokio::sync::Mutex<bool>,
     /// When the last look for puts began, and what it found. It is held while one lasts.
@@ -59,6 +61,7 @@ impl Guard {
             marks,
             current_at,
             has_unmarked_appends,
+            has_uncopied_appends: false.into(),
             is_marking,
             has_marked,
             last_look: (Instant::now(), Ok(())).into(),
@@ -151,6 +154,7 @@ impl Guard {
     pub fn note_append(self: &Arc<Self>) {
         *self.current_at() = Instant::now();
         self.has_unmarked_appends.store(true, SeqCst);
+        self.has_uncopied_appends.store(true, SeqCst);
         if self.marks.is_some() && !self.is_marking.swap(true, SeqCst) {
             tokio::spawn(self.clone().keep_marking());
         }

@@ -231,6 +231,12 @@ impl Site {
         let marks = self
             .marks(&mut objects.clone(), &mut found, Claim::Replace { may_have_moved: is_elsewhere })
             .await?;
+        // It may have been moved onto a backup, whose copies of the log would show a later restore that it is to go back.
+        if let (Some(Adoption::Moved), Some(marks)) = (&adoption, &marks)
+            && let Err(error) = Copies::new(marks.home.clone(), &objects).begin_anew().await
+        {
+            tracing::warn!("cannot copy the log to the store: {error}");
+        }
         let Some(Adoption::Restored(record)) = adoption else { return Ok(found) };
 
         let lineage = Lineage {
@@ -245,8 +251,7 @@ impl Site {
                 .map(|()| found.clone());
         }
         lineage.note_restore(takes_over).await?;
-        let lead = lead.filter(|lead| !lead.is_empty());
-        if let Some((lead, marks)) = lead.as_ref().zip(marks.as_ref()) {
+        if let Some((lead, marks)) = lead.as_ref().filter(|lead| !lead.is_empty()).zip(marks.as_ref()) {
             if goes_back {
                 Copies::new(marks.home.clone(), &objects).discard().await?;
                 tracing::warn!(

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use kahn_transport::Credentials;
-use tokio::time::Instant;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 use crate::bookmark::Bookmark;
 use crate::descriptor::Descriptor;
@@ -26,6 +28,8 @@ use crate::site::{MARKS, Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
 const NO_ROOM_FOR_COPY: &str = "the store has no room for a copy of the log, so take a new snapshot of etcd";
+
+const COPY_EVERY: Duration = Duration::from_secs(3);
 
 /// A shared file system may show another machine's files late.
 const DIRECTORY_DISBELIEF: Duration = Duration::from_secs(10);
@@ -267,6 +271,23 @@ impl Store {
         };
         self.0.guard.may_delete().await?;
         self.0.guard.heed(copies.make().await)
+    }
+
+    /// Runs a writer of live input, and [copies](Store::copy_logs) what it has appended every few seconds. Otherwise only
+    /// a job that frees something would, and input for one that waits would go with etcd.
+    pub async fn copying_logs<T>(&self, writing: impl Future<Output = T>) -> T {
+        let (store, mut copier) = (self.clone(), JoinSet::new());
+        // It is a task of its own, so that the writer never waits for it.
+        copier.spawn(async move {
+            let has_news = &store.0.guard.has_uncopied_appends;
+            loop {
+                sleep(COPY_EVERY).await;
+                if has_news.swap(false, SeqCst) && store.copy_logs().await.is_err() {
+                    has_news.store(true, SeqCst);
+                }
+            }
+        });
+        writing.await
     }
 
     pub(crate) async fn refill_ballast(&self) {

@@ -51,11 +51,12 @@ with Site() as site:
     for key, body in backup.items():
         assert minio.call("PUT", key, body=body)[0] == 200
     etcd.restore()
-    before = minio.keys("array/")
+    contents = lambda: {key: minio.call("GET", key)[1] for key in minio.keys("array/")}
+    before = contents()
     init = site.call("init", "--restored", "--take-over", check="--control" in sys.argv)
     print(init.said)
     if init.returncode:
-        assert "--go-back" in init.said and minio.keys("array/") == before
+        assert "--go-back" in init.said and contents() == before
         site.call("init", "--restored", "--take-over", "--go-back")
     source = site.status("night")["live_sources"]["sky"]
     verdict(

@@ -130,7 +130,18 @@ impl Switches {
         if self.mend {
             options.workers = options.workers.or(client.job(&network.name)?.options.workers);
             let [afresh, keep_state, clear] = [&self.afresh, &self.keep_state, &self.clear].map(Vec::clone);
+            let (name, folder) = (&network.name, client.job(&network.name)?.submission.folder.clone());
             client.mend_with(network, &Consent { afresh, keep_state, clear }, registry).await?;
+            // A submission would make the job anew if it has been removed meanwhile.
+            if client.job(name)?.submission.folder == folder {
+                client.resubmit(name, options).await?;
+            }
+            let job = client.job(name)?;
+            ensure!(
+                job.submission.folder == folder,
+                "job `{name}` has been removed, and its name is another's"
+            );
+            return Ok(job);
         }
         match self.accept_new_build {
             true => client.submit_with_new_build(network, graph, registry, options).await,

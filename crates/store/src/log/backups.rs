@@ -42,7 +42,9 @@ pub enum OldMark {
 /// What has become of the whole copies of the log that have no more than etcd's snapshot.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum OldCopy {
+    /// There is none, and a backup as old as the snapshot may have none either.
     #[default]
+    Unknown,
     Gone,
     /// Later ones only add to it.
     InUse,
@@ -56,11 +58,12 @@ pub fn direction(lead: &Lead, mark: OldMark, asked: Option<Direction>) -> Result
         (OldMark::Unremarkable, _) if lead.is_forked => return Err(FORKED),
         _ if lead.is_forked && asked == Some(Direction::Forward) => return Err(FORKED),
         _ if lead.is_forked => Some(Direction::Back),
-        (OldMark::Back, _) => Some(Direction::Back),
-        (_, OldCopy::Replaced) | (OldMark::Replaced, OldCopy::InUse) => None,
-        // The backup of an earlier release may have no copy of the log.
-        (OldMark::Replaced, OldCopy::Gone) if lead.cleared.is_none() => None,
-        _ => Some(Direction::Forward),
+        (OldMark::Back, OldCopy::Replaced) => Some(Direction::Back),
+        (_, OldCopy::Gone) | (OldMark::Unremarkable, OldCopy::Unknown | OldCopy::InUse) => {
+            Some(Direction::Forward)
+        }
+        // A put that was given up may land late, so a mark that is back is no proof by itself.
+        _ => None,
     };
     match (mark, shown, asked) {
         (OldMark::Unremarkable, Some(Direction::Forward), Some(Direction::Back)) => Err(NO_BACKUP),
@@ -74,11 +77,12 @@ mod tests {
 
     #[test]
     fn later_work_is_given_up_only_on_proof_or_the_users_word() {
-        for old_copy in [OldCopy::Gone, OldCopy::InUse, OldCopy::Replaced] {
+        for old_copy in [OldCopy::Unknown, OldCopy::Gone, OldCopy::InUse, OldCopy::Replaced] {
             let mut lead = Lead::default();
-            (lead.old_copy, lead.cleared) = (old_copy, Some(1));
+            lead.old_copy = old_copy;
             for mark in [OldMark::Unremarkable, OldMark::Replaced, OldMark::Back] {
-                assert_eq!(direction(&lead, mark, None) == Ok(Direction::Back), mark == OldMark::Back);
+                let is_proved = (mark, old_copy) == (OldMark::Back, OldCopy::Replaced);
+                assert_eq!(direction(&lead, mark, None) == Ok(Direction::Back), is_proved);
                 assert_eq!(direction(&lead, mark, Some(Direction::Forward)), Ok(Direction::Forward));
                 if direction(&lead, mark, None) == Err(DOUBT) {
                     assert_eq!(direction(&lead, mark, Some(Direction::Back)), Ok(Direction::Back));

@@ -196,8 +196,10 @@ impl Copies {
         let is_news = |(key, index): (&String, &Bytes)| {
             key.ends_with("/last") && Some(index) > copied.get(key).max(present.get(key))
         };
-        let kinship =
-            kinship(&self.restores_in(&copied)?, &self.restores_in(&present)?, self.end_of(&present)?);
+        let kinship = kinship(
+            (&self.restores_in(&copied)?, self.end_of(&copied).unwrap_or_default()),
+            (&self.restores_in(&present)?, self.end_of(&present)?),
+        );
         if let Some(name) = first_beyond
             && (copied.is_empty() || kinship == Kinship::Descendant)
             && beyond.iter().any(is_news)
@@ -226,7 +228,9 @@ impl Copies {
         let old_copy = match wholes.map(|wholes| wholes.map(is_old)) {
             Some([true, true]) => OldCopy::InUse,
             Some([true, false]) => OldCopy::Replaced,
-            _ => OldCopy::Gone,
+            // The key came with the release in which every command copies the log.
+            _ if present.contains_key(&self.home.key(CLEARED)) => OldCopy::Gone,
+            _ => OldCopy::Unknown,
         };
         Ok(Lead { logs: lasts.map(log).collect(), copied, cleared, old_copy, is_forked: false })
     }
@@ -237,7 +241,7 @@ impl Copies {
         let present = keys_in(&self.home.transact(Transaction { success, ..Transaction::default() }).await?);
         let (mut restores, mut end) = (self.restores_in(&present)?, self.end_of(&present)?);
         if let Some(lead) = given {
-            end.mark = end.mark.max(self.end_of(&lead.copied)?.mark);
+            end.mark = end.mark.max(self.end_of(&lead.copied).unwrap_or_default().mark);
         }
         restores.push(Restore::from(end));
         let json = serde_json::to_vec(&restores).expect("restores are plain JSON");

@@ -2,6 +2,7 @@
 //!
 //! A record is written over one of these files. Deleting one would only give its room to the job that fills the disk.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use walkdir::WalkDir;
@@ -45,12 +46,13 @@ impl Reserve {
         numbers.map(move |number| (self.0.join(number.to_string()), size(number)))
     }
 
-    /// Makes the files that are missing.
+    /// Makes the files that are missing, or that cannot be written over since a copy of hard links shares them.
     pub fn refill(&self, staging: &Path) -> Result<()> {
-        for (file, size) in self.files(Share::All).filter(|(file, _)| !file.exists()) {
+        let is_own = |file: &Path| file.metadata().is_ok_and(|file| file.nlink() == 1);
+        for (file, size) in self.files(Share::All).filter(|(file, _)| !is_own(file)) {
             let staged = Staged::write(staging, &[&noise(size)])?;
             files::make_private_directory(&self.0)?;
-            staged.create(&file)?;
+            staged.replace(&file)?;
         }
         Ok(())
     }

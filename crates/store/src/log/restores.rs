@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub const RESTORES: &str = "restores";
 
 /// A point in a history.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Point {
     /// Of the cluster's log.
     pub index: u64,
@@ -37,21 +37,30 @@ impl Restore {
 pub enum Kinship {
     /// All that the snapshot has is in the copy's history.
     Descendant,
-    /// The snapshot has been through a restore since.
+    /// The snapshot has been through a restore since, which kept all that the copy has.
     Outdated,
     /// Each has what the other's history has given up.
     Forked,
 }
 
-pub fn kinship(copy: &[Restore], snapshot: &[Restore], end: Point) -> Kinship {
-    match copy.strip_prefix(snapshot) {
-        Some([]) => Kinship::Descendant,
-        Some([Restore { from, .. }, ..]) if end.index <= from.index && end.mark <= from.mark => {
-            Kinship::Descendant
-        }
-        None if snapshot.starts_with(copy) => Kinship::Outdated,
-        _ => Kinship::Forked,
+/// A history's restores, and its end.
+pub type History<'a> = (&'a [Restore], Point);
+
+pub fn kinship(copy: History, snapshot: History) -> Kinship {
+    if is_within(snapshot, copy) {
+        Kinship::Descendant
+    } else if is_within(copy, snapshot) {
+        Kinship::Outdated
+    } else {
+        Kinship::Forked
     }
+}
+
+/// Whether no restore of the other history has given up any of this one.
+fn is_within((restores, end): History, (others, _): History) -> bool {
+    others.strip_prefix(restores).is_some_and(|later| {
+        later.first().is_none_or(|Restore { from, .. }| end.index <= from.index && end.mark <= from.mark)
+    })
 }
 
 #[cfg(test)]
@@ -62,11 +71,14 @@ mod tests {
     fn a_snapshot_is_forked_if_a_restore_gave_up_any_of_it() {
         let point = |index, mark| Point { index, mark };
         let [first, other] = [1, 2].map(|id| [Restore { id, from: point(10, 5) }]);
-        assert_eq!(kinship(&first, &first, point(20, 9)), Kinship::Descendant);
-        assert_eq!(kinship(&first, &[], point(10, 5)), Kinship::Descendant);
-        assert_eq!(kinship(&first, &[], point(11, 5)), Kinship::Forked);
-        assert_eq!(kinship(&first, &[], point(10, 6)), Kinship::Forked);
-        assert_eq!(kinship(&first, &other, point(11, 6)), Kinship::Forked);
-        assert_eq!(kinship(&[], &first, point(11, 6)), Kinship::Outdated);
+        let restored = (&first[..], point(30, 20));
+        assert_eq!(kinship(restored, (&first, point(20, 9))), Kinship::Descendant);
+        assert_eq!(kinship(restored, (&[], point(10, 5))), Kinship::Descendant);
+        assert_eq!(kinship(restored, (&other, point(11, 6))), Kinship::Forked);
+        assert_eq!(kinship((&[], point(10, 5)), restored), Kinship::Outdated);
+        for beyond in [point(11, 5), point(10, 6)] {
+            assert_eq!(kinship(restored, (&[], beyond)), Kinship::Forked);
+            assert_eq!(kinship((&[], beyond), restored), Kinship::Forked);
+        }
     }
 }

@@ -86,7 +86,8 @@ impl Capture {
         let (reporter, first) =
             (client.clone(), capture.stations.values().next().cloned().unwrap_or_default());
         let sources = Vec::from_iter(capture.stations.values().cloned());
-        let captured = with_stall_events(&reporter, (name, &first), &journal, capture.run(&journal, &folder));
+        let captured = reporter.store().copying_logs(capture.run(&journal, &folder));
+        let captured = with_stall_events(&reporter, (name, &first), &journal, captured);
         let outcome = tokio::select! {
         captured = with_gap_events(&reporter, (name, &sources), &journal, captured) => captured.map_err(blame),
         finished = until_final(&mut client, name) => finished,

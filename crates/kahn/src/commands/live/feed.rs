@@ -88,7 +88,7 @@ impl Feed {
         let fed = tokio::select! {
             biased;
             error = tell_of_stops(watcher, name, source) => Err(error),
-            fed = with_stall_events(&reporter, (name, source), &journal, fed) => fed,
+            fed = with_stall_events(&reporter, (name, source), &journal, reporter.store().copying_logs(fed)) => fed,
             Some(news) = told => bail!(news),
         };
         if let Some(&Unwanted(length)) = fed.as_ref().err().and_then(anyhow::Error::downcast_ref) {
