@@ -1,13 +1,14 @@
 //! What holders are asked, and what they answer. Every request can be repeated.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::assembler::{Belief, Choice, Objection};
+use crate::assembler::{Belief, Choice, Objection, Ruling};
 use crate::{Block, Content, Digest, Member, Station};
 
 /// A request that only one life of a holder may answer, and only until it is fenced.
@@ -95,6 +96,12 @@ pub enum Request {
     Epochs { station: Station },
     /// The first samples among these positions that its listener has doubted.
     Aside { station: Station, within: Range<u64> },
+    /// For which of those has the operator vouched?
+    Accepted,
+    /// Other listeners have seen more of the station's clock.
+    Rule { station: Station, ruling: Ruling },
+    /// Copy these released blocks from a machine, unless newer ones would have to make room.
+    Copy { station: Station, epoch: u64, blocks: Range<Block>, from: SocketAddr },
 }
 
 /// Who has answered a greeting.
@@ -143,6 +150,8 @@ pub struct Drafts {
     pub choice: Option<Choice>,
     /// When its worker started.
     pub started: Block,
+    /// How many blocks ago that was, whatever its clocks say.
+    pub uptime: u64,
     /// Whether its time has been far from its machine's date for seconds.
     pub is_astray: bool,
     /// The first few from the block that was asked for.
@@ -211,6 +220,8 @@ pub enum Reply {
     Epochs(Member, BTreeMap<u64, u64>),
     /// With their position.
     Aside(u64, Bytes),
+    /// With the stations that it still doubts.
+    Accepted(BTreeMap<Station, Vec<Range<u64>>>, Vec<Station>),
 }
 
 /// A station's gaps, from the position that was asked about.
@@ -240,6 +251,8 @@ pub struct HolderStatus {
     pub capacity_bytes: u64,
     /// How much of that it cannot free, since a job keeps it.
     pub kept_bytes: u64,
+    /// The first block of the last segment that it has taken from an expendable job.
+    pub expended_to: Block,
     /// What its stations add in a second.
     pub bytes_per_second: u64,
     /// The stations that it has held.

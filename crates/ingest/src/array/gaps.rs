@@ -144,10 +144,12 @@ impl Array {
             .iter()
             .filter_map(|(source, ranges)| Some((*binding.stations.get(source)?, positions(ranges))));
         let (lost, mut asked) = (BTreeMap::from_iter(lost), Vec::new());
+        let accepted = self.accepted(folder).await?;
         for (station, &(.., holder)) in best.iter().filter(|(_, it)| it.1 > 0) {
             let parts =
                 outside(&[[within.start, uncut(station).end]], lost.get(station).map_or(&[], Vec::as_slice));
-            asked.extend(parts.into_iter().map(|[from, to]| (holder, *station, from..to)));
+            let parts = parts.into_iter().flat_map(|it| accepted.lacks(*station, it));
+            asked.extend(parts.map(|[from, to]| (holder, *station, from..to)));
         }
         let lists = stream::iter(asked).map(|(holder, station, part)| self.list_gaps(holder, station, part));
         let mut found = BTreeMap::<Station, (Gaps, Drops)>::new();
@@ -328,7 +330,8 @@ mod tests {
             |block: Block| decode(&encode(&(7u16, block, 1u8, epoch.id, None::<u32>, released))).unwrap();
         let found = held.map(|block| (seal(block), Place { segment: 0, offset: 0, length: 0 }));
         let disk = Disk::open(&folder.path().join("disk"), "c", Some(1 << 30), |_, _| {}).unwrap();
-        let (machine, plan) = (Machine::new(address, array.clone(), disk), log.view().state.plan());
+        let (machine, plan) = (Machine::new(address, disk), log.view().state.plan());
+        machine.join(array.clone());
         let holder = Arc::new(Holder::new(machine, address, 1 << 20, plan, found));
         assert!(array.0.links.here.set((address, holder.clone())).is_ok());
         if has_history {

@@ -50,6 +50,7 @@
 //! | a holder's disk is full, and another worker's has room | the same. A listener comes back once it has room |
 //! | a listener comes back | it is a holder again |
 
+mod adoption;
 mod answers;
 mod aside;
 mod borrowing;
@@ -61,6 +62,7 @@ mod gaps;
 mod hearing;
 mod owner;
 mod reach;
+mod salvage;
 mod settling;
 mod shelf;
 mod space;
@@ -87,7 +89,7 @@ use self::shelf::Shelf;
 pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
 pub use self::space::held_bytes;
-use crate::assembler::{Measurement, Rate, Statement};
+use crate::assembler::{Measurement, Rate, Ruling, Statement};
 use crate::block::{FAR, blocks};
 use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};
 
@@ -116,10 +118,13 @@ pub struct Plan {
 struct State {
     plan: Plan,
     shelves: BTreeMap<Station, Shelf>,
+    has_new_station: Arc<Notify>,
     space: Space,
     /// Oldest first.
     held_up_at: [Option<Instant>; starvation::HOLD_UPS],
     ticked_at: Instant,
+    /// See [`Holder::salvages`].
+    salvages: u64,
     /// The machines that have let a call run out and not answered since, and when each was last wanted.
     silent: BTreeMap<SocketAddr, Instant>,
     vigils: BTreeMap<SocketAddr, vigil::Vigil>,
@@ -129,15 +134,20 @@ struct State {
     astray: Option<(Instant, i64)>,
     /// Whether other machines' antennas sided with its date, when that was asked, and what the date then was.
     date_checked: Option<(bool, Instant, Block)>,
+    /// Those that its listener has yet to follow.
+    rulings: BTreeMap<Station, Ruling>,
 }
 
 impl State {
     fn shelf(&mut self, station: Station) -> &mut Shelf {
-        self.shelves.entry(station).or_default()
+        self.shelves.entry(station).or_insert_with(|| {
+            self.has_new_station.notify_one();
+            Shelf::default()
+        })
     }
 
     fn add_version(&mut self, station: Station, block: Block, Content { digest, samples }: Content) {
-        if !self.shelf(station).versions.contains_key(&(block, digest.checksum)) {
+        if !self.shelf(station).claim((block, digest.checksum)) {
             self.space.push(Label { station, block, entry: Entry::Version(digest.clone()) }, samples.clone());
             self.shelf(station).add_unwritten(block, digest, samples);
         }
@@ -159,7 +169,6 @@ pub struct Holder<W> {
     census: tokio::sync::Mutex<reach::Census>,
     can_wait_until: tokio::sync::Mutex<Option<Instant>>,
     wants_sync: Notify,
-    has_new_station: Notify,
 }
 
 impl<W: World> Holder<W> {
@@ -174,31 +183,25 @@ impl<W: World> Holder<W> {
         let mut state = State {
             plan: plan.clone(),
             shelves: BTreeMap::new(),
+            has_new_station: Arc::default(),
             space: Space::new(memory),
             held_up_at: Default::default(),
             ticked_at: Instant::now(),
+            salvages: 0,
             silent: BTreeMap::new(),
             vigils: BTreeMap::new(),
             borrowed_time: None,
             astray: None,
             date_checked: None,
+            rulings: BTreeMap::new(),
         };
         found.into_iter().for_each(|(label, place)| state.add_written(label, place));
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
         let (me, started) =
             (Member { address, process: world.random(), disk: Some(world.disk()) }, Instant::now());
-        let (census, can_wait_until, wants_sync, has_new_station) = Default::default();
-        let holder = Self {
-            world,
-            me,
-            memory,
-            started,
-            state: state.into(),
-            census,
-            can_wait_until,
-            wants_sync,
-            has_new_station,
-        };
+        let (census, can_wait_until, wants_sync) = Default::default();
+        let holder =
+            Self { world, me, memory, started, state: state.into(), census, can_wait_until, wants_sync };
         holder.follow(plan);
         holder
     }
@@ -222,7 +225,6 @@ impl<W: World> Holder<W> {
         }
         state.plan = plan;
         state.shelves.values().for_each(|shelf| shelf.changed.notify_waiters());
-        self.has_new_station.notify_one();
     }
 
     /// Whose frames of a station its listener last kept, and with what delay, in this life or an earlier one.
@@ -249,11 +251,15 @@ impl<W: World> Holder<W> {
                 // It has a time, and no block is over yet.
                 shelf.over.get_or_insert(0);
                 self.keep_draft(&mut state, station, block, content);
+                state.withdraw(station, block..block + 1, None);
             }
             Heard::Over(over, present) => {
                 shelf.note_start(over, self.start_by(present));
                 shelf.note_over(Some(over), date);
+                state.withdraw(station, 0..over, None);
             }
+            Heard::Undecided(block, content) => self.keep_undecided(&mut state, station, block, content),
+            Heard::Accepted(positions) => self.note_accepted(&mut state, station, positions),
             Heard::Refused(block, objection) => {
                 shelf.note_refused(block);
                 shelf.objection = objection;
@@ -273,7 +279,7 @@ impl<W: World> Holder<W> {
                     );
                 }
             }
-            Heard::SetAside(frame) => self.set_aside(&mut state, frame),
+            Heard::SetAside(frame) => _ = self.set_aside(&mut state, frame),
             Heard::Chose(choice) => shelf.choice = Some((choice, Instant::now())),
             Heard::Astray(present) => {
                 state.astray = Some((Instant::now(), present.wrapping_sub(date) as i64))
@@ -318,14 +324,18 @@ impl<W: World> Holder<W> {
     /// Writes, seals and changes epochs. It never returns, and dropping it is as safe as a crash.
     pub async fn run(&self) {
         let (mut served, mut duties) = (BTreeSet::new(), FuturesUnordered::new());
+        let has_new_station = self.lock().has_new_station.clone();
         let serve = async {
             loop {
                 let stations = Vec::from_iter(self.lock().shelves.keys().copied());
-                duties.extend(stations.into_iter().filter(|&it| served.insert(it)).map(|it| self.serve(it)));
+                let new = stations.into_iter().filter(|&it| served.insert(it));
+                duties.extend(
+                    new.map(|it| futures_util::future::join(self.serve(it), self.keep_salvaging(it))),
+                );
                 tokio::select! {
                     biased;
-                    () = self.has_new_station.notified() => {}
-                    Some(()) = duties.next() => {}
+                    () = has_new_station.notified() => {}
+                    Some(_) = duties.next() => {}
                 }
             }
         };
@@ -334,7 +344,7 @@ impl<W: World> Holder<W> {
             serve,
             self.watch_for_hold_ups(),
             futures_util::future::join3(self.probe_the_silent(), self.keep_vigil(), self.show_life()),
-            futures_util::future::join(self.borrow_time(), self.check_date()),
+            futures_util::future::join3(self.borrow_time(), self.check_date(), self.settle_disputes()),
         )
         .await
         .0
@@ -360,9 +370,6 @@ impl<W: World> Holder<W> {
     /// Changes a station's shelf, and wakes whoever waits on it.
     fn change_shelf<T>(&self, station: Station, change: impl FnOnce(&mut Shelf) -> T) -> T {
         let mut state = self.lock();
-        if !state.shelves.contains_key(&station) {
-            self.has_new_station.notify_one();
-        }
         state.shelf(station).changed.notify_waiters();
         change(state.shelf(station))
     }

@@ -83,9 +83,9 @@ fn draft(sim: &Sim, machine: usize, moment: Moment) {
     let Some(holder) = sim.lock().machines[machine].life.as_ref().map(|life| life.holder.clone()) else {
         return;
     };
-    let is_date_right = holder.is_date_right();
+    let (is_date_right, rulings) = (holder.is_date_right(), holder.take_rulings());
     if let Some(life) = &mut sim.lock().machines[machine].life {
-        life.listener.is_date_right = is_date_right;
+        life.listener.heed_with(is_date_right, rulings);
         life.listener.tick(moment, |station, heard| news.push((station, heard)));
     }
     for (station, heard) in news {
@@ -326,7 +326,7 @@ macro_rules! is_caught {
         fn $test() {
             PLANTED.set(Some(Bug::$bug));
             // Other bugs may only confuse the check of gaps, which is not to catch them.
-            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::Vigil);
+            let makes_gaps = matches!(Bug::$bug, Bug::AskAll | Bug::AllClocks | Bug::AskHolders | Bug::Vigil | Bug::CutOff);
             let is_telling = |broken: &Broken| makes_gaps == matches!(broken, Broken::FalseGap(..));
             let first = setting("KAHN_FROM").unwrap_or($seed);
             let caught = (first..first + 400).find_map(|seed| Some((seed, run(seed).err().filter(is_telling)?)));
@@ -347,14 +347,14 @@ is_caught! {
     a_release_before_all_have_synced: AllThree 20,
     a_restarted_process_that_stays_in_its_epoch: Named 0,
     a_listing_without_a_fence: Fence 922,
-    a_tail_beyond_a_hole: FirstHole 341,
-    a_tail_that_is_not_copied: CopyTail 3505,
-    an_append_that_ignores_a_race: Compare 450,
+    a_tail_beyond_a_hole: FirstHole 350,
+    a_tail_that_is_not_copied: CopyTail 3510,
+    an_append_that_ignores_a_race: Compare 460,
     believing_a_restarted_holder: Witness 20,
     asking_no_listener_but_the_holders: AskHolders 8,
     taking_the_absent_for_lost: Vigil 17,
-    ignoring_the_mark: Mark 964,
-    reading_any_epoch: EpochFromLog 3541,
+    ignoring_the_mark: Mark 1004,
+    reading_any_epoch: EpochFromLog 3652,
     a_replaced_holder_that_deletes: KeepOnLeaving 42,
     freeing_what_is_kept: NoOverwrite 18,
     a_disk_without_a_reserve: Reserve 3,
