@@ -4,7 +4,7 @@
 - **How it showed:** In `producer | kahn feed JOB SOURCE` the producer was killed. `feed` exited 0, the job finished with half the input, and the rest was refused.
 - **Cause:** A pipe ends in the same way whether its writer has finished or died.
 - **Fix, in part:** `feed` first looks in `/proc` for the pipe's writers. At the end of the input it asks the kernel how each has ended. If one has crashed or got SIGKILL, the stream stays open and `feed` exits 1.
-- **What it broke:** A tester (a model) showed that a script which ends its own watchdog with `kill -9` kept a whole stream open. A writer that exits 0 now answers for its children (`restores/killed_bystander_keeps_a_whole_stream_open`).
+- **What it broke:** [A script that kills its own helper](../restores/killed-bystander-keeps-a-whole-stream-open.md) kept a whole stream open, at first.
 - **Test:** `tools/producer_that_is_killed_later_ends_its_stream`.
 - **Cost:** One pass over the open files of the processes that `feed` may see. A program that ended its stream by killing the producer with SIGKILL must now end it with a second `feed`.
 - **Left as they were:** An exit code, since `grep` gives 1 for no lines, and SIGTERM, SIGINT and SIGHUP, with which `timeout` and users end a stream on purpose. Also another user's writer, or one behind `ssh`.

@@ -16,7 +16,7 @@ It was a known issue that `rm` then deleted first, as before. Sixteen `cancel`s 
 
 **Fix.** That path is deleted. The reserve's last file is only for a removal, and each removal makes it again out of one of the job's own files, before it deletes the rest. So no other writer can take that room.
 
-**What it broke.** A tester (a model) showed that a backup of hard links shares the reserve, which then cannot be written over. A writer that opens the store, or compacts its log, now makes such files anew (`restores/full_store_with_a_linked_backup_refuses_rm`).
+**What it broke,** at first: [`rm` after a backup of hard links](../restores/full-store-with-a-linked-backup-refuses-rm.md).
 
 **Test.** `tools/rm_with_a_spent_reserve_deletes_before_it_logs`.
 

@@ -7,7 +7,6 @@
   That page promises only what a command or `feed --acks` has acknowledged, and a capture acknowledges nothing. But its samples cannot be had again, and no page warns of this.
 - **Cause:** The logs are copied only before a deletion or an acknowledgement. `Capture::run` (crates/kahn/src/commands/live/capture.rs) calls `confirm_input` only at its end.
   So does `feed` without `--acks` (crates/ingest/src/feed/mod.rs; read only). A job that waits, is paused or has failed deletes nothing.
-- **Suggested fix:** Have every writer of a journal copy the logs every few seconds.
+- **Fix:** `capture` and `feed` copy the logs every 3 s while they append (`Store::copying_logs`).
+- **Cost:** With etcd, one read of the logs' changes and one small put every 3 s for each of them, and a whole copy at first and every 65th time.
 - **Test:** `tests/bugs/upkeep/restore_loses_all_that_was_captured_for_a_waiting_job.py`.
-
-Open.

@@ -6,7 +6,6 @@
 - **Promise:** "If only etcd was lost, `--restored` catches up ... The copy has all that a command or `feed --acks` has acknowledged" (docs/backups.md). A snapshot of another history is otherwise refused.
 - **Cause:** `kinship` (crates/store/src/log/restores.rs) calls the log's copy `Outdated` whenever the snapshot has been through more restores. It does not ask whether the copy goes beyond the point
   that the first of those went on from, as it does the other way round. So `rewrite` (crates/store/src/init.rs) finds no lead, and `begin_anew` deletes the only record of the later input.
-- **Suggested fix:** Call it `Forked` if the copy's end lies beyond that restore's `from`.
+- **Fix:** One test, `is_within`, now serves both ways round. So that snapshot is of another history, and is refused.
+- **Cost:** Objects that go beyond the point to which a restore went back are refused beside the restored etcd, until their copies of the log are deleted.
 - **Test:** `tests/bugs/upkeep/snapshot_of_a_copys_etcd_makes_the_original_forget.py`.
-
-Open.

@@ -7,7 +7,5 @@
 - **Cause:** The backup's mark stays in the folder. `Marks::advance` (crates/store/src/marks.rs) lists and deletes only the 64 newest, and still records that all below were `cleared`.
   `show_a_backup` then takes the old mark for a backup that has just been copied over, however long ago it came, and `rewrite` (crates/store/src/init.rs) discards the copies.
   Copying a backup's missing files back with `cp -an`, as to repair damage, leaves the same mark. A later restore of etcd then left 800 of 61,600 bytes.
-- **Suggested fix:** Never go back on a guess: refuse, and let the operator say which is meant. At the least, have `--moved` delete all older marks.
+- **Fix:** Going back unasked also takes the backup's copy of the log, which the next whole copy deletes: see [a restore in doubt](../../decisions/a-restore-in-doubt-asks.md). `--moved` makes such a copy itself.
 - **Test:** `tests/bugs/upkeep/store_moved_onto_its_backup_goes_back_at_a_restore.py`.
-
-Open.
