@@ -5,6 +5,7 @@ import dataclasses
 import io
 import json
 import random
+import shutil
 import socket
 import subprocess
 import threading
@@ -123,7 +124,7 @@ def dump(*words):
         return running.stderr.read(), running.wait()
 
 
-def test_a_dump_has_the_senders_samples_through_a_kill(listeners, tmp_path):
+def test_a_dump_has_the_senders_samples_through_a_kill(listeners, tmp_path, request):
     wait_until(lambda: dump(tmp_path / f"{time.time()}", -0.01, 0.2)[1] == 0)
     second = int(time.time()) + 1
     with start_dump(tmp_path / "out", f"{Time(second + 0.21, format='unix').isot}Z", 1.56) as running:
@@ -139,8 +140,16 @@ def test_a_dump_has_the_senders_samples_through_a_kill(listeners, tmp_path):
             (FRAMES * second + frame) % 7 == 0 for frame in range(4, 36)
         ]
 
-    gone = "stations 0, 1: the disks no longer hold it"
-    wait_until(lambda: time.sleep(1) or gone in dump(tmp_path / f"{time.time()}", second, 0.1)[0])
+    def comes_to_say(cause):
+        wait_until(lambda: time.sleep(1) or cause in dump(tmp_path / f"{time.time()}", second, 0.1)[0])
+
+    # Only the killed worker's disk still has that second, until it comes back empty.
+    _, _, listen, disk, *_ = listeners[0].args
+    comes_to_say(f"stations 0, 1: {listen.removeprefix('--listen=')} may hold it, and doesn't answer")
+    shutil.rmtree(disk.removeprefix("--disk="))
+    request.addfinalizer((again := subprocess.Popen(listeners[0].args)).wait)
+    request.addfinalizer(again.kill)
+    comes_to_say("stations 0, 1: the disks no longer hold it")
     said, code = dump(tmp_path / "gone", second, 0.1)
     assert code == 1 and "nothing is written" in said and not any((tmp_path / "gone").iterdir())
     said, code = dump(tmp_path / "rest", second, int(time.time()) - second, "--stations=1=7")
