@@ -30,3 +30,14 @@ In the four cases that were known, no wrong baseline has weight now. The cost: w
 antennas keep their weight, where over 85% did. Their visibilities are saved.
 
 **Products.** `calibrated` is "has weight". Python's own hindsight stays only for nights of manifest version 1, whose weights alone would pass unsolved gains.
+
+## The 20% on other seeds
+
+When half of 6 to 11 antennas jump by up to 23°, 0.1% of the baselines with weight are over 20% off, and 0.6% over 14%. All are within their bounds. With a tolerance of 14% that is 0.1%, but seeded nights of 60 s then lose weight:
+
+| antennas | 6 | 8 | 10 | 12 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| the worst share of 100 seeds | 83% | 81% | 85% | 88% | 97% |
+| seeds under 95% | 18 | 14 | 10 | 3 | 0 |
+
+So arrays of 16 or more now have the 14%. Smaller ones keep the 20%, and `no_baseline_of_a_small_array_is_that_far_off_either` is expected to fail.

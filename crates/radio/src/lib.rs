@@ -96,6 +96,14 @@ fn check_integration(blocks: u64) -> Result<()> {
     Ok(())
 }
 
+/// The latest `rules` of the kinds that calibrate.
+const RULES: usize = 1;
+
+fn check_rules(rules: usize) -> Result<()> {
+    ensure!(rules <= RULES, "this build has no `rules` beyond {RULES}");
+    Ok(())
+}
+
 /// Any network file can name these kinds, so each checks its counts before anything is sized by them.
 fn check_size(antennas: usize, beams: usize) -> Result<()> {
     const MOST_ANTENNAS: usize = 4096;

@@ -23,3 +23,6 @@ cannot tell from the calibrator leaves no misfit: the visibilities are those of 
 quiet nights' data: what is left is what shows nothing. If all antennas but one see the source at one phase from the calibrator, the visibilities are exactly those of other gains and no source, and with four or five
 that is often nearly so. Within a channel the two nights cannot be told apart, and a larger error for both would overstate a quiet night's, or flag it. Not tried: a wide band or a long night turns those phases,
 so the excess of other channels or times could bound the error. The solvers have no way to share it.
+
+**Other channels, tried.** In NumPy, on ten recorded nights of four or five antennas, each stated error was raised to a quantile of its antenna's over the band. Seven nights had no solved gain anyway. In the two bad ones, true errors went from 7.9 and 5.9 stated ones to 5.1 and 4.9 with the median, and to 2.4 and 2.8 with the ninth decile.
+That is still wrong, and interference in a tenth of the band would unsolve the rest, so it was not built. `four_or_five_antennas_state_the_errors_that_an_unlisted_source_makes` is expected to fail.

@@ -27,6 +27,10 @@ with Desk() as desk:
         for row in csv.DictReader((desk.dir / "results/candidates.csv").open())
         if abs(float(row["time"]) - TIME) < 0.2
     ]
+    desk.products("follow", "night", "spans", "--every", 3, "--free")
+    assert (desk.dir / "spans/candidates.csv").read_text() == (
+        desk.dir / "results/candidates.csv"
+    ).read_text()
     print(rows, desk.products("alerts", "night").stdout.decode())
 
 assert rows, "the pulse is found"

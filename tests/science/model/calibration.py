@@ -208,7 +208,8 @@ def doubt(
         totals = weights.sum(axis=1)
         means, noises = _divide((distances * weights).sum(axis=1), totals), _divide(1, totals)
         noise, is_kept = CERTAIN * np.sqrt(np.add.outer(noises, noises)), np.zeros(len(has), bool)
-        agree = abs(np.subtract.outer(means, means)) <= noise.clip(0.2 * has.sum() / max(has.sum() - 1, 1))
+        apart = 0.1 * np.sqrt(2) if has.sum() >= 16 else 0.2
+        agree = abs(np.subtract.outer(means, means)) <= noise.clip(apart * has.sum() / max(has.sum() - 1, 1))
         sums = np.add.outer(means.real, means.real)
         mean = np.average(wholes, weights=shares) if shares.any() else np.median(wholes)
         agree &= abs(sums - sums.clip(*sorted([mean, np.median(wholes)]))) <= noise.clip(0.02**0.5)

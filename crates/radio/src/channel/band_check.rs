@@ -2,7 +2,7 @@
 //! together show it at once.
 //!
 //! It averages the checks of `hindsight` over the band by their variances. Two of `N` antennas disagree if
-//! their means differ by over `0.2 N / (N - 1)`. They also do if the sum of their amplitudes' distances from
+//! their means differ by over `0.14 N / (N - 1)`, or `0.2 N / (N - 1)` among under 16. They also do if the sum of their amplitudes' distances from
 //! 1 is over 0.14 beyond the range between all antennas' median distance and their mean one, in which each
 //! counts by the share of its checked channels whose own fits did not blame it. Either must also be over 3.5
 //! standard errors. Antennas are taken in order of their distance from amplitude 1 at the median phase. One
@@ -28,9 +28,12 @@ const UNIT: f32 = TOLERANCE / ERRORS[0];
 const CODES: i32 = 127;
 const FINER: i32 = 56;
 
-/// How far two gains may be apart, as each may be off the other way, and how far their amplitudes may be off together.
-const APART: f32 = 2.0 * WEIGHT_TOLERANCE;
+/// How far two gains may be off together.
 const TOGETHER: f32 = std::f32::consts::SQRT_2 * WEIGHT_TOLERANCE;
+
+/// The fits of fewer antennas are too noisy to learn a drift soon. So each of two gains may be off the other way.
+const MANY: f32 = 16.0;
+const APART: f32 = 2.0 * WEIGHT_TOLERANCE;
 
 /// A distance of so many errors still fits in a check, however its error is rounded.
 const FURTHEST: f32 = 15.0;
@@ -111,9 +114,10 @@ impl Mean {
 
     /// Whether the baseline between them may be within what two gains are allowed. Each is measured against the rest
     /// of the `count` antennas, which include the other, so their phases seem further apart than they are.
-    fn agrees_with(self, other: Self, level: Level, count: f32) -> bool {
+    fn agrees_with(self, other: Self, level: Level, count: f32, rules: usize) -> bool {
         let square = (self.distance - other.distance).norm_sqr();
-        self.allows(other, square, APART * count / (count - 1.0)) && self.is_level_with(other, level)
+        let apart = if rules >= 1 && count >= MANY { TOGETHER } else { APART };
+        self.allows(other, square, apart * count / (count - 1.0)) && self.is_level_with(other, level)
     }
 
     /// The errors of two amplitudes add up, so a step that both share shows in no difference.
@@ -167,7 +171,7 @@ fn median_distance(means: &[Option<Mean>]) -> Complex32 {
 
 /// Which of one polarisation's antennas must go, so that all baselines among the rest are right. Those that are nearest
 /// to the expected amplitude and the usual phase have the first claim to stay.
-fn disagreeing(means: &[Option<Mean>], level: Level) -> Vec<bool> {
+fn disagreeing(means: &[Option<Mean>], level: Level, rules: usize) -> Vec<bool> {
     let usual = Complex32::new(0.0, median_distance(means).im);
     let mut order = Vec::from_iter(means.iter().enumerate().filter_map(|(at, mean)| Some((at, (*mean)?))));
     let oddness = |mean: &Mean| (mean.distance - usual).norm_sqr();
@@ -180,7 +184,7 @@ fn disagreeing(means: &[Option<Mean>], level: Level) -> Vec<bool> {
         let is_right = if kept.is_empty() {
             mean.is_level_with(mean, level)
         } else {
-            kept.iter().all(|&other| mean.agrees_with(other, level, count))
+            kept.iter().all(|&other| mean.agrees_with(other, level, count, rules))
         };
         must_go[antenna] = is_lost || !is_right;
         kept.extend((!must_go[antenna]).then_some(mean));
@@ -202,7 +206,7 @@ impl Doubts {
     }
 
     /// Marks the solutions of an integration, `[input][channel]`, whose applied gains are in doubt.
-    pub fn judge(&mut self, inputs: &mut [Token<Solution>], polarisations: usize) {
+    pub fn judge(&mut self, inputs: &mut [Token<Solution>], polarisations: usize, rules: usize) {
         let channels = inputs[0].len();
         if self.steps.is_empty() {
             self.steps = Token::zeroed(inputs.len() * channels);
@@ -221,6 +225,7 @@ impl Doubts {
             disagreeing(
                 &means,
                 Level::of(&wholes, inputs[own..].iter().step_by(polarisations).map(unblamed_share)),
+                rules,
             )
         }));
         for (input, (solutions, doubts)) in

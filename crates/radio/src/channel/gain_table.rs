@@ -2,10 +2,10 @@ use kahn_process::prelude::*;
 
 use super::band_check::Doubts;
 use super::solution::Solution;
-use crate::band::Band;
-use crate::check_integration;
+use crate::band::{Band, is};
 use crate::elements::{Cf32, Quality, gathered};
 use crate::units::STATION_ANTENNAS;
+use crate::{check_integration, check_rules};
 
 /// Turns each integration's solutions from channel order to antenna order. It writes the tables of gains, of their
 /// qualities and of the applied gains' bounds, and to each station a token for each of its antennas. Since it sees the whole
@@ -20,6 +20,9 @@ pub struct GainTable {
     pub antennas: usize,
     /// Blocks in an integration.
     pub integration: u64,
+    /// With 1, two gains of an array of 16 or more may be 14% apart. The nights of earlier releases replay with 0, and 20%.
+    #[serde(default, skip_serializing_if = "is::<0>")]
+    pub rules: usize,
 }
 
 pub const SOLUTIONS: In<Solution> = In::new(0, "channel");
@@ -38,6 +41,7 @@ impl Kind for GainTable {
         crate::check_size(self.antennas, 1)?;
         ensure!(self.antennas >= self.band.polarisations, "each polarisation needs an input");
         check_integration(self.integration)?;
+        check_rules(self.rules)?;
         let (bytes, blocks) = (self.band.channels * size_of::<Solution>(), self.integration as f64);
         declare.input_row(SOLUTIONS, self.band.channels);
         let [gains, qualities, bounds] = [size_of::<Cf32>(), size_of::<Quality>(), size_of::<f32>()]
@@ -60,7 +64,7 @@ impl Kind for GainTable {
     fn fire(&mut self, doubts: &mut Doubts, solutions: Self::Input, writes: &mut Writes) -> Result<()> {
         let mut antennas: Vec<_> =
             (0..self.antennas).map(|antenna| gathered(&solutions, antenna, 1)).collect();
-        doubts.judge(&mut antennas, self.band.polarisations);
+        doubts.judge(&mut antennas, self.band.polarisations, self.rules);
         let all = antennas.iter().flat_map(|solutions| solutions.iter());
         let (gains, qualities): (Vec<_>, Vec<_>) =
             all.clone().map(|solution| (Cf32(solution.gain), solution.quality)).unzip();

@@ -17,11 +17,11 @@ use super::presence::Presence;
 use super::sky_model::sky_model;
 use super::solution::Solution;
 use crate::band::{Band, is};
-use crate::check_integration;
 use crate::elements::Cf32;
 use crate::given::Given;
 use crate::sky::{Field, Layout, Source};
 use crate::units::SOLUTION_DELAY;
+use crate::{check_integration, check_rules};
 
 /// Fits each integration of one channel to the sky model, adds that to what is known of the antennas' gains, and
 /// writes for each antenna the gain to apply and its quality. It passes the visibilities on, with zeros for those
@@ -50,9 +50,6 @@ pub struct Solver {
     #[serde(default, skip_serializing_if = "is::<0>")]
     pub rules: usize,
 }
-
-/// The latest [`Solver::rules`].
-pub const RULES: usize = 1;
 
 /// The error that a given gain is taken to have at the start.
 const GIVEN_ERROR: f32 = 0.02;
@@ -135,7 +132,7 @@ impl Kind for Solver {
         let inputs = crate::count_inputs(self.band, self.layout.antennas(), self.field.beams())?;
         crate::check_channel(self.band, self.channel)?;
         check_integration(self.integration)?;
-        ensure!(self.rules <= RULES, "this build has no `rules` beyond {RULES}");
+        check_rules(self.rules)?;
         let (antennas, blocks) = (self.layout.antennas(), self.integration as f64);
         let [solution_bytes, weight_bytes] =
             [size_of::<Solution>(), size_of::<u16>()].map(|size| inputs * size);

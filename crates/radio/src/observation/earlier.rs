@@ -9,12 +9,17 @@ use kahn_process::prelude::*;
 use serde_json::Value;
 
 use crate::channel::beamformer::Beamformer;
+use crate::channel::gain_table::GainTable;
 use crate::channel::solver::Solver;
 use crate::search::baseline::{POWERS_IN, STOKES};
 
 /// The keys that turn on what a kind has learnt since its version was last raised.
-const LATER_KEYS: [(&str, &[&str]); 3] =
-    [(Solver::NAME, &["rules"]), (Solver::NAME, &["given", "prior"]), (Beamformer::NAME, &["lacking"])];
+const LATER_KEYS: [(&str, &[&str]); 4] = [
+    (Solver::NAME, &["rules"]),
+    (Solver::NAME, &["given", "prior"]),
+    (GainTable::NAME, &["rules"]),
+    (Beamformer::NAME, &["lacking"]),
+];
 
 /// An observation's network, without what the release that made the `stored` one did not have.
 pub fn as_begun(mut network: Network, stored: &Network) -> Network {

@@ -22,6 +22,7 @@ use kahn_network::{Network, Outlet, ProcessHandle};
 use kahn_process::{Element, Result};
 
 use super::{Instrument, Plan, manifest};
+use crate::RULES;
 use crate::antenna::aligner::{self, Aligner};
 use crate::antenna::block_counter::{self, BlockCounter};
 use crate::antenna::calibrator::{self, Calibrator};
@@ -74,7 +75,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     network.lockstep = true;
     let mut wiring = Wiring {
         plan,
-        gain_table: network.add("gain_table", GainTable { band, antennas, integration }),
+        gain_table: network.add("gain_table", GainTable { band, antennas, integration, rules: RULES }),
         block_counter: network.add("block_counter", BlockCounter { band, integration }),
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
@@ -202,7 +203,7 @@ impl Wiring<'_> {
             field: field.clone(),
             integration,
             given,
-            rules: solver::RULES,
+            rules: RULES,
         };
         let beamformer = Beamformer {
             band,

@@ -16,6 +16,8 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
+import h5py
+
 from ..archive import Archive
 from ..binary import PathLike
 from ..errors import BadInput, KahnError
@@ -25,7 +27,7 @@ from .candidates import write_candidates
 from .dumps import fits_vdif, is_part, write_dumps
 from .files import clear_partial, new_folder, replacing, sync
 from .filterbank import write_filterbanks
-from .marks import Mark, marks_of
+from .marks import Mark, mark_of, marks_of
 from .observation import Observation, first_observation
 from .processes import Processes, done
 from .uvh5 import write_uvh5
@@ -165,14 +167,18 @@ class _Follower:
         span, writing = self._begun.popleft()
         self._processes.finish(writing)
         _check_sizes(path := self._path(span))
-        self._note_calibration(observation, span)
+        self._note_calibration(observation, span, path)
         self._settle(observation, span.stop)
         self._next = span.stop
         return path
 
-    def _note_calibration(self, observation: Observation, span: range) -> None:
-        marks = marks_of(observation)
-        self._marks |= {number: mark for number in span if (mark := marks(number))}
+    def _note_calibration(self, observation: Observation, span: range, path: Path) -> None:
+        with h5py.File(path / VISIBILITIES) as file:
+            applied = file["Kahn/applied_gains"]
+            for number, row in zip(span, file["Kahn/calibrated"], strict=True):
+                self._marks[number] = mark_of(
+                    observation, number, row, lambda it: applied[it - span.start] if it in span else None
+                )
         with replacing(self._folder / CALIBRATED) as partial:
             partial.write_text(json.dumps([[number, *mark] for number, mark in sorted(self._marks.items())]))
 

@@ -9,7 +9,9 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
+from ..errors import BadInput
 from .manifest import GOOD_ERROR, SOLUTION_DELAY, Manifest
 
 if TYPE_CHECKING:
@@ -24,17 +26,45 @@ class Mark(NamedTuple):
 
     had_weight: bool
     is_steady: bool = False
-    """The next integration has the same gains."""
+    """It had none, and the next integration has the same gains."""
 
 
 Marks = Callable[[int], Mark | None]
 """By integration, with `None` for one that is freed or still to come."""
 
 
+def mark_of(
+    observation: "Observation",
+    number: int,
+    calibrated: NDArray[np.bool_],
+    gains: Callable[[int], NDArray[np.complex64] | None],
+) -> Mark:
+    """That of an integration with these weights. `gains` gives any applied ones that are at hand."""
+    manifest = observation.manifest
+    had_weight = manifest.calibrates_beams(calibrated)
+    if had_weight or not manifest.calibrates or number < manifest.first_calibrated:
+        return Mark(had_weight)
+
+    def applied(number: int) -> NDArray[np.complex64]:
+        if (own := gains(number)) is not None:
+            return own
+        solved = number - SOLUTION_DELAY
+        rows = (
+            observation.solved_gains(solved, solved + 1) if solved >= 0 else observation.applied_gains(0, 1)
+        )
+        return np.asarray(rows[0])
+
+    try:
+        return Mark(
+            False, manifest.calibrates_beams(abs(applied(number + 1) / applied(number) - 1) <= GOOD_ERROR)
+        )
+    except BadInput:
+        # The gains are freed.
+        return Mark(False)
+
+
 def marks_of(observation: "Observation") -> Marks:
-    manifest, sinks = observation.manifest, observation.status.sinks
     first = observation.first_unfreed_integration()
-    freed = -(-sinks["gains"].freed_bytes // (manifest.inputs * manifest.channels * 8))
 
     @functools.cache
     def mark(number: int) -> Mark | None:
@@ -42,13 +72,7 @@ def marks_of(observation: "Observation") -> Marks:
             return Mark(False) if observation.status.state == "finished" else None
         if number < first:
             return None
-        had_weight = manifest.calibrates_beams(observation.calibrated(number, number + 1)[0])
-        if number < manifest.first_calibrated or (freed and number < freed + SOLUTION_DELAY):
-            return Mark(had_weight)
-        now = observation.applied_gains(number, number + 1)[0]
-        solved = number + 1 - SOLUTION_DELAY
-        then = now if solved < 0 else observation.solved_gains(solved, solved + 1)[0]
-        return Mark(had_weight, manifest.calibrates_beams(abs(then / now - 1) <= GOOD_ERROR))
+        return mark_of(observation, number, observation.calibrated(number, number + 1)[0], lambda _: None)
 
     return mark
 

@@ -7,10 +7,10 @@ use fastrand::Rng;
 use kahn_dsp::SPECTRA;
 
 use super::*;
+use crate::RULES;
 use crate::band::Band;
 use crate::channel::cross_phase::CrossPhase;
 use crate::channel::sky_model::sky_model;
-use crate::channel::solver::RULES;
 use crate::elements::Quality;
 use crate::sky::{Catalogue, Position, Source};
 use crate::units::BLOCK_FLUX;

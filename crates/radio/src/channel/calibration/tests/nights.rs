@@ -160,7 +160,7 @@ fn judge_band(band: &mut [Scene], doubts: &mut Doubts) {
         Token::from_slice(&Vec::from_iter(band.iter().map(solution)))
     };
     let mut inputs = Vec::from_iter((0..band[0].gains.len()).map(of_antenna));
-    doubts.judge(&mut inputs, 1);
+    doubts.judge(&mut inputs, 1, RULES);
     for (antenna, solutions) in inputs.iter().enumerate() {
         for (scene, solution) in band.iter_mut().zip(solutions.iter()) {
             scene.were_wrong[antenna] |= solution.was_wrong > 0;
@@ -221,12 +221,21 @@ fn four_or_five_antennas_state_the_errors_that_an_unlisted_source_makes() {
     assert!(outcome.ratio < 1.2 && outcome.wrong < 0.01, "beyond the stated errors: {outcome:?}");
 }
 
-/// The seeds are others than the tolerances were chosen with.
+#[test]
+fn no_baseline_with_weight_is_further_off_than_two_solved_gains_make_it() {
+    assert_within_two_solved_gains(16..30);
+}
+
 #[test]
 #[should_panic(expected = "over 14% off")]
-fn no_baseline_with_weight_is_further_off_than_two_solved_gains_make_it() {
+fn no_baseline_of_a_small_array_is_that_far_off_either() {
+    assert_within_two_solved_gains(6..12);
+}
+
+/// The seeds are others than the tolerances were chosen with.
+fn assert_within_two_solved_gains(antennas: std::ops::Range<usize>) {
     let trouble = Trouble { jump: 0.4, together: true, ..Trouble::default() };
-    let outcome = nights_in_band(NARROWEST_BAND, 9_000_000..9_000_030, 6..12, trouble);
+    let outcome = nights_in_band(NARROWEST_BAND, 9_000_000..9_000_030, antennas, trouble);
     assert!(outcome.is_right(0.003), "{outcome:?}");
     assert!(outcome.over_agreed < 0.003, "over 14% off: {outcome:?}");
 }
@@ -347,7 +356,7 @@ fn seeded_share(antennas: usize, seed: u64, seconds: f64, channels: usize) -> f3
 #[test]
 fn a_seeded_night_of_any_size_keeps_its_weight() {
     for (antennas, seeds, seconds) in
-        [(4, 100, 60.4), (4, 10, 600.0), (12, 20, 60.4), (48, 1, 300.0), (300, 1, 40.0)]
+        [(4, 100, 60.4), (4, 10, 600.0), (16, 20, 60.4), (12, 20, 60.4), (48, 1, 300.0), (300, 1, 40.0)]
     {
         for seed in 1..=seeds {
             let share = seeded_share(antennas, seed, seconds, if antennas > 48 { 4 } else { NARROWEST_BAND });
