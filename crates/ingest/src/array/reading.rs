@@ -10,6 +10,7 @@ use futures_util::{StreamExt, stream};
 use kahn_journal::{Block, NoCopy, Reader, Station, find_lost};
 use tokio::time::Instant;
 
+use super::accepted::Index;
 use super::bystander::Unnoticed;
 use super::{Array, Binding};
 use crate::Lost;
@@ -26,6 +27,7 @@ pub(super) struct Source<'a> {
     /// See [`Halt`](super::halts::Halt).
     pub holes: &'a [Range<Block>],
     pub is_expendable: bool,
+    pub accepted: &'a Index,
 }
 
 impl Array {
@@ -80,13 +82,22 @@ impl Array {
         };
         let blocks = stream::iter(rate.block(start)..rate.block(end - 1) + 1);
         let pieces: Vec<Result<Bytes>> = blocks.map(read).buffered(READS_AT_ONCE).collect().await;
-        Ok(Some((pieces.into_iter().collect::<Result<_>>()?, end == origin + length)))
+        let pieces = self.with_accepted(source, start, pieces.into_iter().collect::<Result<_>>()?).await?;
+        Ok(Some((pieces, end == origin + length)))
     }
 
     fn reader(&self, station: Station) -> Arc<Reader> {
         let here = self.0.links.here.get().map(|(here, _)| *here);
         let mut readers = self.0.readers.lock().expect("no holder panics");
         readers.entry(station).or_insert_with(|| Reader::new(station, here).into()).clone()
+    }
+
+    /// Whether a station's listeners have overwritten expendable samples from after a block. That may not be released yet.
+    async fn is_overtaken(&self, station: Station, block: Block) -> bool {
+        let map = self.map().await.ok().flatten();
+        let listeners = map.and_then(|map| Some(map.routes.get(&station)?.listeners.clone()));
+        let holders = self.ask_holders(listeners.unwrap_or_default(), 0..0).await;
+        holders.values().map(|it| it.expended_to).min() > Some(block)
     }
 
     /// Gives up at the first "not yet" after `patience`.
@@ -103,7 +114,7 @@ impl Array {
         let (started, links) = (Instant::now(), &self.0.links);
         let is_overwritten = || async {
             let lost = find_lost(links, station, block..block + 1).await;
-            lost.is_ok_and(|runs| !runs.is_empty())
+            lost.is_ok_and(|runs| !runs.is_empty()) || self.is_overtaken(station, block).await
         };
         loop {
             let read = match is_expendable {

@@ -24,9 +24,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use super::pace::Pace;
-use super::route::{Delay, Judged, Route, Terms, align};
+use super::route::{Belief, Delay, Judged, Objection, Route, Ruling, Terms, align};
 use super::strays::Limits;
-use super::{Arrival, JITTER, Moment, Rate};
+use super::{Arrival, Frame, JITTER, Moment, Rate, set_aside};
 use crate::Station;
 
 /// How far a frame may be ahead of its station's earlier ones. It is less than a frame may be late by default,
@@ -35,7 +35,7 @@ const LEEWAY: Duration = Duration::from_millis(250);
 /// How far stations may be apart. A wrong clock is mostly wrong by whole seconds.
 const SPREAD: Duration = Duration::from_millis(900);
 /// A station that has been silent for this long has no say in the time.
-const RECENT: Duration = Duration::from_millis(500);
+pub const RECENT: Duration = Duration::from_millis(500);
 /// When every antenna is silent, the clock stands for this long and then runs on by itself.
 const COAST_AFTER: Duration = Duration::from_secs(2);
 /// It stands again after this long, so that an array which is off for days fills no disk with gaps.
@@ -226,6 +226,15 @@ impl Clock {
         }
     }
 
+    /// Adds the frames that have waited `since` then, and have not been added before.
+    pub fn set_aside(&mut self, since: Duration, aside: &mut Vec<Frame>) {
+        self.routes.values_mut().for_each(|it| set_aside(it.waiting_mut(), since, aside));
+        // Otherwise the routes have the same frames.
+        for rival in self.rivals.iter_mut().filter(|_| self.believed.is_none()) {
+            set_aside(rival.waiting.iter_mut(), since, aside);
+        }
+    }
+
     pub fn limits(&self) -> Limits {
         let [jitter, lateness, reach] =
             [JITTER, self.lateness, self.lateness.max(FAR_BACK)].map(|it| self.rate.bytes(it));
@@ -249,7 +258,10 @@ impl Clock {
             let (before, overdue) = (self.judged.kept.len(), time.saturating_sub(terms.lateness));
             self.overdue = Some(overdue);
             align(&mut self.routes, terms);
-            self.routes.values_mut().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
+            // Where all have lost packets at once, those whose delay is the same become the others' partners.
+            let mut routes = Vec::from_iter(self.routes.values_mut());
+            routes.sort_by_cached_key(|it| !it.has_plain_loss(terms));
+            routes.into_iter().for_each(|it| it.settle(now, overdue, terms, &mut self.judged));
             if self.judged.kept.len() == before {
                 self.routes.values_mut().for_each(|it| it.await_backlog(now, was_overdue, terms));
                 break;
@@ -278,6 +290,23 @@ impl Clock {
         if let Some(route) = self.routes.get_mut(&station).filter(|it| it.sender() == Some(sender)) {
             *route = Route::default();
         }
+    }
+
+    /// Judges a station by a new route, and doubts the frames that waited.
+    pub fn replace(&mut self, station: Station, route: Route) {
+        let old = self.routes.insert(station, route);
+        self.judged.doubted.extend(old.into_iter().flat_map(|mut it| it.restart()));
+        // Its pace was counted with the old delay.
+        self.believed.iter_mut().filter(|it| it.stations.len() > 1).for_each(|it| _ = it.forget(station));
+    }
+
+    pub fn after(&self, station: Station, ruling: Ruling) -> Option<Route> {
+        self.routes.get(&station)?.after(ruling, self.terms.as_ref()?)
+    }
+
+    pub fn evidence(&self, station: Station) -> (Option<Belief>, Objection) {
+        let route = self.routes.get(&station).zip(self.terms.as_ref());
+        route.map(|(it, terms)| (it.belief(), it.objection(terms))).unwrap_or_default()
     }
 
     fn hear_rival(&mut self, arrival: Arrival) {
@@ -342,7 +371,7 @@ impl Clock {
     pub fn lasting_delay(&self, station: Station) -> Option<Delay> {
         let (delay, tremor) = (self.delay(station)?, (self.rate.signed(JITTER) / 4).max(1));
         let lead = |station, pace: &Pace| {
-            let timely = self.routes.get(&station).and_then(|it| it.timely_lead);
+            let timely = self.routes.get(&station).and_then(|it| it.slowing_lead.or(it.timely_lead));
             timely.map_or(pace.quickest, |it| it.min(pace.quickest))
         };
         let lasting = self.believed.as_ref().and_then(|believed| {

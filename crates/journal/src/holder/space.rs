@@ -2,7 +2,7 @@
 //!
 //! The design is explained in `journal/decisions/full-disks.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -29,6 +29,8 @@ pub const ENTRY_BYTES: u64 = 64;
 /// About what an entry takes in memory.
 const INDEX_BYTES: u64 = 72;
 const LEAST_SEGMENTS: u64 = 8;
+/// An owner that keeps up is at work in the open segment, or the one before.
+const RECENT_SEGMENTS: usize = 2;
 /// Two minutes of ten antennas.
 const MOST_RESERVED_BYTES: u64 = 6 << 30;
 
@@ -55,6 +57,8 @@ pub struct Space {
     entries: u64,
     most_entries: u64,
     pub unwritten_bytes: u64,
+    /// See [`HolderStatus::expended_to`](crate::HolderStatus::expended_to).
+    pub expended_to: Block,
     queue: Vec<(Label, Bytes)>,
     waiters: Vec<oneshot::Sender<Result<(), String>>>,
     failed_at: Option<Instant>,
@@ -93,6 +97,11 @@ impl Space {
     /// Whether there is room without the reserve, which takes only what other holders have drafted.
     pub fn has_room(&self, capacity: u64) -> bool {
         self.free_bytes(capacity) > reserve(capacity)
+    }
+
+    /// Whether it must overwrite something before it takes so many more bytes.
+    fn is_short(&self, capacity: u64, more: u64) -> bool {
+        self.free_bytes(capacity) <= 2 * reserve(capacity) + more
     }
 
     /// How long the last batch took, or the one under way has taken if that is longer.
@@ -170,14 +179,30 @@ impl State {
         self.shelves.iter().filter(|(station, _)| self.plan.listeners.contains_key(station)).map(|it| it.1)
     }
 
-    /// The oldest of the least worthy segments. Those that owners are at work in stay, whether or not a job reads them.
-    fn next_to_free(&self) -> Option<u32> {
-        let next_blocks = self.mapped_shelves().filter_map(|shelf| Some(shelf.released_in(shelf.held_in()?)));
-        let next_blocks = Vec::from_iter(next_blocks);
-        let is_past = |segment: &Segment| !next_blocks.iter().any(|block| segment.reach().contains(block));
-        let past = self.space.segments.iter().filter(|(_, segment)| is_past(segment));
-        let (worth, number) = past.map(|(&number, it)| (it.worth(&self.plan.kept), number)).min()?;
-        (worth < Worth::Kept).then_some(number)
+    /// The oldest of the least worthy segments. One with entries that an owner is at work on stays, unless that owner has
+    /// fallen behind among blocks that no job keeps.
+    fn next_to_free(&self) -> Option<(Worth, u32)> {
+        let at_work = BTreeSet::from_iter(self.mapped_shelves().flat_map(Shelf::segments_at_work));
+        let recent = self.space.segments.keys().rev().take(RECENT_SEGMENTS).min();
+        let may_go = |(worth, number): &(Worth, u32)| match worth {
+            Worth::Spent => !at_work.contains(number) || Some(number) < recent,
+            Worth::Expendable => !at_work.contains(number),
+            Worth::Kept => false,
+        };
+        self.space
+            .segments
+            .iter()
+            .map(|(&number, it)| (it.worth(&self.plan.kept), number))
+            .filter(may_go)
+            .min()
+    }
+
+    /// Whether it can take a block that no job keeps, and overwrite nothing for it that is newer or that one does.
+    pub fn has_room_for_spent(&self, capacity: u64, block: Block) -> bool {
+        let is_older = |(worth, number)| worth == Worth::Spent && self.space.segments[&number].newest < block;
+        // A disk that goes round has up to a segment free.
+        let sizes = self.space.segments.values().map(|it| self.space.share(capacity, it.bytes, it.entries));
+        !self.space.is_short(capacity, sizes.max().unwrap_or(0)) || self.next_to_free().is_some_and(is_older)
     }
 
     /// Spares the disk a draft that was repaired before its turn came. The `repaired` version has all of its frames.
@@ -186,7 +211,7 @@ impl State {
             let checksum = match &label.entry {
                 Entry::Version(digest) => Some(digest.checksum),
                 Entry::Seal { checksum, .. } => *checksum,
-                Entry::Sender(_) | Entry::Route(..) | Entry::Aside { .. } => None,
+                _ => None,
             };
             (label.station, label.block, checksum) == (station, block, Some(draft))
         };
@@ -202,6 +227,25 @@ impl State {
         }
     }
 
+    /// Queues the newest drafts of a batch that has failed again, up to so many bytes. Owners can fetch them meanwhile.
+    fn try_again(&mut self, labels: Vec<Label>, most_bytes: u64) {
+        let mut again = Vec::new();
+        for label in labels.into_iter().rev() {
+            let Entry::Version(digest) = &label.entry else { continue };
+            let (key, has_room) = ((label.block, digest.checksum), self.space.unwritten_bytes < most_bytes);
+            let shelf = self.shelf(label.station);
+            // The withdrawal of an undecided one may have failed with it.
+            match shelf.in_memory(key).filter(|_| has_room && !shelf.undecided.contains_key(&key)) {
+                Some(samples) => {
+                    self.space.unwritten_bytes += samples.len() as u64;
+                    again.push((label, samples));
+                }
+                None => shelf.forget(key),
+            }
+        }
+        self.space.queue.splice(..0, again.into_iter().rev());
+    }
+
     pub fn add_written(&mut self, label: Label, place: Place) {
         let empty = Segment { bytes: 0, entries: 0, oldest: label.block, newest: label.block };
         let segment = self.space.segments.entry(place.segment).or_insert(empty);
@@ -211,7 +255,7 @@ impl State {
         segment.entries += 1;
         self.space.entries += 1;
         self.space.written_bytes += bytes;
-        self.shelves.entry(label.station).or_default().add_written(label, place);
+        self.shelf(label.station).add_written(label, place);
     }
 }
 
@@ -259,11 +303,7 @@ impl<W: World> Holder<W> {
             }
             Err(why) => {
                 state.space.failed_at = Some(Instant::now());
-                for Label { station, block, entry } in labels {
-                    if let Entry::Version(digest) = entry {
-                        state.shelf(station).forget((block, digest.checksum));
-                    }
-                }
+                state.try_again(labels, self.memory / 2);
                 self.world.notice(station, Notice::DiskFailing(why.clone()));
             }
         }
@@ -276,12 +316,15 @@ impl<W: World> Holder<W> {
         loop {
             let number = {
                 let state = &mut *self.lock();
-                let is_short = state.space.free_bytes(capacity) <= 2 * reserve(capacity);
-                let Some(number) = is_short.then(|| state.next_to_free()).flatten() else { return };
+                let is_short = state.space.is_short(capacity, 0);
+                let Some((worth, number)) = is_short.then(|| state.next_to_free()).flatten() else { return };
                 let State { space, shelves, .. } = state;
                 let segment = space.segments.remove(&number).expect("it was just found");
                 space.written_bytes -= segment.bytes;
                 space.entries -= segment.entries;
+                if worth == Worth::Expendable {
+                    space.expended_to = segment.oldest;
+                }
                 shelves.values_mut().for_each(|shelf| shelf.free(number, segment.newest));
                 number
             };
