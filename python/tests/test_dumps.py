@@ -209,5 +209,7 @@ def test_a_dump_that_has_not_ended_is_written_in_parts_and_then_whole(empty, tmp
     assert len(blocks) > 2
     assert write("parts", 1) == write("parts", 1) == (1, dumped(0, 1))
     assert write("parts", 2) == (2, dumped(0, 2))
+    (notes := min(tmp_path.glob("parts/*")) / "notes.txt").touch()
     assert write("parts") == (1, dumped(0, len(blocks)))
+    assert notes.exists() and len(list(tmp_path.glob("parts/*"))) == 2
     assert write("rest", freed=len(blocks) - 1) == (1, dumped(len(blocks) - 1, len(blocks)))

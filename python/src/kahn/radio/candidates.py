@@ -13,7 +13,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ..errors import BadInput
+from ..errors import BadInput, KahnError
 from ..job import Job
 from . import astrometry
 from .files import replacing
@@ -96,8 +96,8 @@ def _describe(observation: Observation, pulse: np.void, marks: Marks) -> dict[st
 def _was_calibrated(observation: Observation, pulse: np.void, marks: Marks) -> bool | None:
     try:
         return was_calibrated(observation.manifest, pulse, marks)
-    except BadInput:
-        # A follower has freed the weights meanwhile.
+    except KahnError:
+        # The weights have been freed meanwhile, or are damaged.
         return None
 
 

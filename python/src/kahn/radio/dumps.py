@@ -1,9 +1,9 @@
 """The search's dumps as dated VDIF, a folder for each run of dumped blocks."""
 
 import filecmp
-import shutil
 import tempfile
 from collections.abc import Iterator
+from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -73,9 +73,17 @@ def write_dumps(
                 yield blocks, path
         if is_whole and is_own and not failure:
             for _, path in reversed(list(_parts(manifest, folder, kept))):
-                shutil.rmtree(path, ignore_errors=True)
+                _remove(path, manifest)
     if failure:
         raise failure
+
+
+def _remove(part: Path, manifest: Manifest) -> None:
+    """Any file of a user's stays."""
+    for number in range(manifest.inputs):
+        (part / f"antenna_{number}.vdif").unlink(missing_ok=True)
+    with suppress(OSError):
+        part.rmdir()
 
 
 def _time(manifest: Manifest, blocks: range) -> str:
