@@ -1,0 +1,14 @@
+# A pulse is called calibrated after most gains have jumped
+
+**Found by:** a tester (a model), at 8cb42dc0. It is right at 354aa458.
+
+**How it showed:** Seven antennas of twelve jumped in phase for good. A bright pulse came through a lobe 25 degrees from the beam, in an integration with no weight. `candidates.csv` has `calibrated` 1.
+
+**Promise:** It is 1 only "if a bright one took that weight and the same gains then had it again" (`docs/products.md`).
+
+**Cause:** `Manifest.calibrates_beams` asks for three antennas, since it takes those with no weight to be out of the beams. One that has just jumped stays in them for two integrations. So the five sound antennas' weight in the next integration bears the pulse out. `is_steady` also asks for only three.
+A faint pulse after a jump of half the array has 1 for the same reason, from its own integration's weights.
+
+**Test:** `labels/pulse_is_called_calibrated_after_most_gains_have_jumped`.
+
+Open.
