@@ -13,11 +13,12 @@ The stream ends with the sink, which may be a moment before the job does. A firs
 
 ## Calibrated
 
-A pulse is calibrated if every integration that it reached had weight in most channels. One that is bright enough to spoil a channel's fit takes that weight itself. It counts as calibrated if the same gains have weight again within three integrations.
+A pulse is calibrated if every integration that it reached had weight in most channels, for three quarters of the inputs that were in the beams. One that is bright enough to spoil a channel's fit takes that weight itself. It counts as calibrated if the same gains have weight again within three integrations.
 
 | rejected | why |
 | --- | --- |
 | The integration before, for an alert that comes before its own is saved | A night whose gains jump in that integration has saved the same weights so far. So the alert has `null`, and `solved` has the forecast |
+| Any three antennas with weight | Those that have jumped stay in the beams for two integrations, and five of twelve bore out a pulse from 25° away |
 | Either neighbour's weight | The one before knows nothing of a jump, and the one after may have new gains |
 | Holding an alert back until it is known | That costs up to 10 s, or 40 for a bright pulse |
 

@@ -8,8 +8,10 @@ from pyuvdata import UVCal, UVData
 from pyuvdata.utils import uvcalibrate
 
 import kahn
+from kahn.archive import Archive
 from kahn.radio import Observation, observation_network
 from kahn.radio.calfits import write_calfits
+from kahn.radio.follow import follow
 from kahn.radio.imaging import waterfall
 from kahn.radio.uvh5 import write_uvh5
 
@@ -149,6 +151,10 @@ def test_a_held_gain_that_is_wrong_leaves_the_beams(calibrator, tmp_path):
     for qualities in observation.gain_qualities()[..., 1:]:
         for is_used in qualities["beam_weight"] > 0, qualities["error"] < 0.1:
             assert is_used.mean(axis=1).round().tolist() == [1, 1, 1, 1, 0, 0, 1, 1, 1, 1]
+    list(follow(observation.job, tmp_path / "followed", 1, free=True))
+    write_calfits(Observation(Archive(tmp_path / "followed/raw")), tmp_path / "night.calfits")
+    flags = UVCal.from_file(tmp_path / "night.calfits").flag_array
+    assert flags.shape[2] == 3 and flags.mean(axis=(1, 2, 3)).round().tolist() == [0, 0, 1, 0, 0]
 
 
 def test_a_waterfall_has_unit_noise_with_either_polarisation_out(tmp_path):

@@ -10,4 +10,4 @@
 
 **Test:** `labels/alerts_of_a_followed_night_call_every_pulse_uncalibrated`.
 
-Open.
+**Fix:** Only weights and visibilities that have ended tell where the night does. Otherwise the alert has `null`.

@@ -10,4 +10,4 @@
 
 **Test:** `labels/gains_of_a_followed_night_cannot_be_written`.
 
-Open.
+**Fix:** Where there are no weights, the verdicts tell each integration's length, and a held gain's quality is its bound.

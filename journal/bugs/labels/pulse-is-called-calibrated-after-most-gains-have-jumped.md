@@ -11,4 +11,4 @@ A faint pulse after a jump of half the array has 1 for the same reason, from its
 
 **Test:** `labels/pulse_is_called_calibrated_after_most_gains_have_jumped`.
 
-Open.
+**Fix:** Both need three quarters of the inputs that were in the beams. In a channel that nothing checked, an absent input counts as one of those, so a pulse there may have 0 needlessly.

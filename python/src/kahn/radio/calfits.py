@@ -3,10 +3,11 @@
 import erfa
 import numpy as np
 from astropy.io import fits
+from numpy.typing import NDArray
 
 from ..binary import PathLike
 from ..errors import BadInput
-from . import astrometry
+from . import astrometry, freed
 from .files import replacing
 from .manifest import GAIN_QUALITY, Manifest, is_solved
 from .observation import Observation
@@ -19,6 +20,8 @@ PARTS = 4
 """Real, imaginary, flag and quality."""
 
 WGS84 = 1
+
+SINKS = "gains", "gain_quality"
 
 
 def write_calfits(
@@ -34,22 +37,22 @@ def write_calfits(
     The file's times are evenly spaced, so a short last integration is left out, unless it is the only one.
     Returns those integrations, and the share of the last one's gains that are solved.
     """
-    manifest, sinks = observation.manifest, [observation.status.sinks[it] for it in ("gains", "gain_quality")]
+    manifest, sinks = observation.manifest, [observation.status.sinks[it] for it in SINKS]
     if not manifest.calibrates:
         raise BadInput("there is no sky model, so no gains are solved")
     if not (telescope.isascii() and telescope.isprintable()):
         raise BadInput("a FITS file has only ASCII in a telescope's name")
     cells = manifest.inputs * manifest.channels
     row_bytes = cells * GAIN_QUALITY.itemsize
-    saved, kept = range(observation.integrations), -(-max(sink.freed_bytes for sink in sinks) // row_bytes)
-    # Nothing that the checks find goes into a held gain. Only its weight tells of them.
+    saved = saved_gains(observation)
+    kept = -(-max(sink.freed_bytes for sink in sinks) // row_bytes)
     if is_checked := manifest.holds_gains and len(manifest.sources) > 0:
-        kept = max(kept, observation.first_unfreed_integration())
+        kept = max(kept, freed.first_integration(observation.status, manifest))
     if not (integrations := saved[kept if start is None else start : stop]):
         raise BadInput(
             f"there are no gains in that range: {len(saved)} integrations are saved, and {kept} of them freed"
         )
-    if len(observation.blocks_of(integrations[-1])) < manifest.integration_blocks:
+    if _length(observation, integrations[-1]) < manifest.integration_blocks:
         integrations = integrations[:-1] or integrations
     if len(integrations) > (most := max(1, MOST_BYTES // (cells * PARTS * 4))):
         seconds = most * manifest.integration_seconds
@@ -61,7 +64,7 @@ def write_calfits(
     gains = observation.solved_gains(integrations.start, integrations.stop).conj()
     qualities = observation.gain_qualities(integrations.start, integrations.stop)
     if is_checked:
-        qualities["error"][~observation.calibrated(integrations.start, integrations.stop)] = np.inf
+        qualities["error"] = np.maximum(qualities["error"], _held_errors(observation, integrations))
     solved = is_solved(qualities)
     image = np.empty(
         (manifest.antennas, 1, manifest.channels, len(integrations), manifest.polarisations, PARTS), ">f4"
@@ -77,9 +80,35 @@ def write_calfits(
     return integrations, float(np.delete(solved[-1], manifest.masked, axis=1).mean())
 
 
+def saved_gains(observation: Observation) -> range:
+    """The integrations that have gains, and a known length. A follower's archive has no weights to tell that, but verdicts."""
+    manifest, sinks = observation.manifest, observation.status.sinks
+    verdicts, length = sinks["verdicts"], manifest.integration_blocks
+    dated = max(observation.integrations, (verdicts.saved_bytes + verdicts.ended * (length - 1)) // length)
+    row_bytes = manifest.inputs * manifest.channels * GAIN_QUALITY.itemsize
+    return range(min(dated, *(sinks[name].saved_bytes // row_bytes for name in SINKS)))
+
+
+def _length(observation: Observation, integration: int) -> int:
+    """In blocks."""
+    if integration < observation.integrations:
+        return len(observation.blocks_of(integration))
+    length = observation.manifest.integration_blocks
+    return min(length, observation.status.sinks["verdicts"].saved_bytes - integration * length)
+
+
+def _held_errors(observation: Observation, integrations: range) -> NDArray[np.float32]:
+    """Nothing that the checks find goes into a held gain. Its weight tells of them, or without that its bound."""
+    if integrations.stop <= observation.integrations:
+        return np.where(observation.calibrated(integrations.start, integrations.stop), 0, np.float32(np.inf))
+    bounds = np.empty((len(integrations), observation.manifest.inputs, observation.manifest.channels), "<f4")
+    return observation.job.read_into("gain_bounds", bounds, integrations.start * bounds[0].nbytes)
+
+
 def _header(observation: Observation, integrations: range, telescope: str) -> fits.Header:
     manifest, site = observation.manifest, observation.manifest.site
-    middle = observation.middle_of(integrations.start)
+    seconds = _length(observation, integrations.start) * manifest.block_seconds
+    middle = integrations.start * manifest.integration_seconds + seconds / 2 - manifest.filter_delay
     place = erfa.gd2gc(WGS84, *np.radians([site.longitude, site.latitude]), site.height)
     header = fits.Header(
         {
@@ -91,7 +120,7 @@ def _header(observation: Observation, integrations: range, telescope: str) -> fi
             "CALSTYLE": "sky",
             "CATALOG": "the array file's sources",
             "REFANT": "none",
-            "INTTIME": len(observation.blocks_of(integrations.start)) * manifest.block_seconds,
+            "INTTIME": seconds,
             "CHWIDTH": manifest.channel_width,
             "HASQLTY": True,
         }

@@ -208,7 +208,7 @@ def _uvh5(observation: Observation, arguments: argparse.Namespace) -> None:
 
 def _gains(observation: Observation, arguments: argparse.Namespace) -> None:
     # Astropy takes longer to import than a small export takes to run.
-    from .calfits import write_calfits
+    from .calfits import saved_gains, write_calfits
 
     start, stop = _overlapping(arguments, observation.manifest.integration_seconds)
     integrations, solved = write_calfits(
@@ -217,7 +217,7 @@ def _gains(observation: Observation, arguments: argparse.Namespace) -> None:
     print(
         f"{arguments.output}: integrations {integrations[0]} to {integrations[-1]}; {solved:.1%} of the last one's gains are solved"
     )
-    if (short := integrations.stop) in range(observation.integrations)[start:stop]:
+    if (short := integrations.stop) in saved_gains(observation)[start:stop]:
         seconds = short * observation.manifest.integration_seconds
         print(
             f"note: integration {short} is left out, as it is short and calfits has evenly spaced times; "

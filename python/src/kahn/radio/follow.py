@@ -17,6 +17,8 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import h5py
+import numpy as np
+from numpy.typing import NDArray
 
 from ..archive import Archive
 from ..binary import PathLike
@@ -27,7 +29,7 @@ from .candidates import write_candidates
 from .dumps import fits_vdif, is_part, write_dumps
 from .files import clear_partial, new_folder, replacing, sync
 from .filterbank import write_filterbanks
-from .marks import Mark, mark_of, marks_of
+from .marks import Checks, Mark, beam_weights, mark_of, marks_of
 from .observation import Observation, first_observation
 from .processes import Processes, done
 from .uvh5 import write_uvh5
@@ -174,11 +176,15 @@ class _Follower:
 
     def _note_calibration(self, observation: Observation, span: range, path: Path) -> None:
         with h5py.File(path / VISIBILITIES) as file:
-            applied = file["Kahn/applied_gains"]
-            for number, row in zip(span, file["Kahn/calibrated"], strict=True):
-                self._marks[number] = mark_of(
-                    observation, number, row, lambda it: applied[it - span.start] if it in span else None
-                )
+            own, length = file["Kahn"], observation.manifest.integration_blocks
+
+            def gains(number: int) -> NDArray[np.complex64] | None:
+                return own["applied_gains"][number - span.start] if number in span else None
+
+            for row, weights in enumerate(beam_weights(observation, span)):
+                summed = own["weights"][row * length : (row + 1) * length].any(axis=0)
+                checks = Checks(own["calibrated"][row], summed, own["gain_bounds"][row], weights)
+                self._marks[span[row]] = mark_of(observation, span[row], checks, gains)
         with replacing(self._folder / CALIBRATED) as partial:
             partial.write_text(json.dumps([[number, *mark] for number, mark in sorted(self._marks.items())]))
 

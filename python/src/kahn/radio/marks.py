@@ -6,6 +6,7 @@ The design is explained in `journal/decisions/alerts.md`.
 import functools
 import math
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING, NamedTuple
 
 import numpy as np
@@ -17,12 +18,15 @@ from .manifest import GOOD_ERROR, SOLUTION_DELAY, Manifest
 if TYPE_CHECKING:
     from .observation import Observation
 
+LEAST_SHARE = 0.75
+"""Of a beam's inputs, so many must be right. With half, a side lobe may be as strong as the beam."""
+
 HINDSIGHT = SOLUTION_DELAY + 1
 """A pulse takes the weight from its own integrations, and from those to which their solutions are applied."""
 
 
 class Mark(NamedTuple):
-    """What holds in most channels of an integration."""
+    """What holds for the inputs of the beams, in most channels of an integration."""
 
     had_weight: bool
     is_steady: bool = False
@@ -33,15 +37,43 @@ Marks = Callable[[int], Mark | None]
 """By integration, with `None` for one that is freed or still to come."""
 
 
+class Checks(NamedTuple):
+    """`[input][channel]` of one integration."""
+
+    calibrated: NDArray[np.bool_]
+    summed: NDArray[np.bool_]
+    bounds: NDArray[np.float32]
+    has_beam_weight: NDArray[np.bool_]
+
+
+def beam_weights(observation: "Observation", integrations: range) -> NDArray[np.bool_]:
+    """`[integration][input][channel]`: whether it may have been in the beams."""
+    manifest = observation.manifest
+    result = np.ones((len(integrations), manifest.inputs, manifest.channels), bool)
+    first, end = (max(end - SOLUTION_DELAY, 0) for end in (integrations.start, integrations.stop))
+    # They may be freed.
+    with suppress(BadInput):
+        result[len(result) - (end - first) :] = observation.gain_qualities(first, end)["beam_weight"] > 0
+    return result
+
+
 def mark_of(
     observation: "Observation",
     number: int,
-    calibrated: NDArray[np.bool_],
+    checks: Checks,
     gains: Callable[[int], NDArray[np.complex64] | None],
 ) -> Mark:
-    """That of an integration with these weights. `gains` gives any applied ones that are at hand."""
-    manifest = observation.manifest
-    had_weight = manifest.calibrates_beams(calibrated)
+    """That of an integration. `gains` gives any applied ones that are at hand."""
+    manifest, is_checked = observation.manifest, np.isfinite(checks.bounds)
+    # An input whose gain was wrong is not summed, like one that was absent. Only its check tells them apart.
+    may_be_wrong = is_checked | (~is_checked.any(axis=0) & (len(manifest.sources) > 0))
+    in_beams = checks.has_beam_weight & (checks.summed | may_be_wrong)
+
+    def holds(is_right: NDArray[np.bool_]) -> bool:
+        is_most = (is_right & in_beams).sum(axis=0) >= LEAST_SHARE * in_beams.sum(axis=0)
+        return manifest.calibrates_beams(is_right & in_beams & is_most)
+
+    had_weight = holds(checks.calibrated)
     if had_weight or not manifest.calibrates or number < manifest.first_calibrated:
         return Mark(had_weight)
 
@@ -55,24 +87,37 @@ def mark_of(
         return np.asarray(rows[0])
 
     try:
-        return Mark(
-            False, manifest.calibrates_beams(abs(applied(number + 1) / applied(number) - 1) <= GOOD_ERROR)
-        )
+        return Mark(False, holds(abs(applied(number + 1) / applied(number) - 1) <= GOOD_ERROR))
     except BadInput:
         # The gains are freed.
         return Mark(False)
 
 
 def marks_of(observation: "Observation") -> Marks:
-    first = observation.first_unfreed_integration()
+    first, sinks = observation.first_unfreed_integration(), observation.status.sinks
+    # A follower's archive has no weights, though its night has ended.
+    has_all = all(
+        sink.ended for name, sink in sinks.items() if name.startswith(("weights_", "visibilities_"))
+    )
 
     @functools.cache
     def mark(number: int) -> Mark | None:
         if number >= observation.integrations:
-            return Mark(False) if observation.status.state == "finished" else None
+            return Mark(False) if has_all and observation.status.state == "finished" else None
         if number < first:
             return None
-        return mark_of(observation, number, observation.calibrated(number, number + 1)[0], lambda _: None)
+        blocks = observation.blocks_of(number)
+        try:
+            summed = np.asarray(observation.summed(blocks.start, blocks.stop).any(axis=0))
+            bounds = observation.gain_bounds(number, number + 1)[0]
+        except BadInput:
+            # They are freed.
+            return None
+        calibrated, weights = (
+            observation.calibrated(number, number + 1),
+            beam_weights(observation, range(number, number + 1)),
+        )
+        return mark_of(observation, number, Checks(calibrated[0], summed, bounds, weights[0]), lambda _: None)
 
     return mark
 
