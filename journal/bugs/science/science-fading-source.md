@@ -17,4 +17,4 @@ A fade of a quarter costs 24 antennas up to 31% of their weight, for three integ
 
 **What failed.** Asking five or more antennas for that mean of two even at a steady power changed none of these figures by over three points.
 
-**A later fix.** That rule was deleted, and the whole array was flagged again. Now [the fluxes are fitted](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md), and both scripts keep their weight.
+**A later fix.** That rule was deleted, and the whole array was flagged again. Now [the fluxes are fitted](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md), and a fade keeps its weight. The case of a steady power stays open.

@@ -1,13 +1,10 @@
-"""One listed source fades in mid-night, alone or just as much as another brightens. No antenna changes, so the visibilities
-keep their weight, and are those of the true sky. The control is a steady sky."""
+"""One listed source fades in mid-night, just as much as another brightens. No antenna changes, so the visibilities are those
+of the true sky, and should keep their weight. If the first only fades, they do."""
 
 from _fading import kept_share_and_error
 from _science import verdict
 
-assert kept_share_and_error(0.12)[0] > 0.9, "the control failed"
-outcomes = [kept_share_and_error(0.04, main_flux) for main_flux in (0.3, 0.38)]
-verdict(
-    any(kept < 0.9 or error > 0.09 for kept, error in outcomes)
-    and f"unflagged shares and errors: {outcomes}",
-    "they have weight, and are right",
-)
+(alone, first_error), (kept, error) = (kept_share_and_error(0.04, main_flux) for main_flux in (0.3, 0.38))
+assert alone > 0.9, "the control failed"
+assert max(first_error, error) <= 0.09, "the visibilities are not kept"
+verdict(kept < 0.9 and f"{1 - kept:.0%} of sound baselines are flagged", "they have weight")

@@ -7,7 +7,8 @@
 //!
 //! A change of all gains would pass for one of all fluxes, but it changes the antennas' own noise too. So the factors
 //! are divided by the median change of that. They must leave 16 less in all than that change of the listed fluxes does,
-//! and 16 less for each antenna than an empty sky.
+//! and 16 less for each antenna than an empty sky. Antennas may also grow more sensitive at a steady power, so a fifth of the
+//! flux must be in sources that have changed by under 14%.
 //!
 //! The design is explained in `journal/decisions/fluxes-are-fitted-before-antennas-are-blamed.md`.
 
@@ -23,6 +24,8 @@ use crate::units::BLOCK_FLUX;
 
 const PARTNERS: usize = 32;
 const LEAST_IMPROVEMENT: f64 = 16.0;
+const STEADY: f32 = 0.14;
+const LEAST_STEADY_SHARE: f32 = 0.2;
 const SWEEPS: usize = 100;
 
 /// One block's visibility, and each source's part in the model's, in units of the error.
@@ -93,6 +96,12 @@ pub fn refitted(
     let [with_listed, with_none] =
         [level.into(), 0.0].map(|factor| residual(&baselines, &vec![factor; model.len()]));
     if with_listed < left + LEAST_IMPROVEMENT || with_none < left + LEAST_IMPROVEMENT * kept.len() as f64 {
+        return None;
+    }
+    let is_steady = |(_, factor): &(f32, &f64)| (**factor as f32 / level - 1.0).abs() <= STEADY;
+    let steady: f32 =
+        fluxes().zip(&factors).filter(is_steady).map(|(flux, &factor)| flux * factor as f32).sum();
+    if steady < LEAST_STEADY_SHARE * found {
         return None;
     }
     let scaled = |(source, factor): (&ModelSource, f64)| ModelSource {

@@ -7,7 +7,8 @@
 //! left out have no weight, and keep their visibilities.
 //!
 //! An antenna is a *misfit* if it is a stray or unsolved, and its baselines with the other antennas leave over 4 even
-//! with the gain that suits them best. That is told only while those others are most of the array, and four or more.
+//! with the gain that suits them best. That is told only while those others are most of the array, and four or more,
+//! and their own baselines leave under a ninth of what those to the rest do.
 
 use num_complex::Complex32;
 
@@ -17,10 +18,13 @@ use super::solution::Solution;
 /// An antenna's baselines may leave this many times their variance: twice their errors.
 pub const MOST_RESIDUAL: f64 = 4.0;
 
+/// A source that the model lacks leaves as much in every baseline. Faulty antennas leave this many times more in theirs.
+const CONTRAST: f64 = 9.0;
+
 /// With fewer, other gains or fluxes explain too much.
 pub const FEWEST_JUDGES: usize = 4;
 
-/// Which antennas no gain reconciles with the `sound` ones, or `None` if too few of the `present` are that.
+/// Which antennas no gain reconciles with the `sound` ones, or `None` if those may not be right either.
 pub fn misfits(
     sums: &Sums,
     applied: &[Solution],
@@ -40,7 +44,16 @@ pub fn misfits(
         }
         f64::from(left) > MOST_RESIDUAL * f64::from(expected)
     };
-    (judges.len() >= FEWEST_JUDGES.max(present / 2 + 1))
+    let mean_square = |ends: &dyn Fn(usize) -> bool| {
+        let pairs = (0..sound.len())
+            .filter(|&at| ends(at))
+            .flat_map(|at| judges.iter().map(move |&judge| (at, judge)));
+        let squares = pairs.filter_map(|(at, judge)| Some(f64::from(baselines(at, judge)?.0)));
+        let (sum, count) = squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0));
+        sum / f64::max(count, 1.0)
+    };
+    let is_local = || mean_square(&|at| !sound[at]) > CONTRAST * mean_square(&|at| sound[at]);
+    (judges.len() >= FEWEST_JUDGES.max(present / 2 + 1) && is_local())
         .then(|| sums.responses(sound).into_iter().enumerate().map(is_misfit).collect())
 }
 

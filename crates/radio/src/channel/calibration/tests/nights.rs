@@ -312,6 +312,16 @@ fn a_source_that_fades_is_no_antennas_fault() {
 }
 
 #[test]
+fn antennas_that_grow_more_sensitive_as_a_source_fades_lose_their_weight() {
+    let (mut scene, _) = solved_scene();
+    scene.model[1].voltages.iter_mut().for_each(|it| *it *= 0.6);
+    scene.model.iter_mut().flat_map(|source| &mut source.voltages).for_each(|it| *it *= 1.25);
+    scene.integrate(1.0);
+    let kept = scene.were_wrong.iter().filter(|&&was_wrong| !was_wrong).count();
+    assert!(kept < 2, "a baseline has weight");
+}
+
+#[test]
 fn a_step_of_all_gains_does_not_pass_for_the_fade_that_it_comes_with() {
     for step in [0.7, 1.3] {
         let (mut scene, _) = solved_scene();
