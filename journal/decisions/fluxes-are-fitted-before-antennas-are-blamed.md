@@ -24,6 +24,7 @@ With 48 antennas, 0.15% of all baselines were half a flux off and had weight, an
 - Counting only ignored fits towards the 30 s. A swap among six often leaves no usable fit at all, and they kept 77%.
 - Leaving strays out however little they stood out. The four or five that fitted best then took an unlisted source for gains.
 - Trusting the noise alone for the scale. Antennas that grew 25% more sensitive during a fade kept their weight, 56% off.
+- Taking the spoilt fit in all the same, and bounding the gains by the other fluxes. The gains took up a mild fade, and 78% were beyond twice their bounds.
 - Excusing a misfit whenever the power has changed, as d23b0ef did. That let [swapped cables pass](../bugs/science/science-swap-and-a-change-of-level.md).
 
 Fits to the other fluxes are not taken in. The flux scale would then rest on the antennas' noise, which follows the sky's temperature. So a fade of over 100 s still costs the weight, as a night with no calibrator does.

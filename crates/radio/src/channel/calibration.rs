@@ -6,7 +6,7 @@
 //! source that is faint enough to need them.
 //!
 //! **A sky that changes.** Where the median misfit is over 4 and other `fluxes` explain that, the applied gains are
-//! judged and checked against those. The gains are still fitted to the listed ones.
+//! judged against those. They get no bounds, and no fit is taken in.
 //!
 //! **A fault that lasts.** Once fits have been ignored for 30 s, any misfits among the `strays` are left out, and the
 //! other antennas are fitted and judged without them. If that fit is spoilt too, all strays and unsolved antennas are left
@@ -126,10 +126,17 @@ impl Calibration {
         let (usual_powers, usual_misfit) = (self.estimates.powers(), self.estimates.usual_misfit());
         let judge =
             |sums: &Sums, fits: &[Option<Fit>]| Verdicts::of(sums, applied, fits, usual_misfit, rules);
-        let mut suspects = Vec::new();
+        let (mut changed, mut suspects) = (None, Vec::new());
         let mut verdicts = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
             let verdicts = judge(sums, &own);
+            if verdicts.is_spoilt && rules >= 1 {
+                changed = refitted(integration, &usual_powers, usual_misfit);
+                if changed.is_some() {
+                    self.estimates.ignore(seconds);
+                    return verdicts;
+                }
+            }
             if verdicts.is_spoilt && rules >= 1 && self.estimates.has_lasting_doubt() {
                 let is_sound = |at: usize| {
                     own[at].is_some() && applied[at].quality.is_solved() && !verdicts.wrong[2][at]
@@ -189,12 +196,9 @@ impl Calibration {
                 break;
             }
         }
-        if verdicts.is_spoilt
-            && suspects.is_empty()
-            && rules >= 1
-            && let Some(model) = refitted(integration, &usual_powers, usual_misfit)
-        {
-            verdicts = Sums::of(measured, presence, &model, |sums| judge(sums, &fit(sums)));
+        if let Some(model) = changed {
+            // The other fluxes rest on the applied gains, so they cannot bound those gains' errors.
+            verdicts.wrong = Sums::of(measured, presence, &model, |sums| judge(sums, &fit(sums)).wrong);
         }
         let Verdicts { wrong, responses, .. } = verdicts;
         let checks = responses.into_iter().zip(applied).zip(self.estimates.are_fresh()).map(

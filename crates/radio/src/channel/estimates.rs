@@ -249,7 +249,7 @@ impl Estimates {
             return false;
         };
         if self.doubt < LONGEST_DOUBT && self.is_disturbed(&fits, misfit, seconds) {
-            self.doubt += seconds;
+            self.ignore(seconds);
             return false;
         }
         (self.misfit, self.doubt) = (Some(misfit), 0.0);
@@ -270,6 +270,11 @@ impl Estimates {
             }
         }
         true
+    }
+
+    /// Passes over the fits of the last so many seconds.
+    pub fn ignore(&mut self, seconds: f32) {
+        self.doubt += seconds;
     }
 
     /// Whether fits have been ignored or of no use for longer than a burst of interference lasts.
