@@ -153,7 +153,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Listening without the store](decisions/listening-without-the-store.md): each disk has a copy of the map.
 - [Dumps](decisions/dumps.md): a dump on request is a client that the holders take no notice of.
 - [A night keeps its rules](decisions/nights-keep-their-rules.md): what a later release has learnt is left out of its network.
-- [Fluxes before blame](decisions/fluxes-are-fitted-before-antennas-are-blamed.md): a spoilt fit is tried with other fluxes, and a lasting one without its misfits.
+- [Fluxes before blame](decisions/fluxes-are-fitted-before-antennas-are-blamed.md): a spoilt fit is tried with other fluxes of the listed sources.
 - [Given gains](decisions/given-gains.md): they are taken out as cables are, and the solvers find what is left.
 - [Sizing beforehand](decisions/sizing-beforehand.md): a plan is the leader's own placement of the declared graph, and a few fitted constants.
 - [The seeded sky](decisions/the-seeded-sky-is-frozen.md): its saved bytes are frozen, for all speed work to be compared with.

@@ -10,4 +10,4 @@
 
 **Test:** `labels/listed_source_that_has_faded_is_fitted_into_the_gains`.
 
-**Fix:** Other fluxes are tried before any antenna is left out, and no fit is taken in while they explain the data. Antennas are left out only if their baselines leave nine times what the others' do.
+**Fix:** The rule that left antennas out of a fit is [undone](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md#what-failed).

@@ -11,4 +11,4 @@ Of 36 random arrays of six to eight, 12 had such gains on a quarter or more of t
 
 **Test:** `labels/unlisted_source_is_fitted_into_the_gains_of_a_few_antennas`.
 
-**Fix:** Antennas are left out only if their baselines leave nine times what the others' do. An unlisted source leaves as much in each.
+**Fix:** The rule that left antennas out of a fit is [undone](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md#what-failed).

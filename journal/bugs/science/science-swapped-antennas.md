@@ -16,4 +16,4 @@
 
 Expected to fail, for what is left: `an_array_that_is_plugged_in_backwards_as_a_source_lights_up_loses_its_weight`, `a_gain_that_jumps_while_fits_are_ignored_is_within_its_stated_error`, `antennas_that_change_places_leave_the_beams`.
 
-**A later fix.** A swap that lasted cost the sound antennas their weight after 100 s. They are now [solved without the pair](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md): `a_swap_that_lasts_regains_no_weight_and_costs_the_others_none`.
+**A later fix.** Among 48 antennas, a pair whose own misfits [stand out](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md) now loses its weight: `a_swap_that_lasts_regains_no_weight`. The sound ones still lose theirs after 100 s: `a_swap_that_lasts_costs_the_others_no_weight` is expected to fail.

@@ -8,10 +8,8 @@
 //! **A sky that changes.** Where the median misfit is over 4 and other `fluxes` explain that, the applied gains are
 //! judged against those. They get no bounds, and no fit is taken in.
 //!
-//! **A fault that lasts.** Once fits have been ignored for 30 s, any misfits among the `strays` are left out, and the
-//! other antennas are fitted and judged without them. If that fit is spoilt too, all strays and unsolved antennas are left
-//! out. In any integration, an antenna is a stray too if its misfit is over four times the median, and its own gain leaves
-//! its baselines over 14% off.
+//! **An antenna that stands out** is a stray even if the fit is not spoilt: its misfit is over four times the median, and
+//! its own gain leaves its baselines over 14% off.
 //!
 //! # How well the errors are stated
 //!
@@ -38,7 +36,7 @@ use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
 use super::presence::Presence;
 use super::sky_model::ModelSource;
 use super::solution::Solution;
-use super::strays::{misfits, strays};
+use super::strays::strays;
 use crate::elements::Cf32;
 use crate::median;
 
@@ -126,7 +124,7 @@ impl Calibration {
         let (usual_powers, usual_misfit) = (self.estimates.powers(), self.estimates.usual_misfit());
         let judge =
             |sums: &Sums, fits: &[Option<Fit>]| Verdicts::of(sums, applied, fits, usual_misfit, rules);
-        let (mut changed, mut suspects) = (None, Vec::new());
+        let mut changed = None;
         let mut verdicts = Sums::of(measured, presence, model, |sums| {
             let own = fit(sums);
             let verdicts = judge(sums, &own);
@@ -134,22 +132,6 @@ impl Calibration {
                 changed = refitted(integration, &usual_powers, usual_misfit);
                 if changed.is_some() {
                     self.estimates.ignore(seconds);
-                    return verdicts;
-                }
-            }
-            if verdicts.is_spoilt && rules >= 1 && self.estimates.has_lasting_doubt() {
-                let is_sound = |at: usize| {
-                    own[at].is_some() && applied[at].quality.is_solved() && !verdicts.wrong[2][at]
-                };
-                let (sound, present) =
-                    (Vec::from_iter((0..own.len()).map(is_sound)), own.iter().flatten().count());
-                if let Some(misfits) = misfits(sums, applied, &sound, present, usual_misfit) {
-                    let unsound = Vec::from_iter(
-                        own.iter().zip(sound).map(|(fit, is_sound)| fit.is_some() && !is_sound),
-                    );
-                    suspects.extend([misfits, unsound].into_iter().filter(|group| group.contains(&true)));
-                }
-                if !suspects.is_empty() {
                     return verdicts;
                 }
             }
@@ -178,24 +160,6 @@ impl Calibration {
             }
             verdicts
         });
-        let absent = vec![0; presence[0].0.len()];
-        for (tried, left_out) in (1..).zip(&suspects) {
-            let others = presence
-                .iter()
-                .zip(left_out)
-                .map(|(&own, &is_out)| if is_out { Presence(&absent) } else { own });
-            let (fits, without) = Sums::of(measured, &Vec::from_iter(others), model, |sums| {
-                let fits = fit(sums);
-                let verdicts = judge(sums, &fits);
-                (fits, verdicts)
-            });
-            if !without.is_spoilt || tried == suspects.len() {
-                self.estimates.take_in_others(fits, seconds);
-                (verdicts, self.pool) = (without, None);
-                verdicts.wrong[2].iter_mut().zip(left_out).for_each(|(is_stray, is_out)| *is_stray |= is_out);
-                break;
-            }
-        }
         if let Some(model) = changed {
             // The other fluxes rest on the applied gains, so they cannot bound those gains' errors.
             verdicts.wrong = Sums::of(measured, presence, &model, |sums| judge(sums, &fit(sums)).wrong);

@@ -70,9 +70,6 @@ const LONGEST_ABSENCE: f32 = 60.0;
 /// What has looked like interference for this many seconds is taken for the sky.
 const LONGEST_DOUBT: f32 = 300.0;
 
-/// After this many, the antennas that spoil the fits are left out of them. No gain has yet grown too old to tell which.
-const BRIEF_DOUBT: f32 = 30.0;
-
 /// An antenna with up to this times the usual noise has full weight in the beams.
 const ORDINARY_NOISE: f32 = 1.25;
 
@@ -275,19 +272,6 @@ impl Estimates {
     /// Passes over the fits of the last so many seconds.
     pub fn ignore(&mut self, seconds: f32) {
         self.doubt += seconds;
-    }
-
-    /// Whether fits have been ignored or of no use for longer than a burst of interference lasts.
-    pub fn has_lasting_doubt(&self) -> bool {
-        self.doubt >= BRIEF_DOUBT
-            || self.antennas.iter().all(|estimate| estimate.age > BRIEF_DOUBT + self.seconds)
-    }
-
-    /// Takes in the fits of all antennas but some misfits, about which the doubt lasts.
-    pub fn take_in_others(&mut self, fits: Vec<Option<Fit>>, seconds: f32) {
-        if self.take_in(fits, seconds) {
-            self.doubt = BRIEF_DOUBT;
-        }
     }
 
     /// Visibilities cannot show a phase that all inputs share. It is chosen to make the sum of the known gains real. The

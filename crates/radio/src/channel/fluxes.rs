@@ -18,11 +18,12 @@ use num_complex::{Complex32, Complex64};
 use super::calibration::Integration;
 use super::least_squares::THERMAL;
 use super::sky_model::ModelSource;
-use super::strays::{FEWEST_JUDGES, MOST_RESIDUAL};
+use super::strays::MOST_RESIDUAL;
 use crate::median;
 use crate::units::BLOCK_FLUX;
 
 const PARTNERS: usize = 32;
+const FEWEST_ANTENNAS: usize = 4;
 const LEAST_IMPROVEMENT: f64 = 16.0;
 const STEADY: f32 = 0.14;
 const LEAST_STEADY_SHARE: f32 = 0.2;
@@ -52,7 +53,7 @@ pub fn refitted(
     let &Integration { model, applied, .. } = integration;
     let is_judge = |&at: &usize| applied[at].quality.is_solved() && power(integration, at) > 0.0;
     let mut kept = Vec::from_iter((0..applied.len()).filter(is_judge));
-    let (fewest, step) = (FEWEST_JUDGES.max(kept.len() / 2 + 1), kept.len().div_ceil(12));
+    let (fewest, step) = (FEWEST_ANTENNAS.max(kept.len() / 2 + 1), kept.len().div_ceil(12));
     let mut baselines =
         Vec::from_iter(pairs(&kept).filter_map(|ends| baseline(integration, ends, usual_misfit)));
     let (factors, left) = loop {

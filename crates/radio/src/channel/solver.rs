@@ -46,7 +46,7 @@ pub struct Solver {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given: Option<Given>,
     /// With 1, a held gain that an integration contradicts is withdrawn, listed sources that change cost no antenna its
-    /// weight, and antennas that keep spoiling the fits are left out of them. The nights of earlier releases replay with 0.
+    /// weight, and one whose misfit stands out has none. The nights of earlier releases replay with 0.
     #[serde(default, skip_serializing_if = "is::<0>")]
     pub rules: usize,
 }

@@ -5,57 +5,12 @@
 //! residual counts in units of its noise times the last misfit taken in (at least 1), plus the gains' stated
 //! variances. The antenna with the highest mean is left out, again and again, until no mean is over 4. Those
 //! left out have no weight, and keep their visibilities.
-//!
-//! An antenna is a *misfit* if it is a stray or unsolved, and its baselines with the other antennas leave over 4 even
-//! with the gain that suits them best. That is told only while those others are most of the array, and four or more,
-//! and their own baselines leave under a ninth of what those to the rest do.
-
-use num_complex::Complex32;
 
 use super::least_squares::Sums;
 use super::solution::Solution;
 
 /// An antenna's baselines may leave this many times their variance: twice their errors.
 pub const MOST_RESIDUAL: f64 = 4.0;
-
-/// A source that the model lacks leaves as much in every baseline. Faulty antennas leave this many times more in theirs.
-const CONTRAST: f64 = 9.0;
-
-/// With fewer, other gains or fluxes explain too much.
-pub const FEWEST_JUDGES: usize = 4;
-
-/// Which antennas no gain reconciles with the `sound` ones, or `None` if those may not be right either.
-pub fn misfits(
-    sums: &Sums,
-    applied: &[Solution],
-    sound: &[bool],
-    present: usize,
-    usual_misfit: f32,
-) -> Option<Vec<bool>> {
-    let (baselines, judges) = (sums.residuals(), Vec::from_iter((0..sound.len()).filter(|&at| sound[at])));
-    let is_misfit = |(own, response): (usize, Option<(Complex32, f32)>)| {
-        let Some((gain, _)) = response.filter(|_| !sound[own]) else { return false };
-        let (mut left, mut expected) = (0.0, 0.0);
-        for &other in &judges {
-            let Some((square, strength)) = baselines(own, other) else { continue };
-            let error = applied[other].quality.error;
-            left += square - (gain - 1.0).norm_sqr() * strength;
-            expected += usual_misfit + strength * gain.norm_sqr() * error * error;
-        }
-        f64::from(left) > MOST_RESIDUAL * f64::from(expected)
-    };
-    let mean_square = |ends: &dyn Fn(usize) -> bool| {
-        let pairs = (0..sound.len())
-            .filter(|&at| ends(at))
-            .flat_map(|at| judges.iter().map(move |&judge| (at, judge)));
-        let squares = pairs.filter_map(|(at, judge)| Some(f64::from(baselines(at, judge)?.0)));
-        let (sum, count) = squares.fold((0.0, 0.0), |(sum, count), square| (sum + square, count + 1.0));
-        sum / f64::max(count, 1.0)
-    };
-    let is_local = || mean_square(&|at| !sound[at]) > CONTRAST * mean_square(&|at| sound[at]);
-    (judges.len() >= FEWEST_JUDGES.max(present / 2 + 1) && is_local())
-        .then(|| sums.responses(sound).into_iter().enumerate().map(is_misfit).collect())
-}
 
 /// Which antennas must go, so that the solved gains of the rest fit as well as fits have lately done (`usual_misfit`).
 pub fn strays(sums: &Sums, applied: &[Solution], usual_misfit: f32) -> Vec<bool> {
