@@ -16,6 +16,10 @@ from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 
+import h5py
+import numpy as np
+from numpy.typing import NDArray
+
 from ..archive import Archive
 from ..binary import PathLike
 from ..errors import BadInput, KahnError
@@ -25,7 +29,7 @@ from .candidates import write_candidates
 from .dumps import fits_vdif, is_part, write_dumps
 from .files import clear_partial, new_folder, replacing, sync
 from .filterbank import write_filterbanks
-from .marks import Mark, marks_of
+from .marks import Checks, Mark, beam_weights, mark_of, marks_of
 from .observation import Observation, first_observation
 from .processes import Processes, done
 from .uvh5 import write_uvh5
@@ -165,14 +169,22 @@ class _Follower:
         span, writing = self._begun.popleft()
         self._processes.finish(writing)
         _check_sizes(path := self._path(span))
-        self._note_calibration(observation, span)
+        self._note_calibration(observation, span, path)
         self._settle(observation, span.stop)
         self._next = span.stop
         return path
 
-    def _note_calibration(self, observation: Observation, span: range) -> None:
-        marks = marks_of(observation)
-        self._marks |= {number: mark for number in span if (mark := marks(number))}
+    def _note_calibration(self, observation: Observation, span: range, path: Path) -> None:
+        with h5py.File(path / VISIBILITIES) as file:
+            own, length = file["Kahn"], observation.manifest.integration_blocks
+
+            def gains(number: int) -> NDArray[np.complex64] | None:
+                return own["applied_gains"][number - span.start] if number in span else None
+
+            for row, weights in enumerate(beam_weights(observation, span)):
+                summed = own["weights"][row * length : (row + 1) * length].any(axis=0)
+                checks = Checks(own["calibrated"][row], summed, own["gain_bounds"][row], weights)
+                self._marks[span[row]] = mark_of(observation, span[row], checks, gains)
         with replacing(self._folder / CALIBRATED) as partial:
             partial.write_text(json.dumps([[number, *mark] for number, mark in sorted(self._marks.items())]))
 
