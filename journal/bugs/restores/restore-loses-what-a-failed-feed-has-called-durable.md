@@ -6,5 +6,4 @@
 - **Promise:** "The copy has all that a command or `feed --acks` has acknowledged" (docs/backups.md).
 - **Cause:** `Feed::run` (crates/kahn/src/commands/live/feed.rs) returns the error of `left_open` before it comes to `confirm_input`.
 - **Test:** `tests/bugs/restores/restore_loses_what_a_failed_feed_has_called_durable.py`.
-
-Open.
+- **Fix:** A producer's failure is reported only after the input is confirmed.

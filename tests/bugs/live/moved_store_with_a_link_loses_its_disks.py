@@ -1,7 +1,7 @@
 """A directory store is moved to another file system, as the manual says, with its workers stopped, and a symbolic link is left
 at its old path so that no setting need change. No copy exists. Yet every worker exits, calling its disk another cluster's, so
-nothing listens to the antennas. Earlier builds went on. Right: the workers start. The control leaves no link, and gives the
-workers the new path. It needs /dev/shm and $TMPDIR on different file systems."""
+nothing listens to the antennas. Earlier builds went on. Right: the workers start. The control leaves no link, and takes
+over at the new path. It needs /dev/shm and $TMPDIR on different file systems."""
 
 import os
 import shutil
@@ -25,7 +25,8 @@ def trial(has_link):
         if has_link:
             os.symlink(new, old)
         else:
-            cluster.env["KAHN_STORE"] = new
+            cluster.env["KAHN_STORE"] = cluster.store = new
+            cluster.kahn("init", "--restored", "--take-over")
         cluster.start(0, 1, 2)
         has_exited = comes_true(lambda: any(it.poll() is not None for it in cluster.workers.values()), 10)
         time.sleep(0.5)

@@ -3,12 +3,11 @@
 //! The design is explained in `journal/decisions/feed-command.md`.
 
 use std::ffi::OsString;
-use std::fmt::Display;
 use std::ops::Range;
-use std::process::{ExitStatus, Stdio};
+use std::process::Stdio;
 use std::sync::OnceLock;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail};
 use clap::Args;
 use kahn_client::ledger::JobState;
 use kahn_client::{Client, JobDemand, bad_input};
@@ -95,15 +94,17 @@ impl Feed {
             bail!(why_unwanted(&mut client, &journal, (name, source), length).await?);
         }
         // Bytes for which a stop has put a gap are skipped like any that the source has, but are not durable.
-        if fed.as_ref().map_or_else(|error| error.is::<Refused>(), |()| has_gaps)
+        if fed.as_ref().map_or_else(|error| error.is::<Refused>(), |failure| failure.is_none() && has_gaps)
             && let Some(news) = news_of_stop(&mut client, &journal, name, source).await
         {
             bail!(news);
         }
-        unless_removed(&mut client, name, &folder, fed.map_err(blame)).await?;
-        client.confirm_input().await
+        let failure = unless_removed(&mut client, name, &folder, fed.map_err(blame)).await?;
+        client.confirm_input().await?;
+        failure.map_or(Ok(()), |why| bail!("{why}; what it wrote is durable, and `{source}` stays open"))
     }
 
+    /// Gives how the producer failed, if it did.
     async fn journal_input(
         &self,
         writers: Option<Writers>,
@@ -111,7 +112,7 @@ impl Feed {
         journal: &Journal,
         folder: &str,
         acknowledge: impl FnMut(Progress, Range<u64>),
-    ) -> Result<()> {
+    ) -> Result<Option<String>> {
         let feed = kahn_ingest::Feed { offset: self.offset, keep_open: self.keep_open, acks: self.acks };
         let stream = (folder, self.source.as_str());
         let [program, arguments @ ..] = &self.producer[..] else {
@@ -119,12 +120,8 @@ impl Feed {
             let casualty = OnceLock::new();
             let is_whole = || casualty.get_or_init(|| writers.as_ref()?.casualty()).is_none();
             feed.run_for(demand, journal, stream, (tokio::io::stdin(), is_whole), acknowledge).await?;
-            return match casualty.into_inner().flatten() {
-                Some((id, status)) => {
-                    Err(self.left_open(format!("process {id}, which wrote the input,"), status))
-                }
-                None => Ok(()),
-            };
+            let failure = |(id, status)| format!("process {id}, which wrote the input, failed ({status})");
+            return Ok(casualty.into_inner().flatten().map(failure));
         };
         let name = program.display();
         let producer =
@@ -134,12 +131,10 @@ impl Feed {
         rustix::pipe::fcntl_setpipe_size(&output, PIPE_BYTES).ok();
         feed.run_for(demand, journal, stream, (output, || false), acknowledge).await?;
         let status = producer.wait().await?;
-        ensure!(status.success(), self.left_open(name, status));
-        feed.run(journal, folder, &self.source, tokio::io::empty(), |_, _| {}).await
-    }
-
-    fn left_open(&self, producer: impl Display, status: ExitStatus) -> anyhow::Error {
-        anyhow!("{producer} failed ({status}); what it wrote is durable, and `{}` stays open", self.source)
+        if !status.success() {
+            return Ok(Some(format!("{name} failed ({status})")));
+        }
+        feed.run(journal, folder, &self.source, tokio::io::empty(), |_, _| {}).await.map(|()| None)
     }
 }
 

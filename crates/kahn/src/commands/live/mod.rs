@@ -64,7 +64,7 @@ fn check_source(job: &Job, source: &str) -> Result<()> {
 }
 
 /// A job's journal goes when the job is removed, and the errors of writing to it then mean nothing.
-async fn unless_removed(client: &mut Client, name: &str, folder: &str, outcome: Result<()>) -> Result<()> {
+async fn unless_removed<T>(client: &mut Client, name: &str, folder: &str, outcome: Result<T>) -> Result<T> {
     if outcome.is_err() && client.refresh().await.is_ok() {
         let is_there = client.job(name).is_ok_and(|job| job.submission.folder == folder);
         anyhow::ensure!(is_there, "job `{name}` was removed");
