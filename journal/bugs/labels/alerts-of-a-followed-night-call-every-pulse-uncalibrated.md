@@ -1,6 +1,6 @@
 # The alerts of a followed night call every pulse uncalibrated
 
-**Found by:** a tester (a model), at 8cb42dc0. It is right at 354aa458.
+**Found by:** a tester (a model), who tried that fix. It is right at 354aa458.
 
 **How it showed:** A pulse had `calibrated` true in the job's alerts and 1 in the follower's table. `kahn-products alerts results/raw` gave it `false`.
 

@@ -1,6 +1,6 @@
 # The gains of a followed night cannot be written
 
-**Found by:** a tester (a model), at 8cb42dc0. It is right at 354aa458.
+**Found by:** a tester (a model), who tried that fix. It is right at 354aa458.
 
 **How it showed:** After `follow --free`, `kahn-products gains results/raw FILE` exits 2 with "0 integrations are saved", though `raw/gains.bin` has them all. The store has only the last two by then, so no command writes the night's calfits.
 

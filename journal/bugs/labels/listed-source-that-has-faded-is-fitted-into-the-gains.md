@@ -1,6 +1,6 @@
 # A listed source that has faded is fitted into the gains
 
-**Found by:** a tester (a model), at 8cb42dc0. It is right at 354aa458.
+**Found by:** a tester (a model), who tried that fix. It is right at 354aa458.
 
 **How it showed:** The fainter of two listed sources faded from 0.3 to 0.09, over eight sound antennas. From 150 to 240 s later, 29% of the baselines had weight. All of their gains were over 14% off, by up to 54%, and 78% by over twice their `gain_bounds`. Their visibilities were 33% off the true sky. 354aa458 flags them all.
 

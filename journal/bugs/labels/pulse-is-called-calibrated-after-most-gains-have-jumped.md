@@ -1,6 +1,6 @@
 # A pulse is called calibrated after most gains have jumped
 
-**Found by:** a tester (a model), at 8cb42dc0. It is right at 354aa458.
+**Found by:** a tester (a model), who tried that fix. It is right at 354aa458.
 
 **How it showed:** Seven antennas of twelve jumped in phase for good. A bright pulse came through a lobe 25 degrees from the beam, in an integration with no weight. `candidates.csv` has `calibrated` 1.
 

@@ -1,6 +1,6 @@
 # An unlisted source is fitted into the gains of a few antennas
 
-**Found by:** a tester (a model), at 8cb42dc0. It is right at 354aa458.
+**Found by:** a tester (a model), who tried that fix. It is right at 354aa458.
 
 **How it showed:** An unlisted source of 0.15 lit up beside listed ones of 0.6 and 0.3, over eight sound antennas. From 150 to 240 s later, 27% of the baselines had weight. The gains of 78% of those were over 14% off, by up to 49%, and their visibilities 19% off the true sky. 354aa458 flags them all.
 Of 36 random arrays of six to eight, 12 had such gains on a quarter or more of the baselines that kept weight. `gain_bounds` mostly admits the error.

@@ -18,7 +18,7 @@ It read every test, simulator check and promise that lost or changed a line, up 
 | the simulator's `world/worker.rs` | It asks a worker for its keeper. So a leader's own is checked, which is stricter, but the others' are taken on their word | It had a blind spot | A worker that has had no keeper, and misses the order that names one |
 | `timed.txt` | `known/route_that_returns_slower_loses_the_antenna` now runs apart | Its set-up failed in CI: the sender was 33 ms late, where 25 are allowed. No judged limit changed | Frames that this case loses only on crowded cores. Other scripts with that sender stay in the crowd |
 | `live/moved_store_with_a_link_loses_its_disks` | Its control runs `init --restored --take-over` | Yes. The manual already asked for that, and a copy no longer gets an absent original's disks | Nothing. The judged trial, with the link, is the same |
-| `a_swap_that_lasts_regains_no_weight`, which is new since 354aa458 | With its fix undone, the others' weight is an expected failure. It also lost its case of 20 integrations, and keeps that of 50 | No. **No cause is given for dropping that case** | Wrong baselines that have weight 200 s after a swap |
+| `a_swap_that_lasts_regains_no_weight`, which is new since 354aa458 | With its fix undone, the others' weight is an expected failure. It also lost its case of 20 integrations, and keeps that of 50 | No. **No cause was given for dropping that case.** It has since been put back, and passes | Wrong baselines that have weight 200 s after a swap |
 | `docs/promises.md` | A job whose start is gone gets exit 1 while a former holder is away | Yes: that holder may have the start | Nothing |
 
 ## As strict, or stricter

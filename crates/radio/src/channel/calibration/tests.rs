@@ -439,20 +439,22 @@ fn antennas_that_change_places_lose_their_weight_and_the_others_keep_theirs() {
     assert!(outcomes.iter().all(|&((wrong, kept), least)| wrong < 0.01 && kept > least), "{outcomes:?}");
 }
 
-fn after_a_lasting_swap(antennas: usize) -> (f32, f32) {
-    wrong_and_kept_after(50, antennas, |sky, _| sky.iter_mut().for_each(|it| it.voltages.swap(0, 1)))
+fn after_a_lasting_swap(integrations: usize, antennas: usize) -> (f32, f32) {
+    wrong_and_kept_after(integrations, antennas, |sky, _| {
+        sky.iter_mut().for_each(|it| it.voltages.swap(0, 1))
+    })
 }
 
 #[test]
 fn a_swap_that_lasts_regains_no_weight() {
-    let outcomes = [6, 8, 16, 48].map(after_a_lasting_swap);
-    assert!(outcomes.iter().all(|&(wrong, _)| wrong < 0.0002), "{outcomes:?}");
+    let outcomes = [20, 50].map(|after| [6, 8, 16, 48].map(|antennas| after_a_lasting_swap(after, antennas)));
+    assert!(outcomes.as_flattened().iter().all(|&(wrong, _)| wrong < 0.0002), "{outcomes:?}");
 }
 
 #[test]
 #[should_panic(expected = "sound antennas have no weight")]
 fn a_swap_that_lasts_costs_the_others_no_weight() {
-    assert!(after_a_lasting_swap(8).1 > 0.9, "sound antennas have no weight");
+    assert!(after_a_lasting_swap(50, 8).1 > 0.9, "sound antennas have no weight");
 }
 
 #[test]
