@@ -50,7 +50,7 @@ These were judged by reading.
 
 Seed 479 of `users_sinks_write_the_same_bytes_in_every_run` failed as 9005219 once had. One run took eight tokens that no sink needed. The next began before them, and was stopped as useless while another worker was still frozen.
 The check ignored that run, since it was not yet whole, and demanded that the eight be freed. But input that is not known to be used must be kept.
-It now counts a reader that began open, while a sink is live. One that is restored as over is held to the old count, as before. **Nobody else has checked that change.**
+It now counts a reader that began open, while a sink is live. One that is restored as over is held to the old count, as before. [A reviewer](checks-changed-since-354aa458.md) has judged that change.
 
 ## The old test was wrong
 
@@ -84,4 +84,4 @@ The twelve were run once or twice, all at once on four cores. That is too few to
 | `clients/set_or_stop_behind_written_file`, `leads/set_after_a_drain_is_behind_the_checkpoint` | Had not ended after 200 s, and were stopped |
 | the other eight | Passed |
 
-By reading, `clients/command_charged_workers_memory` passes if its job fails for any reason but memory. That is not repaired.
+By reading, `clients/command_charged_workers_memory` passed if its job failed for any reason but memory. It now fails then.

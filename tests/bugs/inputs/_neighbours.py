@@ -33,6 +33,6 @@ def saved_by(stages):
         feed(offset=32)
         try:
             job.wait(60)
-        except kahn.JobStopped as stop:
+        except (kahn.JobStopped, TimeoutError) as stop:
             return f"only a part, since {stop}"
         return {it: job.read(f"{it}_out", np.float64).tolist() for it in stages}
