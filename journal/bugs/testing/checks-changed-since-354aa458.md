@@ -69,3 +69,11 @@ None asserts nothing, and none requires an open bug. Of new scripts that pass, o
 | the assembler's `twins.rs` | The twins' samples are equal by construction. Its third twin lasts only as long as the lag |
 
 One older test has a flaw too. `a_change_of_the_sky_that_lasts_five_minutes_is_taken_into_the_errors` requires the flags that a new expected failure calls a bug.
+
+## Judged last, by another reviewer (a model)
+
+| check | verdict |
+| --- | --- |
+| `inputs/_neighbours.py` calls a timeout wrong | Looser, since any hang would do. As the reviewer asked, it now takes only one that names the stage's failure |
+| `a_swap_that_lasts_regains_no_weight` | Stricter with its earlier case. It has no floor on the weight that is kept, so flagging everything would pass. The 90% is an expected failure |
+| six new lines of `costs.txt` | As strict. Two scripts reserve up to one more core |

@@ -34,5 +34,6 @@ def saved_by(stages):
         try:
             job.wait(60)
         except (kahn.JobStopped, TimeoutError) as stop:
+            assert "did something else when it was tried again" in str(stop), stop
             return f"only a part, since {stop}"
         return {it: job.read(f"{it}_out", np.float64).tolist() for it in stages}
