@@ -174,8 +174,10 @@ def test_run_shows_its_last_state_before_its_server_ends(scene, page):
     run = scene.start("run", "network.json", "--workers=2", "--threads=1", "--http=0")
     page.goto(scene.address(run))
     expect(page.locator("#state")).to_have_text("running")
-    scene.run("stop", "part")
-    assert run.wait() == 3
+    # Until then `stop` is refused, since no source feeds that sink.
+    scene.eventually(lambda: '"stuck":true' in scene.run("status", "part", "--json").stdout)
+    assert scene.run("stop", "part").returncode == 3
+    assert run.wait(60) == 3
     assert "to see it again: kahn watch --store" in run.log.read_text()
     expect(page.locator("#alerts")).to_contain_text("The server has ended")
     expect(page.locator("#state")).to_have_text("deadlocked")
