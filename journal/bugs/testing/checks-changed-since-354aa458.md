@@ -77,3 +77,4 @@ One older test has a flaw too. `a_change_of_the_sky_that_lasts_five_minutes_is_t
 | `inputs/_neighbours.py` calls a timeout wrong | Looser, since any hang would do. As the reviewer asked, it now takes only one that names the stage's failure |
 | `a_swap_that_lasts_regains_no_weight` | Stricter with its earlier case. It has no floor on the weight that is kept, so flagging everything would pass. The 90% is an expected failure |
 | six new lines of `costs.txt` | As strict. Two scripts reserve up to one more core |
+| `test_run_shows_its_last_state_before_its_server_ends`, by a third reviewer | The old test raced with a documented refusal. The new one is stricter |
