@@ -1,0 +1,8 @@
+# A recorded `stop` never finishes if a live source in lockstep is short
+
+- **Found by:** A tester (a model), by reading; then shown with a script.
+- **How it showed:** A job in lockstep had 80 bytes of input, in tokens of 64, and no worker. `stop` exited 0, and said that the job "finishes when it next runs". On its next run it waited for good, and the `stall` did not mention the stop or its flags.
+- **Promise:** A source that stays short makes `stop` exit 1, and name `--fill-gaps` and `--end-short` (docs/commands.md).
+- **Cause:** Without a flag or a leader, `end_streams` (crates/client/src/stopping.rs) returns no shortfalls, and only that command ever ends or fills a short stream.
+- **Suggested fix:** Work out the shortfalls from `level_lengths` without a flag too, and say what is needed.
+- **Test:** `tests/bugs/feeds/recorded_stop_never_finishes_within_a_token.py`.
