@@ -1,0 +1,13 @@
+# After a store has gone back, released samples read as a gap
+
+- **Found by:** A tester (a model), with backups of a store whose antennas went on sending.
+- **How it showed:** A night saved its samples after a backup, and the store went back to that backup. A job for the same seconds then finished with only zeros, and a `gap` event: "no holder had packets for that time". `dump` said that no listener had heard them.
+  That happened in two cases. In one the antenna had been mapped to other workers after the backup, and their three disks still had the samples. In the other the disks had gone round, where such a job is otherwise refused.
+  A night that the backup itself has, and that was still to come then, finishes in the same way.
+- **Promise:** A released block "never changes", and a gap is what "no listener hears" (docs/live.md). A job "whose start is gone is refused" (docs/promises.md).
+- **Cause:** The restored log of the station lacks the later epochs. `Holder::change` (crates/journal/src/holder/change.rs) ends the backup's last epoch, asks only the backup's listeners for drafts, and passes over the rest as a gap.
+  Nothing tells the holders that the log has gone back, and that this stretch may have been released.
+- **Suggested fix:** Have `init --restored` note its time in the array's log. For a stretch before that, ask every worker of the map, and call what nobody has `lost`.
+- **Tests:** `tests/bugs/chores/going_back_makes_gaps_of_samples_that_other_listeners_hold.py` and `going_back_calls_overwritten_samples_a_gap.py`.
+
+Open.
