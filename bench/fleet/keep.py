@@ -6,14 +6,21 @@ The report folder gets NAME.log, NAME.pid, NAME.cpu (the processor's model) and 
 from __future__ import annotations
 
 import argparse
+import contextlib
 import os
 import subprocess
 import time
+from collections import Counter
 from pathlib import Path
 
 from cluster import cpu_model
 
-COLUMNS = "time,starts,cpu,resident_mib,peak_mib,machine_cpu,stolen_cpu,segments,resent,bytes_in,bytes_out"
+COLUMNS = (
+    "time,starts,cpu,resident_mib,peak_mib,machine_cpu,stolen_cpu,segments,resent,bytes_in,bytes_out,datagrams,"
+    "idle_cpu,disk_wait,computing,sockets,disks,lanes_ready"
+)
+# What a worker's threads do, by their names. Lanes compute, and write to their own sockets.
+DUTIES = {"io": "sockets", "listen": "sockets", "journal": "disks", "disk": "disks", "spill": "disks"}
 TICKS = os.sysconf("SC_CLK_TCK")
 
 
@@ -35,8 +42,30 @@ def machine_usage() -> tuple[float, float]:
     return (user + nice + system + interrupts + soft_interrupts) / TICKS, stolen / TICKS
 
 
+def idle_usage() -> list[float]:
+    """The seconds for which the machine's cores were idle, without and with a disk to wait for."""
+    return [int(ticks) / TICKS for ticks in Path("/proc/stat").read_text().split()[4:6]]
+
+
+def thread_usage(pid: int, seen: dict[str, dict[str, float]]) -> list[float]:
+    """CPU seconds by duty, and those for which lanes waited for a core. `seen` keeps the threads that have ended."""
+    for thread in Path(f"/proc/{pid}/task").glob("*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            name, _, rest = (thread / "stat").read_text().partition("(")[2].rpartition(")")
+            user, system = (int(ticks) / TICKS for ticks in rest.split()[11:13])
+            if name.startswith("lane-"):
+                ready = int((thread / "schedstat").read_text().split()[1]) / 1e9
+                seen[thread.name] = {"computing": user, "sockets": system, "lanes_ready": ready}
+            elif name in DUTIES:
+                seen[thread.name] = {DUTIES[name]: user + system}
+    sums: Counter[str] = Counter()
+    for duties in seen.values():
+        sums.update(duties)
+    return [sums[duty] for duty in ("computing", "sockets", "disks", "lanes_ready")]
+
+
 def network_usage() -> list[int]:
-    """The machine's TCP segments sent and sent again, and its IP bytes in and out."""
+    """The machine's TCP segments sent and sent again, its IP bytes in and out, and its datagrams in."""
     text = Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()
     lines = [line.split() for line in text.splitlines()]
     counts = {
@@ -44,7 +73,7 @@ def network_usage() -> list[int]:
         for names, values in zip(lines[::2], lines[1::2], strict=True)
         for name, count in zip(names, values, strict=True)
     }
-    keys = ("Tcp:OutSegs", "Tcp:RetransSegs", "IpExt:InOctets", "IpExt:OutOctets")
+    keys = ("Tcp:OutSegs", "Tcp:RetransSegs", "IpExt:InOctets", "IpExt:OutOctets", "Udp:InDatagrams")
     return [int(counts[key]) for key in keys]
 
 
@@ -61,6 +90,7 @@ def main() -> None:
     stem = options.report / options.name
     stem.with_suffix(".cpu").write_text(cpu_model())
     earlier_cpu = 0.0
+    threads: dict[str, dict[str, float]] = {}
     with (
         stem.with_suffix(".log").open("w") as log,
         stem.with_suffix(".csv").open("w", buffering=1) as samples,
@@ -74,7 +104,8 @@ def main() -> None:
                 cpu, resident, peak = process_usage(program.pid)
                 busy, stolen = machine_usage()
                 row = f"{time.time():.1f},{starts},{earlier_cpu + cpu:.2f},{resident},{peak},{busy:.2f},{stolen:.1f}"
-                print(row, *network_usage(), sep=",", file=samples)
+                seconds = (f"{it:.2f}" for it in (*idle_usage(), *thread_usage(program.pid, threads)))
+                print(row, *network_usage(), *seconds, sep=",", file=samples)
                 time.sleep(options.period)
             print(f"{time.time():.1f}: exited with {program.returncode}", file=log, flush=True)
             if program.returncode == 0:
