@@ -11,6 +11,7 @@ import random
 import sys
 
 import numpy as np
+from numpy.random import default_rng  # Else a sender imports it, as its first frame is due.
 
 from antennas._nights import *
 
@@ -28,7 +29,7 @@ DROPS = [2, 3.5, 5, 6.5, 8]
 
 @functools.lru_cache(64)
 def noise(*key):
-    return np.random.default_rng([len(key), *key]).standard_normal(FRAME * WIDTH, np.float32)
+    return default_rng([len(key), *key]).standard_normal(FRAME * WIDTH, np.float32)
 
 
 def heard(station, frame):

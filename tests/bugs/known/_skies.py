@@ -4,6 +4,7 @@ import runpy
 from pathlib import Path
 
 import numpy as np
+from numpy.random import default_rng  # Else a sender imports it, as its first frame is due.
 
 from antennas import _nights
 
@@ -11,7 +12,7 @@ FLUX = 0.5
 
 
 def noise(*key):
-    return np.random.default_rng([len(key), *key]).standard_normal(_nights.FRAME, np.float32)
+    return default_rng([len(key), *key]).standard_normal(_nights.FRAME, np.float32)
 
 
 def heard(station, frame):
