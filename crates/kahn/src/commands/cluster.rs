@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -35,12 +35,15 @@ const LAST_BIRTH: &str = "birth";
 const SETTINGS: &str = "environment";
 const STAGED_SETTINGS: &str = "environment.new";
 const HAS_PASSWORD: &str = "etcd/has-password";
+/// etcd must listen for peers, and asks them for no password. It takes this for a socket's name only with a port.
+const PEERS_SOCKET: &str = "peers:0";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
 /// Settings for another cluster, which would be in this one's way.
 const FOREIGN: [&str; 4] = ["AWS_SESSION_TOKEN", "KAHN_ETCD_CA", "KAHN_ETCD_CERT", "KAHN_ETCD_KEY"];
 
 /// Ports, counted from the page's.
 const ETCD: u16 = 1;
+/// Nothing listens here. etcd makes its ids from it.
 const ETCD_PEERS: u16 = 2;
 const S3: u16 = 3;
 const FIRST_WORKER: u16 = 4;
@@ -93,13 +96,16 @@ impl Cluster {
         let (kahn, address) = (site.kahn.clone(), |offset| format!("127.0.0.1:{}", self.port + offset));
         let (etcd, peers) = (format!("http://{}", address(ETCD)), format!("http://{}", address(ETCD_PEERS)));
         let line = format!(
-            "--data-dir=etcd --listen-client-urls={etcd} --advertise-client-urls={etcd} --listen-peer-urls={peers} \
+            "--data-dir=. --listen-client-urls={etcd} --advertise-client-urls={etcd} --listen-peer-urls=unix://{PEERS_SOCKET} \
              --initial-advertise-peer-urls={peers} --initial-cluster=default={peers} --logger=zap"
         );
         site.clear_unfinished_etcd()?;
-        site.servers.push(site.start("etcd", "etcd", &line)?);
+        let private = site.directory.join("etcd");
+        fs::create_dir_all(&private)?;
+        fs::set_permissions(&private, Permissions::from_mode(0o700))?;
+        site.servers.push(site.start("etcd", site.command("etcd", &line).current_dir(&private))?);
         let line = format!("server --address={} --certs-dir=certificates minio", address(S3));
-        site.servers.push(site.start("minio", "minio", &line)?);
+        site.servers.push(site.start("minio", &mut site.command("minio", &line))?);
         site.require_password(&etcd).await?;
         let notes = [(LAST_BIRTH, birth(&site.directory)?), (LAST_PORT, self.port.to_string())];
         let notes = notes.map(|(name, now)| (site.directory.join(name), now));
@@ -118,6 +124,8 @@ impl Cluster {
             [false, false] => "",
         };
         site.until_done(&kahn, &format!("init --etcd={etcd}{adoption}"), "").await?;
+        // There are no peers, and not every tool can copy a socket.
+        _ = fs::remove_file(private.join(PEERS_SOCKET));
         notes.into_iter().try_for_each(|(file, now)| fs::write(file, now))?;
 
         let threads = self.size.threads.unwrap_or((cores() / u32::from(self.workers)).max(1));
@@ -128,9 +136,10 @@ impl Cluster {
                 "worker --listen={} --disk=disk-{number} --allow-programs {size}",
                 address(FIRST_WORKER + number)
             );
-            site.workers.push(site.start(&format!("worker-{number}"), &kahn, &line)?);
+            site.workers.push(site.start(&format!("worker-{number}"), &mut site.command(&kahn, &line))?);
         }
-        site.servers.push(site.start("watch", &kahn, &format!("watch --http={}", self.port))?);
+        let line = format!("watch --http={}", self.port);
+        site.servers.push(site.start("watch", &mut site.command(&kahn, &line))?);
         // The heading comes first.
         while site.until_done(&kahn, "workers", "").await?.lines().count() <= site.workers.len() {
             site.tend().await?;
@@ -260,11 +269,10 @@ impl Site {
         command
     }
 
-    fn start(&self, name: &str, program: &str, line: &str) -> Result<(String, Child)> {
+    fn start(&self, name: &str, command: &mut Command) -> Result<(String, Child)> {
         let log =
             File::options().create(true).append(true).open(self.directory.join(format!("{name}.log")))?;
-        let child =
-            self.command(program, line).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
+        let child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).spawn();
         Ok((name.into(), child?))
     }
 
