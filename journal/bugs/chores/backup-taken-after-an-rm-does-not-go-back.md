@@ -6,7 +6,6 @@
 - **Promise:** "To go back in time, put back the snapshot and the whole directory or prefix of one backup" (docs/backups.md).
 - **Cause:** `rm` makes its whole copy of the logs before it deletes the job's journal logs, and only adds to that copy afterwards. So the backup's copy has logs that its snapshot lacks.
   `is_old` in `Copies::lead` (crates/store/src/log/copies.rs) takes those for later work, and reports `OldCopy::Gone`. Since 84ea0715 that outweighs a mark that is back.
-- **Suggested fix:** Judge a whole copy's age by its `last` and `mark`, or skip the logs that the snapshot lacks. Ask if the mark is back and the copy seems gone.
 - **Test:** `tests/bugs/chores/backup_taken_after_an_rm_does_not_go_back.py`.
-
-Open.
+- **Fix:** A whole copy's age is judged by its count of marks, and by the logs that the snapshot has too.
+- **Cost:** A later copy whose only news is a new log, with no mark yet, passes for an old one. A restore may then ask needlessly.

@@ -6,5 +6,5 @@
 - **Promise:** The command asks "if only `objects/` was copied over newer files" (docs/backups.md).
 - **Cause:** `Copies::newest` (crates/store/src/log/copies.rs) keeps `wholes` for each key of the cluster, and a restore replaces that key. So the backup's whole copy is in another chain, and counts as `OldCopy::Gone`.
 - **Test:** `tests/bugs/restores/objects_put_back_after_a_first_restore_cannot_go_back.py`.
-
-Open.
+- **Fix:** A whole copy under any key counts as a sign of a backup.
+- **Cost:** If an old key's copy could not be deleted, a restore asks for `--catch-up` or `--go-back`.

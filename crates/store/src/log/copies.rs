@@ -79,8 +79,8 @@ struct Chain {
     /// What the sound additions have that follow a hole, and the name of the first.
     beyond: Keys,
     first_beyond: Option<String>,
-    /// Where the logs ended in the first whole copy that is there, and in the last.
-    wholes: Option<[Keys; 2]>,
+    /// Where the logs and the count of marks ended in the whole copy.
+    whole: Option<Keys>,
 }
 
 impl Copies {
@@ -190,7 +190,7 @@ impl Copies {
     ///
     /// It fails if there is more beyond a hole, since what the logs need before that has been deleted.
     pub async fn lead(&self) -> Result<Lead> {
-        let (Chain { keys: copied, beyond, first_beyond, wholes, .. }, own) =
+        let ((Chain { keys: copied, beyond, first_beyond, whole, .. }, wholes), own) =
             (self.newest().await?, self.home.key("last"));
         let present = keys_in(&self.read_logs(0).await?);
         let is_news = |(key, index): (&String, &Bytes)| {
@@ -224,10 +224,12 @@ impl Copies {
         let log =
             |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
         let cleared = self.index_in(copied.get(&self.home.key(CLEARED)).cloned()).ok();
-        let is_old = |ends: Keys| ends.iter().all(|(last, index)| Some(index) <= present.get(last));
-        let old_copy = match wholes.map(|wholes| wholes.map(is_old)) {
-            Some([true, true]) => OldCopy::InUse,
-            Some([true, false]) => OldCopy::Replaced,
+        // A log that the snapshot lacks may have been removed since the copy was made.
+        let is_old =
+            |ends: &Keys| ends.iter().all(|(key, end)| present.get(key).is_none_or(|its| end <= its));
+        let old_copy = match whole {
+            Some(ends) if is_old(&ends) => OldCopy::InUse,
+            Some(_) if wholes.iter().any(is_old) => OldCopy::Replaced,
             // The key came with the release in which every command copies the log.
             _ if present.contains_key(&self.home.key(CLEARED)) => OldCopy::Gone,
             _ => OldCopy::Unknown,
@@ -260,12 +262,13 @@ impl Copies {
         Ok(Point { index: count("last")?, mark: count("mark").unwrap_or(0) })
     }
 
-    /// The last whole copy that can be read, with all that follows on from it.
+    /// The last whole copy that can be read, with all that follows on from it. And where the logs ended in every whole
+    /// copy, of whichever key, since a backup may be from before the key was replaced.
     ///
     /// An earlier release's restore leaves the copies of the history that it gives up, which may be the longer one. But it
     /// replaces the cluster's key, and raises the [count](crate::marks) past that history's.
-    async fn newest(&self) -> Result<Chain> {
-        let mut by_key = BTreeMap::<Option<Bytes>, Chain>::new();
+    async fn newest(&self) -> Result<(Chain, Vec<Keys>)> {
+        let (mut by_key, mut wholes) = (BTreeMap::<Option<Bytes>, Chain>::new(), Vec::new());
         for name in self.objects.sizes("").await?.into_keys() {
             let numbers: Vec<u64> = stem(&name).split('-').filter_map(|number| number.parse().ok()).collect();
             let [index, revision, since] = numbers[..] else { continue };
@@ -278,9 +281,9 @@ impl Copies {
             }
             if since == 0 {
                 let mut ends = keys_in(&found);
-                ends.retain(|key, _| key.ends_with("/last"));
-                let first = chain.wholes.take().map_or_else(|| ends.clone(), |[first, _]| first);
-                *chain = Chain { wholes: Some([first, ends]), ..Chain::default() };
+                ends.retain(|key, _| key.ends_with("/last") || *key == self.home.key("mark"));
+                wholes.push(ends.clone());
+                *chain = Chain { whole: Some(ends), ..Chain::default() };
             }
             chain.keys.extend(keys_in(&found));
             chain.reached = revision;
@@ -289,7 +292,7 @@ impl Copies {
             let furthest = |key: String| chain.keys.get(&key).max(chain.beyond.get(&key)).cloned();
             (["mark", "last"].map(|name| furthest(self.home.key(name))), chain.reached)
         };
-        Ok(by_key.into_values().max_by_key(age).unwrap_or_default())
+        Ok((by_key.into_values().max_by_key(age).unwrap_or_default(), wholes))
     }
 
     async fn read(&self, name: &str, index: u64) -> Result<Option<Outcome>> {
