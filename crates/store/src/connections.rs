@@ -1,7 +1,7 @@
 //! The HTTP client under S3. It keeps hold of its sockets, to see whether a put's bytes move and to stop them.
 
 use std::io::{self, IoSlice};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
@@ -15,11 +15,12 @@ use http_body_util::BodyExt;
 use hyper::rt::{Read, ReadBufCursor, Write};
 use hyper_rustls::{HttpsConnector, MaybeHttpsStream};
 use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
 use hyper_util::client::legacy::connect::{
     CaptureConnection, Connected, Connection, HttpConnector, capture_connection,
 };
-use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use object_store::client::{
     HttpError, HttpErrorKind, HttpRequest, HttpRequestBody, HttpResponse, HttpResponseBody,
@@ -30,11 +31,12 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 use tower::timeout::Timeout;
 use tower::util::BoxCloneSyncService;
-use tower::{BoxError, Service, ServiceExt};
+use tower::{BoxError, Service, ServiceExt, service_fn};
 
-use crate::http;
 use crate::motion::Motion;
+use crate::{http, names};
 
+type Resolver = BoxCloneSyncService<Name, std::vec::IntoIter<SocketAddr>, io::Error>;
 type Connector = BoxCloneSyncService<Uri, MaybeHttpsStream<MaybeHttpsStream<Socket>>, BoxError>;
 
 #[derive(Clone, Debug)]
@@ -42,7 +44,9 @@ pub struct Connections(Client<Connector, HttpRequestBody>);
 
 impl Connections {
     pub fn new(tls: Option<ClientConfig>, proxies: Matcher) -> Self {
-        let (tls, mut tcp) = (Arc::new(tls.unwrap_or_else(trusting_nobody)), HttpConnector::new());
+        let tls = Arc::new(tls.unwrap_or_else(trusting_nobody));
+        let resolver = service_fn(|name: Name| names::addresses(name.as_str().into()).boxed());
+        let mut tcp = HttpConnector::new_with_resolver(Resolver::new(resolver));
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(http::CONNECT_TIMEOUT));
@@ -52,9 +56,17 @@ impl Connections {
         let dialer = Dialer { tcp, tls: tls.clone(), proxies: proxies.into() };
         let mut client = Client::builder(TokioExecutor::new());
         client.pool_timer(TokioTimer::new()).pool_max_idle_per_host(4);
-        // The limit covers the look-up, a proxy and the handshake too.
-        let connector = Timeout::new(HttpsConnector::from((dialer, tls)), http::CONNECT_TIMEOUT);
-        Self(client.build(Connector::new(connector)))
+        // The limit covers a proxy and the handshake too.
+        let connector = Timeout::new(HttpsConnector::from((dialer.clone(), tls)), http::CONNECT_TIMEOUT);
+        let connect = move |server: Uri| {
+            let first_hop = dialer.proxy(&server).map_or_else(|| server.clone(), |proxy| proxy.uri().clone());
+            let connector = connector.clone();
+            async move {
+                names::await_answer(first_hop.host().unwrap_or_default()).await?;
+                connector.oneshot(server).await
+            }
+        };
+        Self(client.build(Connector::new(service_fn(connect))))
     }
 
     /// A put reports its [`Motion`], and stops when it is dropped.
@@ -99,12 +111,18 @@ impl Drop for Unanswered {
     }
 }
 
-/// Only `https://` goes through a proxy, since one that is set for other programs would see the cluster's key.
 #[derive(Clone)]
 struct Dialer {
-    tcp: HttpConnector,
+    tcp: HttpConnector<Resolver>,
     tls: Arc<ClientConfig>,
     proxies: Arc<Matcher>,
+}
+
+impl Dialer {
+    /// Only `https://` goes through a proxy, since one that is set for other programs would see the cluster's key.
+    fn proxy(&self, server: &Uri) -> Option<Intercept> {
+        self.proxies.intercept(server).filter(|_| server.scheme_str() == Some("https"))
+    }
 }
 
 impl Service<Uri> for Dialer {
@@ -118,8 +136,7 @@ impl Service<Uri> for Dialer {
 
     fn call(&mut self, server: Uri) -> Self::Future {
         let mut tcp = self.tcp.clone().map_response(|stream| Socket(Arc::new(Mutex::new(stream))));
-        let Some(proxy) = self.proxies.intercept(&server).filter(|_| server.scheme_str() == Some("https"))
-        else {
+        let Some(proxy) = self.proxy(&server) else {
             return tcp.call(server).map(|socket| Ok(MaybeHttpsStream::Http(socket?))).boxed();
         };
         let tunnel = Tunnel::new(proxy.uri().clone(), HttpsConnector::from((tcp, self.tls.clone())));

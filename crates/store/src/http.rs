@@ -6,7 +6,7 @@ use std::time::Duration;
 use reqwest::{Client, ClientBuilder, Url};
 
 use crate::error::Kind;
-use crate::{Error, Result};
+use crate::{Error, Result, names};
 
 /// Long enough for one lost SYN to be sent again.
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -60,6 +60,7 @@ impl Clients {
         let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
         let build = |builder: ClientBuilder| {
             let builder = builder
+                .dns_resolver(names::Resolver)
                 .connect_timeout(CONNECT_TIMEOUT)
                 .tcp_keepalive(2 * KEEPALIVE_GAP)
                 .tcp_keepalive_interval(KEEPALIVE_GAP)

@@ -39,6 +39,7 @@ mod log;
 mod marks;
 mod motion;
 mod mounts;
+mod names;
 mod namesakes;
 mod objects;
 mod origin;

@@ -26,7 +26,7 @@ use crate::place::Place;
 use crate::privacy::{Outsiders, close};
 use crate::settings::Settings;
 use crate::store::Parts;
-use crate::{Error, InitOptions, Log, Result, Store, etcd};
+use crate::{Error, InitOptions, Log, Result, Store, etcd, names};
 
 pub const OBJECTS: &str = "objects";
 pub const LOG: &str = "log";
@@ -291,6 +291,7 @@ impl Site {
 
     pub async fn etcd(&self, descriptor: &Descriptor) -> Result<etcd::Client> {
         let (endpoints, settings) = (descriptor.etcd.clone(), self.settings.clone());
+        names::await_any(&endpoints).await;
         off_thread(&self.location, move || etcd::Client::new(endpoints, &settings)).await
     }
 
