@@ -108,7 +108,7 @@ impl Process {
 }
 
 pub struct Status {
-    pub parent: u64,
+    parent: u64,
     group: Option<Pid>,
     has_executed: bool,
     threads: u64,

@@ -21,7 +21,6 @@ pub struct Writers(Vec<Writer>);
 
 struct Writer {
     id: Pid,
-    parent: u64,
     stat: File,
     handle: Option<OwnedFd>,
 }
@@ -39,14 +38,8 @@ impl Writers {
 
     /// One that has crashed or been killed, and how. One that closes the pipe by dying has its status by then.
     pub fn casualty(&self) -> Option<(i32, ExitStatus)> {
-        let endings = Vec::from_iter(self.0.iter().filter_map(|writer| Some((writer, writer.ending()?))));
-        // A script that succeeds answers for its helpers, which have the pipe too, and which it may have killed.
-        let has_succeeded =
-            |id| endings.iter().any(|(it, status)| it.id.as_raw_pid() as u64 == id && status.success());
-        let (writer, status) = endings.iter().find(|(writer, status)| {
-            status.signal().is_some_and(|signal| !REQUESTS.contains(&signal)) && !has_succeeded(writer.parent)
-        })?;
-        Some((writer.id.as_raw_pid(), *status))
+        let mut endings = self.0.iter().filter_map(|writer| Some((writer.id.as_raw_pid(), writer.ending()?)));
+        endings.find(|(_, status)| status.signal().is_some_and(|signal| !REQUESTS.contains(&signal)))
     }
 }
 
@@ -60,8 +53,7 @@ impl Writer {
         let folder = Path::new("/proc").join(id.as_raw_pid().to_string());
         fs::read_dir(folder.join("fd")).ok()?.flatten().any(writes).then_some(())?;
         let handle = pidfd_open(id, PidfdFlags::empty()).ok();
-        let stat = File::open(folder.join("stat")).ok()?;
-        Some(Self { id, parent: Status::of(&stat)?.parent, stat, handle })
+        Some(Self { id, stat: File::open(folder.join("stat")).ok()?, handle })
     }
 
     fn ending(&self) -> Option<ExitStatus> {
