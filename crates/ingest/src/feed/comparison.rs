@@ -80,7 +80,11 @@ impl<'a> Comparison<'a> {
                 }
                 return Ok(end);
             }
-            let Some(held) = self.read(next, end - next).await? else { continue };
+            let held = tokio::select! { biased;
+                held = self.read(next, end - next) => held?,
+                () = self.wait_until_trimmed(next) => None,
+            };
+            let Some(held) = held else { continue };
             let given = slice(next, next + held.len() as u64);
             if given != held {
                 let same = given.iter().zip(&held).take_while(|(given, held)| given == held).count();
@@ -108,6 +112,20 @@ impl<'a> Comparison<'a> {
                 return Err(error);
             }
             complaints.make(format_args!("cannot compare the input with the journal for now: {error:#}"));
+            sleep(backoff.pause()).await;
+        }
+    }
+
+    /// The store may withhold an object for minutes, though the job has used it and it is being deleted.
+    async fn wait_until_trimmed(&self, offset: u64) {
+        let mut backoff = Backoff::default();
+        while self
+            .lane
+            .contents
+            .wait_for(|it| (it.progress(self.source).trimmed > offset).then_some(()))
+            .await
+            .is_err()
+        {
             sleep(backoff.pause()).await;
         }
     }
