@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kahn_network::{ChannelSpec, Graph, GraphChannel, GraphProcess, Network, ProcessSpec};
 use kahn_process::Registry;
-use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission, changed_kinds};
+use kahn_protocol::ledger::{Change, Job, JobChange, JobOptions, Submission, changed_kinds, folder_for};
 
 use crate::{Client, bad_input};
 
@@ -71,7 +71,7 @@ impl Client {
         let (graph, network) =
             absolute.as_ref().map_or((graph, network), |(graph, network)| (graph, network));
         let (name, json) = (&network.name, Bytes::from(network.to_json()));
-        let folder = format!("jobs/{name}-{:016x}", fastrand::u64(..));
+        let folder = folder_for(name, fastrand::u64(..));
         let mut submission = Submission::new(folder, network, &json, graph, registry);
         if !self.ledger().jobs.contains_key(name) {
             let objects = [submission.attach_graph(graph), (submission.network.object.clone(), json.clone())];

@@ -6,7 +6,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::budget::FileSystem;
 use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, Status};
 use kahn_protocol::floors::{FloorId, Holding, Outline};
-use kahn_protocol::ledger::{RunId, WorkerId, job_of_folder};
+use kahn_protocol::ledger::{RunId, WorkerId, is_folder_of};
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT, LONGEST_SILENCE, QUIET, SILENCE};
 use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::plan::Contact;
@@ -251,7 +251,7 @@ impl Members {
     pub fn starter_for(&self, name: &str, now: Time) -> Option<Contact> {
         let lost = self.lost_starting.iter().filter(|(_, until)| now < *until).map(|(profile, _)| profile);
         let mut profiles = self.by_link.values().map(|member| &member.profile).chain(lost);
-        let is_starter = |it: &&Profile| it.starting.iter().any(|folder| job_of_folder(folder) == Some(name));
+        let is_starter = |it: &&Profile| it.starting.iter().any(|folder| is_folder_of(folder, name));
         profiles.find(is_starter).map(|profile| profile.contact)
     }
 

@@ -46,9 +46,27 @@ pub type WorkerId = u64;
 /// A job's life from one start or recovery to the next. No two in a store have the same number.
 pub type RunId = u64;
 
-/// The name of the job that was given this folder.
+/// A folder for a job. A file's name has up to 255 bytes, and the store spells each that is not ASCII with three. So a
+/// job's name that would not fit is cut short, and ends in its checksum.
+pub fn folder_for(job: &str, random: u64) -> String {
+    let fits =
+        |name: &str| name.bytes().map(|byte| if byte.is_ascii() { 1 } else { 3 }).sum::<usize>() <= 255;
+    let (checksum, mut start) = (crc32fast::hash(job.as_bytes()), job.to_owned());
+    let mut name = format!("{job}-{random:016x}");
+    while !fits(&name) && start.pop().is_some() {
+        name = format!("{start}-{checksum:08x}-{random:016x}");
+    }
+    format!("jobs/{name}")
+}
+
+/// The name of the job that was given this folder, as [that has it](folder_for).
 pub fn job_of_folder(folder: &str) -> Option<&str> {
     Some(folder.strip_prefix("jobs/")?.rsplit_once('-')?.0)
+}
+
+/// Whether a job of this name was given the folder.
+pub fn is_folder_of(folder: &str, job: &str) -> bool {
+    [Some(job), job_of_folder(&folder_for(job, 0))].contains(&job_of_folder(folder))
 }
 
 /// The end of the log, as read from some index on.
@@ -176,5 +194,20 @@ impl Ledger {
         } else {
             self.requests.note(self.index, record.author);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_name_that_would_not_fit_is_cut_short_and_it_still_knows_its_folder() {
+        for name in ["n".repeat(128), "я".repeat(39) + "1234"] {
+            assert_eq!(job_of_folder(&folder_for(&name, 7)), Some(&*name));
+        }
+        let [one, other] = ["1", "2"].map(|end| "я".repeat(63) + end);
+        let folder = folder_for(&one, 7);
+        assert!(folder.len() < one.len() && is_folder_of(&folder, &one) && !is_folder_of(&folder, &other));
     }
 }
