@@ -466,6 +466,26 @@ def test_a_restored_table_is_looked_up_by_its_index():
     assert instance.state.table.loc[1]["gain"] == 2
 
 
+@pytest.mark.parametrize("kind", ["Table", "QTable"])
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_a_restored_table_has_its_groups_and_masks_new_columns(kind, is_indexed):
+    from astropy import table
+
+    instance = Instance(pack(stage_of(list))[0])
+    instance.state.masked = getattr(table, kind)({"key": [3, 1, 3], "gain": [0.5, 2.0, 1.0]}, masked=True)
+    instance.state.table = instance.state.masked.group_by("key")
+    if is_indexed:
+        instance.state.table.add_index("key")
+    instance.restore(saved := instance.save())
+    instance.check_saved(saved)
+    restored = instance.state.table
+    assert restored.groups.keys["key"].tolist() == [1, 3]
+    assert restored.groups.aggregate(np.sum)["gain"].tolist() == [2, 1.5]
+    assert restored["gain"].groups.aggregate(np.sum).tolist() == [2, 1.5]
+    instance.state.masked["new"] = [1, 2, 3]
+    assert isinstance(instance.state.masked["new"], table.MaskedColumn)
+
+
 def test_a_record_array_is_numpys_own():
     script = (
         "import kahn, numpy as np\n"

@@ -6,3 +6,5 @@
 - **Cause:** `tables.reduce` (python/src/kahn/stages/tables.py) saves only columns, `meta` and indices, and not `_groups` or `_masked`. `saving.difference` does not look into tables, and the repeated firings show it only if they use the groups.
 - **Suggested fix:** Save the groups' indices and keys, and `masked`. Fail the save at any attribute of a table that is not known.
 - **Test:** `tests/bugs/feeds/restore_drops_the_groups_of_a_table.py`.
+- **Fix:** A table's groups and `masked` are saved with it. Other tables are saved as before, so old states open. `test_a_restored_table_has_its_groups_and_masks_new_columns` tries four kinds.
+- **Cost:** None. Unknown attributes are not refused, since astropy's own caches differ between its versions. A column that is held beside its table still has its own name, unit and `meta` after a restore.

@@ -6,3 +6,5 @@
 - **Cause:** `settings.changed` and `settings.variables` (python/src/kahn/stages/settings.py) send those only if `astropy` is among the modules that the stage itself names.
 - **Suggested fix:** Also send them if astropy is among those modules' requirements, which `environment._with_requirements` has.
 - **Test:** `tests/bugs/feeds/scripts_cosmology_misses_a_stage_that_calls_a_package.py`.
+- **Fix:** As suggested, for the constants too.
+- **Cost:** Such a script now describes another job than it did, so its unfinished job needs a mend. A package that uses astropy without requiring it is still missed.

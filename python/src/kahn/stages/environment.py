@@ -39,6 +39,11 @@ def needed(modules: Iterable[str], avx512: bool) -> tuple[list[str], dict[str, s
     return [*_system(), *_feature_facts(features), *sorted(set(packages))], settings
 
 
+def requires(modules: Iterable[str], package: str) -> bool:
+    """Whether a stage that uses these modules may use that package."""
+    return package in {*modules, *map(str.lower, _with_requirements(frozenset(modules)))}
+
+
 def lacking(needs: Iterable[str]) -> list[str]:
     """Those that don't hold here and now. A package may have changed since the worker started."""
     own = {*_system(), *_feature_facts(_features())}

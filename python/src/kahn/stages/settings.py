@@ -15,6 +15,8 @@ from typing import Any
 
 import numpy as np
 
+from .environment import requires
+
 Settings = dict[str, dict[str, Any]]
 
 DECIMAL = ["prec", "rounding", "Emin", "Emax", "capitals", "clamp"]
@@ -24,16 +26,16 @@ ASTROPY_DEFAULTS = {
     "astropy.cosmology:default_cosmology": "Planck18",
     "astropy.coordinates:solar_system_ephemeris": "builtin",
 }
-ERFA = "astropy.coordinates.erfa_astrom"
-# By name: what each of astropy's states is as it is imported. Those that are not above stay behind in a script.
-ASTROPY_STATES: dict[str, Callable[[], object]] = {
-    **{name: functools.partial(str, default) for name, default in ASTROPY_DEFAULTS.items()},
-    "astropy.coordinates:galactocentric_frame_defaults": lambda: None,
-    f"{ERFA}:erfa_astrom": lambda: sys.modules[ERFA].ErfaAstrom(),
-    "astropy.utils.iers:earth_orientation_table": lambda: None,
-}
+# Those that are not above stay behind in a script.
+ASTROPY_STATES = [
+    *ASTROPY_DEFAULTS,
+    "astropy.coordinates:galactocentric_frame_defaults",
+    "astropy.coordinates.erfa_astrom:erfa_astrom",
+    "astropy.utils.iers:earth_orientation_table",
+]
 ASTROPY_CONSTANTS = ["physical_constants", "astronomical_constants"]
-ASTROPYS_OWN = {"astropy", "astropy_iers_data", "erfa", "numpy", "scipy", "yaml"}
+# Python calls its `_find_and_load` for each module that it has yet to import.
+IMPORTS: Any = sys.modules["_frozen_importlib"]
 CONSTANTS_VARIABLE = "KAHN_ASTROPY_CONSTANTS"
 LONGEST_FORMAT = 256
 TEXT_MAKERS = re.compile(
@@ -61,14 +63,14 @@ def changed(modules: set[str], makes_text: bool) -> Settings:
     }
     if makes_text:
         settings |= printing()
-    if "astropy" in modules and (states := _of_astropy()):
+    if (states := _of_astropy()) and requires(modules, "astropy"):
         settings["astropy"] = states
     return settings if any(settings.values()) else {}
 
 
 def variables(modules: set[str]) -> dict[str, str]:
     """Astropy takes its constants once, as it is imported. So they go in the environment of a Python of their own."""
-    if "astropy" not in modules or "astropy" not in sys.modules:
+    if "astropy" not in sys.modules or not requires(modules, "astropy"):
         return {}
     states = [_state(f"astropy:{name}") for name in ASTROPY_CONSTANTS]
     # The newest is the default, and has the highest name.
@@ -127,26 +129,36 @@ def caller(settings: Settings) -> Callable[..., Any]:
 
     def call(function: Callable[..., Any], *arguments: object) -> Any:
         # Astropy keeps its states for the whole Python. Their `get` and `set` would close an ephemeris's file each time.
-        others, modules = {}, len(sys.modules)
-        for name in _loaded(ASTROPY_STATES):
-            others[name] = (state := _state(name))._value
-            state._value = own.get(name, others[name])
+        shared, load = _values(), IMPORTS._find_and_load
+        for name, value in own.items():
+            _state(name)._value = value
+
+        def load_for_all(*module: object) -> object:
+            """A module is imported once for all the stages, so what it sets as that happens is everybody's."""
+            IMPORTS._find_and_load = load
+            before = _values()
+            try:
+                return load(*module)
+            finally:
+                for name, value in _values().items():
+                    if name not in before or value is not before[name]:
+                        shared[name] = value
+                IMPORTS._find_and_load = load_for_all
+
+        IMPORTS._find_and_load = load_for_all
         try:
             return context.run(function, *arguments)
         finally:
-            for name in _loaded(ASTROPY_STATES):
-                state, other = _state(name), others[name] if name in others else ASTROPY_STATES[name]()
-                if name in own or state._value is not other:
-                    # A package may set one as it is imported, which happens once for all the stages.
-                    may_be_shared = name not in own and _has_imported_a_package(modules)
-                    own[name], state._value = state._value, state._value if may_be_shared else other
+            IMPORTS._find_and_load = load
+            for name, others in shared.items():
+                if name in own or _state(name)._value is not others:
+                    own[name], _state(name)._value = _state(name)._value, others
 
     return call
 
 
-def _has_imported_a_package(earlier_modules: int) -> bool:
-    packages = {name.partition(".")[0] for name in list(sys.modules)[earlier_modules:]}
-    return not packages <= ASTROPYS_OWN | sys.stdlib_module_names
+def _values() -> dict[str, object]:
+    return {name: _state(name)._value for name in _loaded(ASTROPY_STATES)}
 
 
 def _adopt(settings: Settings) -> None:

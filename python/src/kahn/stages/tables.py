@@ -25,6 +25,15 @@ def can_share(table: Any) -> bool:
 
 
 def reduce(table: Any) -> tuple[Any, ...]:
+    *making, parts, _, _, fill = reduced = _reduce_columns(table)
+    groups = vars(table).get("_groups")
+    grouping = (groups._indices, groups._keys) if groups is not None and groups._indices is not None else None
+    if not grouping and not table.masked:
+        return reduced
+    return *making, (fill, parts, table.masked, grouping), None, None, _fill_whole
+
+
+def _reduce_columns(table: Any) -> tuple[Any, ...]:
     if not can_share(table):
         return (
             object.__new__,
@@ -61,6 +70,14 @@ def own_attributes(view: Any) -> dict[str, object]:
     if isinstance(view, np.memmap):
         attributes["_mmap"] = None
     return attributes
+
+
+def _fill_whole(table: Any, whole: tuple[Any, object, bool, tuple[object, object] | None]) -> None:
+    fill, parts, is_masked, grouping = whole
+    fill(table, parts)
+    table._set_masked(is_masked)
+    if grouping:
+        table._groups = sys.modules["astropy.table"].TableGroups(table, *grouping)
 
 
 def _fill(table: Any, parts: tuple[dict[str, object], object]) -> None:
