@@ -49,8 +49,8 @@ pub enum Fate {
 
 impl Fate {
     /// A program that someone else has killed, as when a service is stopped, deserves another run. `stage` tells
-    /// its kills from those of other programs.
-    pub fn excuse(self, stage: u32, error: anyhow::Error) -> anyhow::Error {
+    /// its kills from those of other programs. Those of a stage that were running together are killed only once.
+    pub fn excuse(self, stage: u32, child: &Child, error: anyhow::Error) -> anyhow::Error {
         static KILLS: Mutex<Vec<(u32, Instant)>> = Mutex::new(Vec::new());
         let signals = [Signal::KILL, Signal::TERM, Signal::HUP].map(|signal| Some(signal.as_raw()));
         // A shell exits with 128 more than the signal that ended its child.
@@ -58,9 +58,12 @@ impl Fate {
         if !matches!(self, Self::Ended(status) if signals.contains(&signal(status))) {
             return error;
         }
+        let started = lock(&child.0).started;
         let mut kills = lock(&KILLS);
         kills.retain(|(_, time)| time.elapsed() < KILLS_WITHIN);
-        kills.push((stage, Instant::now()));
+        if !kills.iter().any(|&(other, time)| other == stage && time > started) {
+            kills.push((stage, Instant::now()));
+        }
         let count = kills.iter().filter(|(other, _)| *other == stage).count();
         if count <= MOST_KILLS { error.context(Temporary) } else { error }
     }

@@ -188,7 +188,7 @@ impl Command {
         let length = messages.read_at(&mut message, from)?;
         let message = format!("`{name}` {failure}\n{}", String::from_utf8_lossy(&message[..length]));
         let stage = crc32fast::hash(self.command.concat().as_bytes());
-        Err(fate.excuse(stage, anyhow::anyhow!("{}", message.trim_end())))
+        Err(fate.excuse(stage, &child, anyhow::anyhow!("{}", message.trim_end())))
     }
 }
 

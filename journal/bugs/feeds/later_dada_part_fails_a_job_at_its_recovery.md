@@ -6,3 +6,5 @@
 - **Cause:** `later_files` (crates/recordings/src/dada/sequels.rs) lists the folder at every open, and uses `pinned_files` only to tell old jobs from new. The new part then goes into the checksum.
 - **Suggested fix:** Keep only the first `pinned_files` parts.
 - **Test:** `tests/bugs/feeds/later_dada_part_fails_a_job_at_its_recovery.py`.
+- **Fix:** As suggested. A job is taken for an earlier release's only if the parts with the first one's number are enough for all that it has pinned.
+- **Cost:** None.

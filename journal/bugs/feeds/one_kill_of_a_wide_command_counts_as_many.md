@@ -6,3 +6,5 @@
 - **Cause:** `Fate::excuse` (crates/external/src/child.rs) counts deaths by the checksum of the command or code, which all of a stage's processes share. So one event uses up the allowance.
 - **Suggested fix:** Count at most one death for each run of the job.
 - **Test:** `tests/bugs/feeds/one_kill_of_a_wide_command_counts_as_many.py`.
+- **Fix:** A kill counts only if its program was started after the last one that counted. So a program that is killed at every run still fails its job.
+- **Cost:** None.

@@ -359,6 +359,6 @@ impl Interpreter {
             ),
             Fate::Unwanted => "Python was killed, since its run has stopped".into(),
         };
-        fate.excuse(self.code, anyhow!([&[summary.as_str()], &words[..]].concat().join("\n")))
+        fate.excuse(self.code, &self.child, anyhow!([&[summary.as_str()], &words[..]].concat().join("\n")))
     }
 }

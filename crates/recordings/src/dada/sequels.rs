@@ -28,9 +28,13 @@ pub(super) fn later_files(path: &Path, observation_offset: u64, pinned_files: us
     // If two files have one offset, their numbers tell streams apart, and do not count files.
     let counts_files = family.windows(2).all(|pair| pair[0].0 != pair[1].0);
     family.retain(|&(offset, ..)| offset > observation_offset);
-    if !counts_files || (1..=family.len()).contains(&pinned_files) {
+    let pinned_sequels = pinned_files.checked_sub(1);
+    // A job of an earlier release has pinned only those with its own number.
+    let with_own_number = family.iter().filter(|&&(_, has_own_number, _)| has_own_number).count();
+    if !counts_files || pinned_sequels.is_some_and(|pinned| pinned <= with_own_number) {
         family.retain(|&(_, has_own_number, _)| has_own_number);
     }
+    family.truncate(pinned_sequels.unwrap_or(usize::MAX));
     Ok(family.into_iter().map(|(.., path)| path).collect())
 }
 
