@@ -181,6 +181,26 @@ impl Reply {
     }
 }
 
+/// Work that would keep a node from its heartbeats.
+pub struct Task(Box<dyn FnOnce() + Send>);
+
+impl Task {
+    pub(crate) fn new(work: impl FnOnce() + Send + 'static) -> Self {
+        Self(Box::new(work))
+    }
+
+    /// Does it. The node finds the result by itself.
+    pub fn run(self) {
+        (self.0)()
+    }
+}
+
+impl std::fmt::Debug for Task {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Task")
+    }
+}
+
 /// Something for the driver to do.
 #[derive(Debug)]
 pub enum Action {
@@ -208,6 +228,8 @@ pub enum Action {
     Save(Tenure, u32, Box<Saving>),
     /// Call [`Split::split`] on a thread of its own, and answer with [`Input::Split`].
     Split(Tenure, Box<Split>),
+    /// Call [`Task::run`] on a thread of its own, and answer with [`Input::TaskDone`].
+    Beside(Task),
     /// Drop a run's shards, and any message for it from now on.
     StopRun(Tenure),
     /// The worker is drained: end it.
@@ -243,6 +265,8 @@ pub enum Input {
     Report(Tenure, u32, Report),
     /// A large state has been split.
     Split(Tenure, Box<Split>),
+    /// A task has run.
+    TaskDone,
     /// Messages of a run to this worker may have been lost.
     PeerLost(Tenure, kahn_protocol::ledger::WorkerId),
     /// This process has kept its shard for seconds without returning.

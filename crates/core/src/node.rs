@@ -16,7 +16,7 @@ use kahn_shard::Report;
 
 use crate::election::{Election, Victory};
 use crate::io::{Action, Closing, Input, Io, Link};
-use crate::leader::Leader;
+use crate::leader::{Leader, MOST_AT_ONCE};
 use crate::starts::Starts;
 use crate::worker::Worker;
 
@@ -61,6 +61,7 @@ pub struct Node {
     machine: Option<MachineTime>,
     has_new_listening: bool,
     is_leaving: bool,
+    most_at_once: usize,
     actions: VecDeque<Action>,
 }
 
@@ -98,8 +99,14 @@ impl Node {
             machine: None,
             has_new_listening: false,
             is_leaving: false,
+            most_at_once: MOST_AT_ONCE,
             actions: Default::default(),
         }
+    }
+
+    /// Has it treat every network as a large one, which is planned in a [`Task`](crate::io::Task).
+    pub fn plan_all_beside(&mut self) {
+        self.most_at_once = 0;
     }
 
     /// Whether it believes that it leads.
@@ -158,6 +165,7 @@ impl Node {
                 self.worker.take_report(io, run, thread, report)
             }
             (Input::Split(run, split), _) => self.worker.take_split(run, *split),
+            (Input::TaskDone, _) => {}
             (Input::PeerLost(run, peer), _) => self.worker.lose_peer(run, peer),
             (Input::Listening(listening), _) => {
                 (self.profile.listening, self.has_new_listening) = (listening, true);
@@ -246,7 +254,8 @@ impl Node {
     fn take_the_lead(&mut self, victory: Victory) {
         tracing::info!("this worker leads");
         let (registry, budget) = (self.registry.clone(), self.budget.clone());
-        let mut leader = Leader::new(self.profile.contact, victory, registry, budget, &mut self.io);
+        let mut leader =
+            Leader::new(self.profile.contact, victory, registry, budget, self.most_at_once, &mut self.io);
         for link in std::mem::take(&mut self.standby_links) {
             leader.receive(&mut self.io, link, Control::Standby);
         }

@@ -18,8 +18,8 @@ use tokio::task::AbortHandle;
 use crate::gathering::Puts;
 use crate::inputs::Inputs;
 use crate::lane::{Lanes, Mail};
-use crate::links;
 use crate::requests::Storage;
+use crate::{links, memory};
 
 /// Each run's workers.
 pub(crate) type Runs = HashMap<Tenure, Arc<[Contact]>>;
@@ -107,6 +107,16 @@ impl Driver {
             Action::Order(run, thread, order) => self.lanes.post(thread, [Mail::Order(run, order)]),
             Action::Save(run, thread, saving) => self.lanes.save(run, thread, saving),
             Action::Split(run, split) => self.lanes.split(run, split),
+            // It has the node's priority, since a job that is being placed has nothing else to run.
+            Action::Beside(task) => {
+                let inputs = self.inputs.clone();
+                let thread = std::thread::Builder::new().name("planning".into()).spawn(move || {
+                    task.run();
+                    inputs.give(Input::TaskDone);
+                    memory::tidy();
+                });
+                thread.expect("a thread can be started");
+            }
             Action::Exit => {}
             Action::StopRun(run) => {
                 self.runs.send_modify(|runs| drop(runs.remove(&run)));

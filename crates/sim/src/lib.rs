@@ -24,6 +24,7 @@
 //! - Firings: 0.5 µs to 100 ms, and now and then one of up to 8 s.
 //! - Cluster: 1 to 6 machines of 1 to 3 threads. One seed in 100 has 48, and one in 1,000 has 400. A quarter of
 //!   clusters are short of memory, and the limit on bytes going to the store is as low as 1.
+//! - Planning: in one seed in three it is done beside the leader's thread, as for large networks, and takes up to 0.2 s.
 //! - Faults: up to 8, of 0.1 to 12 s each, which may overlap.
 //!
 //! A fault strikes just after some occasion: a probe, a growth, a piece of a checkpoint, a commit, the start of a run,
@@ -76,6 +77,7 @@ mod tally;
 mod world;
 
 use kahn_process::engine::guarded;
+use kahn_protocol::time::MILLISECOND;
 
 pub use crate::tally::Tally;
 
@@ -96,7 +98,9 @@ pub fn simulate(seed: u64, trace: bool) -> anyhow::Result<Summary> {
         let mut random = fastrand::Rng::with_seed(seed);
         let scenario = scenario::Scenario::draw(&mut random);
         trace!(trace, 0, "{scenario}");
-        Ok(world::World::new(&scenario, random, trace).run())
+        let mut world = world::World::new(&scenario, random, trace);
+        world.weather.planning = seed.is_multiple_of(3).then_some(0..200 * MILLISECOND);
+        Ok(world.run())
     })
 }
 

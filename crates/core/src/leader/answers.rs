@@ -16,7 +16,7 @@ impl Leader {
         let answer = match question {
             Question::Overview => Ok(Answer::Overview(self.overview(io.now))),
             Question::MayLeave(address) => {
-                return self.departures.push(Departure { client: link, address, asked_at: io.now });
+                return self.departures.push(Departure::new(link, address, io.now));
             }
             Question::Going => Ok(Answer::Going(
                 self.members.iter().map(|(_, it)| (it.contact().address, it.is_going(io.now))).collect(),

@@ -11,6 +11,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 pub(super) const SHORTEST_SETTLING: Time = 500 * MILLISECOND;
 const LONGEST_SETTLING: Time = 8 * SECOND;
 
+#[derive(Clone)]
 pub(super) struct Arrivals {
     pub took_over_at: Time,
     /// When each worker first greeted this leader, if that was while it could still have had an earlier one's runs.

@@ -23,6 +23,7 @@ const BLAME_MEMORY: Time = 60 * SECOND;
 const LONGEST_SUSPICION: Time = 960 * SECOND;
 
 /// The failures of a worker's paths to others.
+#[derive(Clone)]
 struct Blame {
     count: u32,
     last_at: Time,
@@ -48,7 +49,7 @@ enum StoreTrouble {
     CutOff,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Health {
     paths: BTreeMap<WorkerId, Blame>,
     store: BTreeMap<WorkerId, StoreTrouble>,

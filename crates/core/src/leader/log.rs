@@ -59,6 +59,10 @@ pub(super) struct Commits {
 }
 
 impl Commits {
+    pub fn new(last_run: RunId) -> Self {
+        Self { changes: vec![], backlog: Backlog::default(), actions: vec![], is_urgent: false, last_run }
+    }
+
     pub fn new_run(&mut self) -> RunId {
         self.last_run += 1;
         self.last_run
@@ -180,13 +184,7 @@ impl Log {
     pub fn new(contact: Contact, ledger: Ledger, io: &Io) -> Self {
         Self {
             contact,
-            commits: Commits {
-                changes: vec![],
-                backlog: Backlog::default(),
-                actions: vec![],
-                is_urgent: false,
-                last_run: ledger.last_run,
-            },
+            commits: Commits::new(ledger.last_run),
             // What earlier leaders left is unknown, so a leader that soon falls must not leave it to grow.
             compacted_index: ledger.index - ledger.index % COMPACT_RECORDS,
             ledger,
@@ -375,8 +373,7 @@ mod tests {
     use super::*;
 
     fn commits() -> Commits {
-        let (changes, backlog, actions) = Default::default();
-        Commits { changes, backlog, actions, is_urgent: false, last_run: 1 }
+        Commits::new(1)
     }
 
     /// Whether the record that takes the first of a finding's changes takes its number too.

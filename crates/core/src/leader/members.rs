@@ -137,6 +137,24 @@ impl Members {
         }
     }
 
+    /// A copy for planning. Floors' outlines are as large as their networks.
+    pub fn without_floors(&self) -> Self {
+        let copy = |(link, member): (Link, &Member)| {
+            let (profile, status, runs) =
+                (member.profile.clone(), member.status.clone(), member.runs.clone());
+            (link, Member { profile, status, runs, floors: BTreeMap::new(), ..*member })
+        };
+        Self {
+            by_link: self.iter().map(copy).collect(),
+            links: self.links.clone(),
+            lost: self.lost.clone(),
+            lost_starting: self.lost_starting.clone(),
+            arrivals: self.arrivals.clone(),
+            leading: self.leading.clone(),
+            ..*self
+        }
+    }
+
     pub fn leading_bytes(&self) -> u64 {
         self.leading.values().sum()
     }

@@ -8,6 +8,7 @@
 mod answers;
 mod arrivals;
 mod backlog;
+mod beside;
 mod health;
 mod job;
 mod late_puts;
@@ -28,6 +29,7 @@ use kahn_protocol::ledger::{EventKind, JobState, RunId};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
+pub(crate) use self::beside::MOST_AT_ONCE;
 use self::health::Health;
 use self::job::Job;
 use self::late_puts::LatePuts;
@@ -66,11 +68,12 @@ impl Leader {
         Victory { ledger, predecessor }: Victory,
         registry: Arc<Registry>,
         budget: Arc<Budget>,
+        most_at_once: usize,
         io: &mut Io,
     ) -> Self {
         let mut leader = Self {
             contact,
-            own: OwnWorker { registry, budget, needs_memory: false },
+            own: OwnWorker { registry, budget, most_at_once, large_launches: 0, needs_memory: false },
             members: Members::new(io.now, predecessor.lost),
             health: Health::default(),
             log: Log::new(contact, ledger, io),

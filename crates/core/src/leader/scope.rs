@@ -12,9 +12,14 @@ use super::members::Members;
 use crate::io::Io;
 
 /// The worker that leads.
+#[derive(Clone)]
 pub(super) struct OwnWorker {
     pub registry: Arc<Registry>,
     pub budget: Arc<Budget>,
+    /// As [`MOST_AT_ONCE`](super::beside::MOST_AT_ONCE).
+    pub most_at_once: usize,
+    /// How many runs of larger networks it has placed.
+    pub large_launches: u64,
     /// A job's graph waits for memory that the worker's queues hold.
     pub needs_memory: bool,
 }

@@ -21,6 +21,7 @@ mod nights;
 mod noise;
 mod overload;
 mod own_sinks;
+mod planning;
 #[cfg(debug_assertions)]
 mod planted;
 mod recovery;

@@ -69,6 +69,11 @@ enum Event {
         worker: usize,
         input: Box<Input>,
     },
+    /// A thread beside the node's finishes its task.
+    Task {
+        worker: usize,
+        task: kahn_core::io::Task,
+    },
     /// Another thread has something for a lane.
     Post {
         worker: usize,
@@ -231,7 +236,11 @@ impl<'a> World<'a> {
             Event::Post { worker, thread, mail } if self.workers[worker].is_some() => {
                 self.post(worker, thread, *mail)
             }
-            Event::Post { .. } => {}
+            Event::Task { worker, task } if self.workers[worker].is_some() => {
+                task.run();
+                self.give(worker, Input::TaskDone)
+            }
+            Event::Post { .. } | Event::Task { .. } => {}
             Event::Strike { trap, machine } => self.strike(trap, machine),
         }
     }

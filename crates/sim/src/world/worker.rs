@@ -98,12 +98,16 @@ impl World<'_> {
                 kinds: BTreeMap::new(),
             },
         };
+        let mut node = Node::new(config, self.moment(machine, self.now));
+        if self.weather.planning.is_some() {
+            node.plan_all_beside();
+        }
         self.worker_ids.push(contact.id);
         self.workers.push(Some(Box::new(Worker {
             machine,
             contact,
             budget,
-            node: Node::new(config, self.moment(machine, self.now)),
+            node,
             lanes: (0..hardware.threads).map(|_| Lane::new()).collect(),
             disk: Default::default(),
             born: self.now,
@@ -274,6 +278,11 @@ impl World<'_> {
                 split.split();
                 let time = self.now + self.random.u64(..2000 * MICROSECOND);
                 self.schedule(time, Event::Give { worker: index, input: Input::Split(run, split).into() });
+            }
+            Action::Beside(task) => {
+                let length = self.weather.planning.clone().map_or(0, |lengths| self.random.u64(lengths));
+                self.tally.add("tasks beside a leader", 1);
+                self.schedule(self.now + length, Event::Task { worker: index, task });
             }
             Action::Exit => {
                 let Worker { machine, absence, .. } = *self.worker(index);

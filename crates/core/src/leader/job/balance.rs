@@ -43,18 +43,16 @@
 //! The design is explained in `journal/decisions/balancing.md`.
 
 use kahn_network::Graph;
-use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::Reason;
+use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::load::Load;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
-use super::fitting::fits;
 use super::gauge::{Gauge, Window};
 use super::improving::LEAST_GAIN;
 use super::moves::Move;
 use super::placement::Placement;
-use super::roster::Roster;
+use super::roster::{Layout, Roster};
 use super::trial::Trial;
 use super::warm_up::WarmUp;
 use crate::leader::members::Member;
@@ -94,6 +92,14 @@ pub(super) struct History {
     undone: f64,
     /// The last move, until it is known whether it helped.
     trial: Option<Trial>,
+}
+
+/// A move that has yet to be planned.
+pub(super) enum Idea {
+    /// Back to this layout, if it still fits.
+    Undo(Layout, Cause),
+    /// To the best layout for the costs in this window, if [`Balance::decide`] finds that worth the replay.
+    Improve { window: Window, replay: Time },
 }
 
 /// What a run's readings have shown.
@@ -303,9 +309,8 @@ impl Balance {
         scope: &Scope,
         roster: &Roster,
         placement: &mut Placement,
-        pieces: &[PieceEntry],
         began: Time,
-    ) -> Option<Move> {
+    ) -> Option<Idea> {
         let now = scope.io.now;
         self.restorable_at = self.restorable_at.max(Some(began));
         // Only once a whole window has shown an imbalance: a replay's load is unlike the job's.
@@ -313,19 +318,14 @@ impl Balance {
             return None;
         }
         if let Verdict::Harmed(pace) = self.verdict {
+            placement.forget_costs()?;
             self.verdict = Verdict::Even;
             self.history.undone += 1.0;
-            placement.forget_costs();
-            let layout = self
-                .history
-                .trial
-                .take()
-                .map(|trial| trial.layout)
-                .filter(|layout| fits(scope, placement, layout, pieces))?;
+            let layout = self.history.trial.take()?.layout;
             let cause = format!("the last move left it with {:.0}% of its pace, and is undone", 100.0 * pace);
-            return Some(Move::To(layout, cause.into()));
+            return Some(Idea::Undo(layout, cause.into()));
         }
-        self.consider(scope, roster, placement, pieces, now - began)
+        self.consider(scope, roster, placement, now - began)
     }
 
     /// A slow machine holds up the checkpoint too. So once waiting for that costs more than the replay will, a move
@@ -335,8 +335,7 @@ impl Balance {
         scope: &Scope,
         roster: &Roster,
         placement: &mut Placement,
-        pieces: &[PieceEntry],
-    ) -> Option<Move> {
+    ) -> Option<Idea> {
         if self.warm_up.is_some() || !scope.job.options.balance {
             return None;
         }
@@ -362,7 +361,7 @@ impl Balance {
         // What was done since it slowed is soon done again.
         let slowed_at = since.max(self.restorable_at?);
         let replay = slowed_at - self.restorable_at? + ((now - slowed_at) as f64 * evenness / 2.0) as Time;
-        self.consider(scope, roster, placement, pieces, replay)
+        self.consider(scope, roster, placement, replay)
     }
 
     /// Leaves the present imbalance alone for a while.
@@ -377,17 +376,25 @@ impl Balance {
         scope: &Scope,
         roster: &Roster,
         placement: &mut Placement,
-        pieces: &[PieceEntry],
         replay: Time,
+    ) -> Option<Idea> {
+        let window = self.is_worth_moving(scope.io.now, replay).then(|| self.gauge.recent())?;
+        placement.learn(scope, &roster.layout, &window)?;
+        Some(Idea::Improve { window, replay })
+    }
+
+    /// Takes what planning has made of an [`Idea::Improve`].
+    pub fn decide(
+        &mut self,
+        scope: &Scope,
+        roster: &Roster,
+        placement: &Placement,
+        (window, replay): (&Window, Time),
+        better: Option<(Layout, f64)>,
     ) -> Option<Move> {
-        let (now, window) = (scope.io.now, self.gauge.recent());
-        let (Verdict::Uneven { since, evenness, .. }, true) =
-            (self.verdict, self.is_worth_moving(now, replay))
-        else {
+        let (now, Verdict::Uneven { since, evenness, .. }) = (scope.io.now, self.verdict) else {
             return None;
         };
-        placement.learn(scope, &roster.layout, &window);
-        let better = placement.improve(scope, &roster.layout, &window, pieces);
         let gain = better.as_ref().map_or(0.0, |(_, gain)| *gain);
         tracing::debug!("evenness is {evenness:.2}, and a move would save {gain:.2}; {replay} ns of replay");
         self.verdict = Verdict::Uneven { since, evenness, mendable: (gain / (1.0 - evenness)).min(1.0) };
@@ -401,7 +408,7 @@ impl Balance {
         self.history.doublings = (self.history.doublings + 1.0).min(MOST_DOUBLINGS);
         // A spare that proves no better is replaced in its turn. Going back would only return to a slow machine.
         let is_untried = layout.slots != roster.layout.slots;
-        self.history.trial = is_untried.then(|| Trial::new(roster.layout.clone(), &window));
+        self.history.trial = is_untried.then(|| Trial::new(roster.layout.clone(), window));
         let mut cause = format!("the mean thread was {:.0}% as busy as the busiest", 100.0 * evenness);
         let busiest = window.holdup().map(|worker| roster.layout.workers[worker]);
         if let Some(worker) = busiest.filter(|worker| placement.costs.is_slow(worker.id, now)) {

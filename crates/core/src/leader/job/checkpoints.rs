@@ -57,6 +57,8 @@ pub(super) struct Complete {
     /// The objects that it needs.
     pub objects: BTreeSet<String>,
     pub pieces: Vec<PieceEntry>,
+    /// The most that any worker wrote for it.
+    pub most_bytes: u64,
 }
 
 pub(super) struct Checkpoints {
@@ -240,9 +242,9 @@ impl Checkpoints {
             return None;
         }
         let parts = std::mem::take(parts);
-        self.state = State::Committing(parts.values().map(|part| part.bytes).max().unwrap_or(0));
+        let most_bytes = parts.values().map(|part| part.bytes).max().unwrap_or(0);
         let checkpoint = Checkpoint { run, number: self.number, manifests: vec![], fed: vec![] };
-        let mut complete = Complete { checkpoint, objects: BTreeSet::new(), pieces: vec![] };
+        let mut complete = Complete { checkpoint, objects: BTreeSet::new(), pieces: vec![], most_bytes };
         for part in parts.into_values() {
             complete.checkpoint.manifests.push(part.manifest);
             complete.checkpoint.fed.extend(part.fed);
@@ -250,6 +252,16 @@ impl Checkpoints {
             complete.pieces.extend(part.pieces);
         }
         Some(complete)
+    }
+
+    /// Returns whether it is still the one under way, which it is until this call.
+    pub fn note_complete(&mut self, complete: &Complete) -> bool {
+        let is_awaited =
+            complete.checkpoint.number == self.number && matches!(self.state, State::Gathering(_));
+        if is_awaited {
+            self.state = State::Committing(complete.most_bytes);
+        }
+        is_awaited
     }
 
     /// `store_time` is how long the store has lately been busy with a checkpoint, to take it or to delete it.

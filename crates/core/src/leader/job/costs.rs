@@ -35,6 +35,7 @@ const TELLING_LOAD: f64 = 0.1;
 const DEAR_CROSSING: f64 = 10e-9;
 
 /// What the leader has learnt of a job's costs.
+#[derive(Clone)]
 pub(super) struct Costs {
     declared_costs: Vec<f64>,
     declared_traffic: Vec<f64>,

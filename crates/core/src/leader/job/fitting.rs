@@ -12,6 +12,7 @@ use super::room;
 use super::roster::{Layout, Roster};
 use super::succession::same_slots;
 use crate::io::Link;
+use crate::leader::beside::Pending;
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 
@@ -90,13 +91,12 @@ pub(super) fn refitted(
 
 /// Whether a run's workers could restore these pieces, or those that a drain leaves could.
 pub(super) fn could_restore(
-    scope: &Scope,
+    scope: &mut Scope,
     placement: &Placement,
     roster: &Roster,
     pieces: &[PieceEntry],
-) -> bool {
-    let layout = &roster.layout;
-    let restored = layout.restored_weights(pieces);
+) -> Pending<bool> {
+    let restored = roster.layout.restored_weights(pieces);
     // Planning is dear, and no token takes twice its weight.
     let is_roomy = |(&link, &index): (&Link, &usize)| {
         scope.members.get(link).is_none_or(|member| {
@@ -106,16 +106,20 @@ pub(super) fn could_restore(
         })
     };
     if roster.links.iter().all(is_roomy) {
-        return true;
+        return Pending::ready(true);
     }
-    // A worker that has gone had none of its processes.
-    let members: Chosen = layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
-    let slots = same_slots(layout, &contacts(&members));
-    // A restore waits for what other jobs hold, and a job that doesn't fit with no tokens gains nothing by a refusal.
-    let fits = |pieces| plan(scope, placement, pieces, &members, Terms::Alone(slots.as_deref())).is_ok();
-    fits(pieces)
-        || !fits(&[])
-        || roster.leaver(scope).is_some() && search(scope, placement, candidates(scope, true), pieces).is_ok()
+    let (layout, has_leaver) = (roster.layout.clone(), roster.leaver(scope).is_some());
+    placement.ask(scope, pieces, move |scope, placement, pieces| {
+        // A worker that has gone had none of its processes.
+        let members: Chosen =
+            layout.workers.iter().filter_map(|worker| scope.members.find(worker.id)).collect();
+        let slots = same_slots(&layout, &contacts(&members));
+        // A restore waits for what other jobs hold, and a job that doesn't fit with no tokens gains nothing by a refusal.
+        let fits = |pieces| plan(scope, placement, pieces, &members, Terms::Alone(slots.as_deref())).is_ok();
+        fits(pieces)
+            || !fits(&[])
+            || has_leaver && search(scope, placement, candidates(scope, true), pieces).is_ok()
+    })
 }
 
 /// Choices of so many of these, which are in order of memory. Ever more of them are taken for their disks instead.

@@ -33,6 +33,7 @@ pub(super) struct Reading {
 }
 
 /// The time between two readings.
+#[derive(Clone)]
 pub(super) struct Window(Arc<Reading>, Arc<Reading>);
 
 impl Window {

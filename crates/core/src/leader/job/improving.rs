@@ -1,6 +1,7 @@
 //! Finding better places for a run's processes, from what they have been measured to cost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kahn_network::placement::{Host, bottleneck, place, rebalance};
 use kahn_protocol::checkpoint::PieceEntry;
@@ -58,17 +59,21 @@ impl Placement {
         self.costs.seat_speeds(window, &layout.slots, &self.machines(scope, layout))
     }
 
-    /// Puts the costs of a window in the place of those known so far.
-    pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) {
+    /// Puts the costs of a window in the place of those known so far, unless a task is reading them.
+    pub fn learn(&mut self, scope: &Scope, layout: &Layout, window: &Window) -> Option<()> {
         let machines = self.machines(scope, layout);
-        self.costs.learn(scope.io.now, &mut self.loaded.graph, window, &layout.slots, &machines);
+        let graph = &mut Arc::get_mut(&mut self.loaded)?.graph;
+        self.costs.learn(scope.io.now, graph, window, &layout.slots, &machines);
         if let Some((worker, speed)) = starved(window, &machines) {
             self.costs.limit_speed(machines[worker].id, speed, scope.io.now);
         }
+        Some(())
     }
 
-    pub fn forget_costs(&mut self) {
-        self.costs.forget(&mut self.loaded.graph);
+    /// That too fails while a task is reading them.
+    pub fn forget_costs(&mut self) -> Option<()> {
+        self.costs.forget(&mut Arc::get_mut(&mut self.loaded)?.graph);
+        Some(())
     }
 
     /// The workers for a move: those of the run, with spares in the places of the busiest of the slower ones. Several

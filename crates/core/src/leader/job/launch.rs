@@ -1,4 +1,4 @@
-//! Sending a run's plans to its workers.
+//! Having a run's plans made, and sending them to its workers.
 
 use std::collections::BTreeMap;
 
@@ -6,6 +6,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::time::{SECOND, Time};
 
+use super::attempt::{Attempt, Basis};
 use super::candidates::candidates;
 use super::fitting::search;
 use super::floors::Whole;
@@ -15,37 +16,101 @@ use super::roster::Roster;
 use crate::leader::members::Share;
 use crate::leader::scope::Scope;
 
-/// A job that could not be placed is tried again this often, and whenever workers or memory come.
-const RETRY: Time = SECOND;
+/// A job that could not be placed is tried again whenever workers or memory come, and otherwise after the longer of
+/// these rests.
+const LEAST_REST: Time = SECOND;
+const REST_PER_WORK: Time = 4;
 
-pub(super) fn launch(
+#[derive(Default)]
+pub(super) struct Launch {
+    attempt: Option<Attempt<Result<Plans, Shortage>>>,
+    began: Time,
+    /// The leader's count of large launches then.
+    launches: u64,
+    /// Set while the last try stands refused.
+    retry_at: Option<Time>,
+}
+
+impl Launch {
+    pub fn is_planning(&self) -> bool {
+        self.attempt.as_ref().is_some_and(|attempt| !attempt.answer.is_ready())
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.retry_at.is_some()
+    }
+
+    pub fn advance(
+        &mut self,
+        scope: &mut Scope,
+        placement: &mut Placement,
+        pieces: &[PieceEntry],
+        floors: Option<&Whole>,
+    ) -> Result<Roster, Shortage> {
+        let now = scope.io.now;
+        let is_resting = self.retry_at.is_some_and(|at| now < at) && scope.members.changed_at() <= self.began;
+        if is_resting && self.attempt.is_none() {
+            return Err(Shortage::Unknown);
+        }
+        let basis = || Basis::new(scope.job, floors.map_or(&[], std::slice::from_ref), |_| true);
+        let (basis, present) = (self.attempt.is_none().then(basis), basis());
+        if let Some(basis) = basis {
+            (self.began, self.launches) = (now, scope.own.large_launches);
+            self.attempt = Some(attempt(scope, placement, pieces, basis));
+        }
+        let Some((answer, attempt)) = Attempt::finish(&mut self.attempt) else {
+            return Err(Shortage::Unknown);
+        };
+        self.retry_at = None;
+        match answer {
+            // Jobs that were planned side by side would all take the same workers, and leave the rest idle.
+            Ok(plans)
+                if self.launches < scope.own.large_launches
+                    && plans.parts.len() < candidates(scope, false).len() =>
+            {
+                Err(Shortage::Unknown)
+            }
+            Ok(plans) if attempt.still_fits(scope, placement, &present, &plans.parts) => {
+                Ok(send(scope, placement, plans, floors))
+            }
+            Err(shortage) if attempt.is_of_present(scope, &present) => {
+                self.retry_at = Some(now + LEAST_REST.max(REST_PER_WORK * (now - self.began)));
+                Err(shortage)
+            }
+            _ => Err(Shortage::Unknown),
+        }
+    }
+}
+
+fn attempt(
     scope: &mut Scope,
     placement: &mut Placement,
     pieces: &[PieceEntry],
-    floors: Option<&Whole>,
-) -> Result<Roster, Shortage> {
-    let now = scope.io.now;
-    if placement
-        .tried_at
-        .is_some_and(|tried_at| now < tried_at + RETRY && scope.members.changed_at() <= tried_at)
-    {
-        return Err(Shortage::Unknown);
-    }
-    placement.tried_at = Some(now);
+    basis: Basis,
+) -> Attempt<Result<Plans, Shortage>> {
     placement.note_checkpoint(pieces);
     // It has been submitted again, perhaps to larger workers.
     if matches!(placement.lack, Lack::Workers(..)) && scope.job.most_workers == 0 {
         placement.lack = Lack::None;
     }
-    let (trusted, all) = (candidates(scope, false), candidates(scope, true));
+    let all = candidates(scope, true);
     if all.windows(2).any(|two| two[0].1.contact().address.ip() != two[1].1.contact().address.ip()) {
         placement.costs.presume_dear_bytes();
     }
-    let has_suspects = trusted.len() < all.len();
-    let Plans { layout, parts } = match search(scope, placement, trusted, pieces) {
-        Err(_) if has_suspects => search(scope, placement, all, pieces),
-        plans => plans,
-    }?;
+    let answer = placement.ask(scope, pieces, |scope, placement, pieces| {
+        let (trusted, all) = (candidates(scope, false), candidates(scope, true));
+        let has_suspects = trusted.len() < all.len();
+        match search(scope, placement, trusted, pieces) {
+            Err(_) if has_suspects => search(scope, placement, all, pieces),
+            plans => plans,
+        }
+    });
+    Attempt::new(scope, placement, basis, answer)
+}
+
+fn send(scope: &mut Scope, placement: &mut Placement, plans: Plans, floors: Option<&Whole>) -> Roster {
+    let Plans { layout, parts } = plans;
+    scope.own.large_launches += u64::from(placement.is_large(scope));
     let has_turn = matches!(placement.lack, Lack::Turn(_));
     let mut roster = Roster::new(scope.run, layout.clone(), BTreeMap::new());
     roster.note_windows(placement.graph(), &parts);
@@ -64,6 +129,6 @@ pub(super) fn launch(
     if has_turn {
         placement.lack = Lack::None;
     }
-    (placement.last, placement.wish, placement.tried_at) = (Some(layout), None, None);
-    Ok(roster)
+    (placement.last, placement.wish) = (Some(layout), None);
+    roster
 }

@@ -13,6 +13,7 @@ use kahn_protocol::usage::StageId;
 use super::reads::Reads;
 use super::wait::Wait;
 use crate::io::{Io, Link, Reply, Ticket};
+use crate::leader::beside::{Pending, Turn};
 use crate::leader::scope::Scope;
 use crate::plan::{Planner, reservations};
 
@@ -41,6 +42,8 @@ pub(super) struct Loader {
     /// The stored graph is of no use, so the network must be resolved again.
     must_resolve: bool,
     reads: Reads,
+    /// The graph that is being made of what was read, unless that is a stored one of no use.
+    graph: Option<Pending<Result<Option<Loaded>>>>,
     /// How often it has asked for memory, and when last.
     reclaims: (u32, Time),
 }
@@ -52,6 +55,7 @@ impl Loader {
 
     pub fn cancel(&mut self, io: &mut Io) {
         self.reads.cancel(io);
+        self.graph = None;
     }
 
     fn needed_memory(&self, submission: &Submission) -> u64 {
@@ -67,6 +71,8 @@ impl Loader {
     pub fn advance(&mut self, scope: &mut Scope) -> Option<Wait> {
         if self.memory.is_some() {
             return self.reads.advance(scope.io);
+        } else if self.graph.is_some() {
+            return None;
         }
         let submission = &scope.job.submission;
         let stored = submission.graph.as_ref().filter(|_| !self.must_resolve);
@@ -101,32 +107,51 @@ impl Loader {
         (self.reclaims.0 > QUIET_RECLAIMS).then_some(Wait::LeaderFull)
     }
 
-    pub fn take_answer(
-        &mut self,
-        scope: &mut Scope,
-        ticket: Ticket,
-        result: Result<Reply, String>,
-    ) -> Result<Option<Loaded>> {
-        let Some(bytes) = self.reads.take_answer(scope.io, ticket, result) else { return Ok(None) };
+    pub fn take_answer(&mut self, scope: &mut Scope, ticket: Ticket, result: Result<Reply, String>) {
+        let Some(read) = self.reads.take_answer(scope.io, ticket, result) else { return };
         let memory = self.memory.take().expect("memory is reserved before reading");
-        let graph = if scope.job.submission.graph.is_none() || self.must_resolve {
-            scope
-                .job
-                .submission
-                .resolve(&Network::from_json(str::from_utf8(&bytes?.1)?)?, &scope.own.registry)?
-        } else if let Some(graph) =
-            bytes.ok().and_then(|(_, bytes)| scope.job.submission.decode_graph(&bytes))
-        {
-            graph
+        let must_resolve = scope.job.submission.graph.is_none() || self.must_resolve;
+        let load = move |scope: &Scope| {
+            let submission = &scope.job.submission;
+            let graph = if must_resolve {
+                Some(
+                    submission
+                        .resolve(&Network::from_json(str::from_utf8(&read?.1)?)?, &scope.own.registry)?,
+                )
+            } else {
+                read.ok().and_then(|(_, bytes)| submission.decode_graph(&bytes))
+            };
+            Ok(graph.map(|graph| Loaded::new(graph, memory)))
+        };
+        let is_small =
+            self.needed_memory(&scope.job.submission) <= scope.own.most_at_once as u64 * GRAPH_BYTES.0;
+        self.graph = Some(if is_small {
+            Pending::ready(load(scope))
+        } else {
+            Pending::beside(scope, Turn::default(), load)
+        });
+    }
+
+    /// Gives the graph once.
+    pub fn take_graph(&mut self, scope: &mut Scope) -> Result<Option<Loaded>> {
+        let Some(loaded) = self.graph.as_ref().and_then(Pending::take) else { return Ok(None) };
+        self.graph = None;
+        let loaded = loaded?;
+        if loaded.is_some() {
+            tracing::debug!("the graph of {} is loaded", scope.name);
         } else {
             scope.members.leading.remove(scope.name);
             self.must_resolve = true;
-            return Ok(None);
-        };
+        }
+        Ok(loaded)
+    }
+}
+
+impl Loaded {
+    fn new(graph: Graph, memory: Account) -> Self {
         let processes = graph.processes.iter().map(|process| (process.name.as_str(), process.kind.as_str()));
         let stages = Stages::readable(processes).stage_of.into_iter().map(|stage| stage as StageId).collect();
-        tracing::debug!("the graph of {} is loaded", scope.name);
         let (classes, least_memory) = (Planner::classes(&graph), reservations(&graph, false));
-        Ok(Some(Loaded { classes, least_memory, stages, graph, _memory: memory }))
+        Self { classes, least_memory, stages, graph, _memory: memory }
     }
 }

@@ -5,16 +5,17 @@
 //!
 //! | modules | what they do |
 //! | --- | --- |
-//! | `routing`, `preparing`, `outcomes`, `relieving`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
+//! | `routing`, `preparing`, `outcomes`, `weighing`, `relieving`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
 //! | `state`, `purpose`, `lifecycle` | where it stands, what its runs are for, and what the log says of that |
 //! | `news`, `run` | a run that is on its workers |
 //! | `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
 //! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `stragglers`, `spreading`, `moves` | its other parts |
-//! | `launch`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
+//! | `launch`, `attempt`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
 //!
 //! The design is explained in `journal/decisions/leaders-parts.md`.
 
 mod adoption;
+mod attempt;
 mod attendance;
 mod balance;
 mod branches;
@@ -79,6 +80,7 @@ mod twins;
 mod unlike;
 mod wait;
 mod warm_up;
+mod weighing;
 
 pub(super) use self::candidates::Promised;
 pub(super) use self::state::Job;

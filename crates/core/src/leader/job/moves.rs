@@ -1,13 +1,10 @@
 //! Planned restarts: just after a checkpoint, to let workers go, to take in new ones, or to even the load.
 
-use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::candidates;
-use super::fitting::fits;
-use super::placement::Placement;
 use super::roster::{Layout, Roster};
 use crate::leader::scope::Scope;
 
@@ -38,22 +35,11 @@ pub(super) fn for_leaver(worker: Contact) -> Move {
 }
 
 /// All that has run since the checkpoint began is replayed, so newcomers wait until they could have done as much.
-pub(super) fn for_newcomers(
-    scope: &Scope,
-    roster: &Roster,
-    placement: &Placement,
-    pieces: &[PieceEntry],
-    replay: Time,
-) -> Option<Move> {
+pub(super) fn are_newcomers_due(scope: &Scope, roster: &Roster, replay: Time) -> bool {
     let workers = roster.layout.workers.len();
     let wanted = scope.job.options.workers.map_or(usize::MAX, |wanted| wanted as usize);
     let newcomers = candidates(scope, false).len().min(wanted).saturating_sub(workers);
     let replays = workers.div_ceil(newcomers.max(1)).min(MOST_REPLAYS_AWAITED) as Time;
     let is_due = scope.io.now >= scope.members.settled_at() + NEWCOMERS_DELAY + replays * replay;
-    if newcomers == 0 || !is_due || roster.links.len() < workers {
-        return None;
-    }
-    let layout =
-        placement.with_newcomers(scope, pieces).filter(|layout| fits(scope, placement, layout, pieces))?;
-    Some(Move::To(layout, Reason::WorkersChanged.saying("more workers have joined")))
+    newcomers > 0 && is_due && roster.links.len() >= workers
 }

@@ -8,7 +8,7 @@
 use kahn_protocol::finding::Cycle;
 use kahn_protocol::ledger::Job;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Order {
     pub grows_largest: bool,
     /// What the job had saved when the order last changed.

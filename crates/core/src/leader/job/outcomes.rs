@@ -1,6 +1,7 @@
 //! What a job does about the news and the [outcomes](Outcome) of its run.
 
 use bytesize::ByteSize;
+use kahn_network::ProcessId;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{JobState, Reason, RunChange};
@@ -10,13 +11,14 @@ use super::candidates::{has_had_more, memory_of};
 use super::checkpoints::Complete;
 use super::fitting::could_restore;
 use super::lifecycle::Interruption;
-use super::moves::Handover;
+use super::moves::{Handover, Move};
 use super::placement::Lack;
 use super::purpose::Purpose;
 use super::run::Outcome;
 use super::state::{Job, State};
 use super::{findings, moves, news, spreading};
 use crate::io::Link;
+use crate::leader::beside::Pending;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 use crate::worker::{awaits_commit, lasting_part};
@@ -65,20 +67,12 @@ impl Job {
                 self.hurry_for(scope, leaver);
             }
         }
-        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return };
-        self.manifests.advance(scope.io);
-        let is_audit = self.purpose.is_audit();
-        let mut parked = run.findings.exhaustion.take_lasting(scope.io.now);
-        parked.retain(|cycle| self.spreads.allows(scope.io.now, cycle.processes[0]));
-        if !parked.is_empty() && !is_audit {
-            let pieces = self.manifests.pieces().unwrap_or_default();
-            if let Some(planned) =
-                spreading::for_backlogs(scope, &run.roster.layout, placement, pieces, &parked)
-            {
-                parked.iter().for_each(|cycle| self.spreads.note(scope.io.now, cycle.processes[0]));
-                return self.make_move(scope, Some(planned));
-            }
+        if self.placed().is_some() {
+            self.manifests.advance(scope.io);
         }
+        self.spread_backlogs(scope);
+        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return };
+        let is_audit = self.purpose.is_audit();
         if self.purpose.is_ordinary() {
             let pause_cause = run.store_waits.pause_cause(scope);
             self.lifecycle.review(scope, pause_cause, run.is_started().then_some(&run.roster.layout.workers));
@@ -110,36 +104,23 @@ impl Job {
                 self.lifecycle.note_running(scope, &run.roster.layout.workers);
             }
             // Tokens that queues share are restored once for each, so a job can hold more than it could restore.
-            Outcome::Checkpoint(complete)
-                if !could_restore(scope, placement, &run.roster, &complete.pieces) =>
-            {
-                tracing::warn!(
-                    "{} keeps its last checkpoint, since its workers could not restore its backlog",
-                    scope.name
-                );
-                run.checkpoints.refuse(now);
-                run.stand.miss_checkpoint(complete.checkpoint.number);
-                run.roster.direct(scope.io, &Directive::Abandon(complete.checkpoint.number));
-            }
-            Outcome::Checkpoint(Complete { checkpoint, objects, pieces }) => {
-                self.manifests.note_complete((checkpoint.run, checkpoint.number), pieces);
-                let (number, then) = (checkpoint.number, OnCommit::FollowCheckpoint(objects));
-                run.frontier.cover(RunChange::Checkpoint(checkpoint), Some(then));
-                run.endings.follow_checkpoint(&mut run.frontier, number);
+            Outcome::Checkpoint(complete) => {
+                let answer = could_restore(scope, placement, &run.roster, &complete.pieces);
+                self.then(scope, answer, |job, scope, fits| job.take_checkpoint(scope, complete, fits));
             }
             Outcome::Reading => {
                 placement.queued.note_reading(now, run.queued().collect());
                 if run.stays_put(scope) {
                     return self.relieve_straggler(scope);
                 }
-                let (Some(balance), Some(pieces)) = (&mut run.balance, self.manifests.pieces()) else {
+                let (Some(balance), Some(_)) = (&mut run.balance, self.manifests.pieces()) else {
                     return;
                 };
                 if balance.wants_checkpoint() {
                     run.checkpoints.urge(now);
                 }
-                let planned = balance.after_reading(scope, &run.roster, placement, pieces);
-                self.make_move(scope, planned);
+                let idea = balance.after_reading(scope, &run.roster, placement);
+                self.weigh(scope, idea, true);
             }
             Outcome::Broken(cause) => self.restart(scope, Interruption::Failure(cause)),
             Outcome::Unfit(worker, cause) => self.replace(scope, worker, Interruption::Failure(cause)),
@@ -180,10 +161,7 @@ impl Job {
                 self.lose_floors(scope, of, &why)
             }
             Outcome::Handover(Handover { worker, cause, .. }) => self.hand_over(scope, worker, cause),
-            Outcome::Raised(began) => {
-                let planned = run.move_after(scope, placement, &[], began);
-                self.make_move(scope, planned);
-            }
+            Outcome::Raised(began) => self.move_after(scope, false, began),
             Outcome::Failed { cause, is_temporary, is_sink }
                 if !self.purpose.is_audit()
                     && (is_temporary || is_sink && self.retries.may_be_locked(now, run.is_started())) =>
@@ -193,24 +171,17 @@ impl Job {
             }
             Outcome::Outgrown { process, held, cause } => {
                 placement.states.note_outgrown(process, held);
-                let (layout, pieces) = (&run.roster.layout, self.manifests.pieces().unwrap_or_default());
-                let may_go_on = self.purpose.is_ordinary();
-                if may_go_on
-                    && self.spreads.allows(now, process)
-                    && let Some(planned) = spreading::for_outgrown(scope, layout, placement, pieces, process)
-                {
-                    self.spreads.note(now, process);
-                    self.make_move(scope, Some(planned));
-                } else if may_go_on && has_had_more(scope, &layout.workers) {
-                    let (name, held) = (&placement.graph().process(process).name, ByteSize(held));
-                    let lack = format!("process `{name}` holds {held}, and needs more memory");
-                    self.await_workers(scope, (Reason::Other, "its states do not fit"), lack);
-                } else if let Purpose::Rescue(rescue) = &self.purpose {
-                    // No one firing is at fault, so a run that tried each on a copy of this state would take hours for nothing.
-                    self.fail(scope, rescue.failure.clone());
-                } else {
-                    self.fail_in(scope, cause);
-                }
+                let (layout, pieces) =
+                    (run.roster.layout.clone(), self.manifests.pieces().unwrap_or_default());
+                let answer = match self.purpose.is_ordinary() && self.spreads.allows(now, process) {
+                    true => placement.ask(scope, pieces, move |scope, placement, pieces| {
+                        spreading::for_outgrown(scope, &layout, placement, pieces, process)
+                    }),
+                    false => Pending::ready(None),
+                };
+                self.then(scope, answer, move |job, scope, planned| {
+                    job.take_outgrown(scope, (process, held), cause, planned)
+                });
             }
             Outcome::Failed { cause, .. } => self.fail_in(scope, cause),
             Outcome::Replaying => {
@@ -233,6 +204,53 @@ impl Job {
                 self.purpose = Purpose::Audit { divergence: divergence.clone(), until: now + AUDIT_TIME };
                 self.restart(scope, Interruption::Failure(divergence.into()));
             }
+        }
+    }
+
+    /// Commits a checkpoint that `fits` its workers.
+    fn take_checkpoint(&mut self, scope: &mut Scope, complete: Complete, fits: bool) {
+        let State::Placed(run) = &mut self.state else { return };
+        if !run.checkpoints.note_complete(&complete) {
+            return;
+        }
+        let Complete { checkpoint, objects, pieces, .. } = complete;
+        let number = checkpoint.number;
+        if fits {
+            self.manifests.note_complete((checkpoint.run, number), pieces);
+            run.frontier.cover(RunChange::Checkpoint(checkpoint), Some(OnCommit::FollowCheckpoint(objects)));
+            run.endings.follow_checkpoint(&mut run.frontier, number);
+        } else {
+            tracing::warn!(
+                "{} keeps its last checkpoint, since its workers could not restore its backlog",
+                scope.name
+            );
+            run.checkpoints.refuse(scope.io.now);
+            run.stand.miss_checkpoint(number);
+            run.roster.direct(scope.io, &Directive::Abandon(number));
+        }
+    }
+
+    /// A process that holds so much has outgrown its worker, and this move would give it room.
+    fn take_outgrown(
+        &mut self,
+        scope: &mut Scope,
+        (process, held): (ProcessId, u64),
+        cause: String,
+        planned: Option<Move>,
+    ) {
+        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return };
+        if planned.is_some() {
+            self.spreads.note(scope.io.now, process);
+            self.make_move(scope, planned);
+        } else if self.purpose.is_ordinary() && has_had_more(scope, &run.roster.layout.workers) {
+            let (name, held) = (&placement.graph().process(process).name, ByteSize(held));
+            let lack = format!("process `{name}` holds {held}, and needs more memory");
+            self.await_workers(scope, (Reason::Other, "its states do not fit"), lack);
+        } else if let Purpose::Rescue(rescue) = &self.purpose {
+            // No one firing is at fault, so a run that tried each on a copy of this state would take hours for nothing.
+            self.fail(scope, rescue.failure.clone());
+        } else {
+            self.fail_in(scope, cause);
         }
     }
 

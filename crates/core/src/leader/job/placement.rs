@@ -2,12 +2,12 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use kahn_network::Graph;
 use kahn_network::placement::{Host, station_of};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::plan::Contact;
-use kahn_protocol::time::Time;
 
 use super::candidates::{Chosen, Promised, contacts, last_unseating, memory_of};
 use super::costs::Costs;
@@ -18,12 +18,13 @@ use super::roster::Layout;
 use super::speeds;
 use super::states::States;
 use crate::io::Link;
+use crate::leader::beside::{Pending, Turn};
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 use crate::plan::Planner;
 
 /// What an earlier run has shown that the job lacks.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) enum Lack {
     #[default]
     None,
@@ -35,8 +36,11 @@ pub(super) enum Lack {
     Room(Vec<Contact>),
 }
 
+#[derive(Clone)]
 pub(super) struct Placement {
-    pub loaded: Loaded,
+    /// Tasks share it.
+    pub loaded: Arc<Loaded>,
+    turn: Turn,
     /// Whether it reads antennas that workers listen to.
     pub has_antennas: bool,
     pub costs: Costs,
@@ -49,16 +53,33 @@ pub(super) struct Placement {
     pub order: Order,
     /// Whether its runs try every firing twice.
     pub is_audit: bool,
-    /// When it last could not be placed.
-    pub tried_at: Option<Time>,
 }
 
 impl Placement {
     pub fn new(loaded: Loaded) -> Self {
         let costs = Costs::new(&loaded.graph);
         let has_antennas = loaded.graph.processes.iter().any(|process| station_of(process).is_some());
-        let (queued, states, last, wish, lack, order, is_audit, tried_at) = Default::default();
-        Self { loaded, has_antennas, costs, queued, states, last, wish, lack, order, is_audit, tried_at }
+        let (queued, states, last, wish, lack, order, is_audit, turn) = Default::default();
+        let loaded = Arc::new(loaded);
+        Self { loaded, turn, has_antennas, costs, queued, states, last, wish, lack, order, is_audit }
+    }
+
+    pub fn is_large(&self, scope: &Scope) -> bool {
+        self.graph().processes.len() + self.graph().channels.len() > scope.own.most_at_once
+    }
+
+    /// Whatever places or plans the job goes through this, so that a large one does not hold the leader up.
+    pub fn ask<T: Send + 'static>(
+        &self,
+        scope: &mut Scope,
+        pieces: &[PieceEntry],
+        work: impl FnOnce(&Scope, &Self, &[PieceEntry]) -> T + Send + 'static,
+    ) -> Pending<T> {
+        if !self.is_large(scope) {
+            return Pending::ready(work(scope, self, pieces));
+        }
+        let (copy, pieces) = (self.clone(), pieces.to_vec());
+        Pending::beside(scope, self.turn.clone(), move |scope| work(scope, &copy, &pieces))
     }
 
     pub fn graph(&self) -> &Graph {
@@ -128,18 +149,23 @@ impl Placement {
         chosen
     }
 
+    /// What a worker has for the job's reservations.
+    pub fn memory_on(&self, scope: &Scope, link: Link, member: &Member) -> u64 {
+        let leading = if link == Link::Own { scope.members.leading_bytes() } else { 0 };
+        let taken = member.other_runs(scope.run).map(|share| share.reserved).sum::<u64>() + leading;
+        let memory = member.profile.memory.saturating_sub(taken);
+        let is_full = matches!(&self.lack, Lack::Room(full) if full.contains(&member.contact()));
+        if is_full && member.other_runs(scope.run).next().is_some() {
+            memory.min(member.status.room + member.runs.get(&scope.run).map_or(0, |share| share.reserved))
+        } else {
+            memory
+        }
+    }
+
     pub fn hosts(&self, scope: &Scope, chosen: &Chosen) -> Vec<Host> {
         let shared_disk = scope.members.shared_disks(false);
         let host = |(&(link, member), speed): (&(Link, &Member), f64)| {
-            let leading = if link == Link::Own { scope.members.leading_bytes() } else { 0 };
-            let taken = member.other_runs(scope.run).map(|share| share.reserved).sum::<u64>() + leading;
-            let mut memory = member.profile.memory.saturating_sub(taken);
-            if matches!(&self.lack, Lack::Room(full) if full.contains(&member.contact()))
-                && member.other_runs(scope.run).next().is_some()
-            {
-                memory = memory
-                    .min(member.status.room + member.runs.get(&scope.run).map_or(0, |share| share.reserved));
-            }
+            let memory = self.memory_on(scope, link, member);
             self.costs.host(
                 member.contact().id,
                 Host {
@@ -184,7 +210,7 @@ impl Placement {
         hosts: &'a [Host],
         pieces: &'a [PieceEntry],
     ) -> Planner<'a> {
-        let Loaded { graph, classes, stages, .. } = &self.loaded;
+        let Loaded { graph, classes, stages, .. } = &*self.loaded;
         Planner {
             job: scope.job,
             graph,

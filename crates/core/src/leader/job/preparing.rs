@@ -10,7 +10,6 @@ use kahn_protocol::time::Time;
 
 use super::adoption::Adopted;
 use super::floors::{Search, Whole};
-use super::launch::launch;
 use super::lifecycle::Interruption;
 use super::placement::Placement;
 use super::planning::Shortage;
@@ -75,6 +74,12 @@ impl Job {
     pub(super) fn prepare(&mut self, scope: &mut Scope, since: Time) {
         if attendance::is_early(scope) {
             return self.lifecycle.wait(scope, Wait::Start);
+        } else if self.launch.is_planning() {
+            // A job that has been refused still lacks the same, for all that is known.
+            if !self.launch.is_refused() {
+                self.lifecycle.wait_for_workers(scope, Wait::Planning, since);
+            }
+            return;
         }
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
         // An audit must pass again the firing that went wrong.
@@ -118,7 +123,7 @@ impl Job {
         if let Some(wait) = self.deaths.awaited(scope, placement.graph()) {
             return self.lifecycle.wait(scope, wait);
         }
-        match launch(scope, placement, pieces, floors.as_ref()) {
+        match self.launch.advance(scope, placement, pieces, floors.as_ref()) {
             Ok(roster) => {
                 let mut run = Run::new(scope, roster);
                 if let Some(floors) = floors {

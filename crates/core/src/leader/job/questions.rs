@@ -9,6 +9,7 @@ use super::room;
 use super::state::{Job, State};
 use super::wait::Wait;
 use crate::io::{Io, Link};
+use crate::leader::beside::Pending;
 use crate::leader::scope::Scope;
 
 impl Job {
@@ -16,10 +17,11 @@ impl Job {
         matches!(self.state, State::Placed(_) | State::Adopting(_))
     }
 
-    /// Whether it waits for more than workers that may be on their way.
+    /// Whether it waits for more than workers that may be on their way, and its plans.
     pub fn is_held(&self) -> bool {
-        let is_for_arrivals =
-            |wait: &Wait| matches!(wait, Wait::Wanted(_) | Wait::OwnWorkers | Wait::Newcomers);
+        let is_for_arrivals = |wait: &Wait| {
+            matches!(wait, Wait::Wanted(_) | Wait::OwnWorkers | Wait::Newcomers | Wait::Planning)
+        };
         !self.is_placed() && self.lifecycle.waits_for().is_some_and(|wait| !is_for_arrivals(wait))
     }
 
@@ -98,13 +100,21 @@ impl Job {
     }
 
     /// Says why, if the job could not go on without this worker. Otherwise adds what it would take on the others.
-    pub fn check_without(&self, scope: &Scope, link: Link, promised: &mut Promised) -> Result<(), String> {
+    pub fn check_without(
+        &self,
+        scope: &mut Scope,
+        link: Link,
+        mut promised: Promised,
+    ) -> Pending<Result<Promised, String>> {
         let Some(placement) = self.placement.as_ref().filter(|_| self.must_move_for(scope, link)) else {
-            return Ok(());
+            return Pending::ready(Ok(promised));
         };
-        let mut others = candidates(scope, true);
-        others.retain(|(other, member)| *other != link && !member.is_going(scope.io.now));
-        let fits = room::check(scope, placement, others, promised);
-        fits.map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
+        placement.ask(scope, &[], move |scope, placement, _| {
+            let mut others = candidates(scope, true);
+            others.retain(|(other, member)| *other != link && !member.is_going(scope.io.now));
+            let fits = room::check(scope, placement, others, &mut promised);
+            fits.map(|()| promised)
+                .map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
+        })
     }
 }

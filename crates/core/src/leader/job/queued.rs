@@ -7,7 +7,7 @@ const REBUILDING_TIME: Time = 30 * SECOND;
 /// A total that has risen by less than this between two readings is steady.
 const LEAST_RISE: u64 = 1 << 20;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Queued {
     /// By process: in the latest reading, and in the last of earlier runs.
     latest: Vec<u64>,

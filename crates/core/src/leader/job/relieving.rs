@@ -19,6 +19,7 @@ use kahn_protocol::plan::Contact;
 
 use super::lifecycle::Interruption;
 use super::moves::{self, Move};
+use super::seats::plan_lives;
 use super::state::{Job, State};
 use crate::election::Loss;
 use crate::leader::scope::Scope;
@@ -83,13 +84,21 @@ impl Job {
     /// slow is not worth a restart.
     pub(super) fn hand_over(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
         let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return };
-        let is_worth_it = |next| {
-            cause.reason != Reason::UnevenLoad
-                || run.seats.is_safe_to_move(scope, placement, &run.roster, next)
-        };
-        if self.successor(scope, worker).is_some_and(is_worth_it) {
-            self.replace(scope, worker, Interruption::Move(cause));
+        let Some(next @ (seat, spare)) = self.successor(scope, worker) else { return };
+        if cause.reason != Reason::UnevenLoad {
+            return self.replace(scope, worker, Interruption::Move(cause));
+        } else if !run.seats.is_safe_to_move(seat) {
+            return;
         }
+        let mut workers = run.roster.layout.workers.clone();
+        workers[seat as usize] = spare;
+        let answer = plan_lives(scope, placement, (&run.roster, &workers), &[seat], &[]);
+        self.then(scope, answer, move |job, scope, plans| {
+            let is_safe = job.placed().is_some_and(|run| run.seats.is_safe_to_move(seat));
+            if plans.is_ok() && is_safe && job.successor(scope, worker) == Some(next) {
+                job.replace(scope, worker, Interruption::Move(cause));
+            }
+        });
     }
 
     pub(super) fn make_move(&mut self, scope: &mut Scope, planned: Option<Move>) {

@@ -61,6 +61,7 @@ impl Layout {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Roster {
     run: RunId,
     pub layout: Layout,

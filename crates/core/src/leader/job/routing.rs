@@ -46,10 +46,16 @@ impl Job {
                 (self.manifests.damage, self.manifests.is_damage_new) = (Some(format!("{error:#}")), true);
             }
         } else {
-            match self.loader.take_answer(scope, ticket, result) {
-                Ok(loaded) => self.placement = loaded.map(Placement::new),
-                Err(error) => self.fail(scope, format!("its network cannot be loaded: {error:#}")),
-            }
+            self.loader.take_answer(scope, ticket, result);
+            self.take_graph(scope);
+        }
+    }
+
+    fn take_graph(&mut self, scope: &mut Scope) {
+        match self.loader.take_graph(scope) {
+            Ok(None) => {}
+            Ok(Some(loaded)) => self.placement = Some(Placement::new(loaded)),
+            Err(error) => self.fail(scope, format!("its network cannot be loaded: {error:#}")),
         }
     }
 
@@ -106,14 +112,15 @@ impl Job {
                 }
                 run.balance.as_mut().expect("the run has started").note_cycle(scope.io.now);
                 let began = run.checkpoints.began;
-                let planned = run.move_after(scope, placement, pieces, began);
-                self.make_move(scope, planned);
+                self.move_after(scope, true, began);
             }
             _ => {}
         }
     }
 
     pub fn advance(&mut self, scope: &mut Scope) {
+        self.take_graph(scope);
+        self.take_answered_steps(scope);
         self.cleanup.advance(scope.io);
         if matches!(self.state, State::Placed(_)) {
             self.fed.advance(scope);

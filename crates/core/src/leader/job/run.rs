@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
-use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
@@ -16,7 +15,7 @@ use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{NEVER, SECOND, Time};
 use kahn_protocol::usage::Usage;
 
-use super::balance::{Balance, History};
+use super::balance::{Balance, History, Idea};
 use super::candidates::{Promised, candidates};
 use super::checkpoints::{Checkpoints, Complete};
 use super::endings::Endings;
@@ -24,7 +23,7 @@ use super::findings::{Describer, Findings};
 use super::floors::Keepers;
 use super::frontier::Frontier;
 use super::headway::Headway;
-use super::moves::{self, Handover, Move};
+use super::moves::{self, Handover};
 use super::paths::BrokenPaths;
 use super::placement::Placement;
 use super::room;
@@ -36,6 +35,7 @@ use super::stop::Stop;
 use super::store_waits::StoreWaits;
 use super::stragglers::Stragglers;
 use crate::io::Link;
+use crate::leader::beside::Pending;
 use crate::leader::scope::Scope;
 
 /// Well within the time that a worker has to leave after SIGTERM.
@@ -137,6 +137,8 @@ pub(super) struct Run {
     pub broken_paths: BrokenPaths,
     pub replay_report_at: Time,
     cut_off_check_at: Time,
+    /// Whether the job could do without the workers that are cut off.
+    cut_off_check: Option<Pending<bool>>,
 }
 
 impl Run {
@@ -176,6 +178,7 @@ impl Run {
             broken_paths: BrokenPaths::default(),
             replay_report_at: now,
             cut_off_check_at: now,
+            cut_off_check: None,
             roster,
         }
     }
@@ -422,22 +425,17 @@ impl Run {
         Some(self.out_of_memory(scope, placement, crowded))
     }
 
-    /// The move to make, now that it could be restored from where it was when a checkpoint or a rise `began`.
-    pub fn move_after(
-        &mut self,
-        scope: &Scope,
-        placement: &mut Placement,
-        pieces: &[PieceEntry],
-        began: Time,
-    ) -> Option<Move> {
-        let may_move = self.headway.allows_move(scope.io.now, scope.job) && !self.stays_put(scope);
-        let (roster, balance) = (&self.roster, self.balance.as_mut()?);
+    /// Whether to take in new workers, now that it could be restored from where it was when a checkpoint or a rise `began`.
+    pub fn wants_newcomers(&self, scope: &Scope, began: Time) -> bool {
         // To a job that follows a clock and keeps up, a newcomer is worth more as a spare.
-        let wants_workers = self.keepers.is_none() || balance.stays_late(scope.io.now);
-        let for_newcomers = || moves::for_newcomers(scope, roster, placement, pieces, scope.io.now - began);
-        roster.leaver(scope).map(moves::for_leaver).or_else(|| wants_workers.then(for_newcomers)?).or_else(
-            || may_move.then(|| balance.after_checkpoint(scope, roster, placement, pieces, began))?,
-        )
+        self.balance.as_ref().is_some_and(|it| self.keepers.is_none() || it.stays_late(scope.io.now))
+            && moves::are_newcomers_due(scope, &self.roster, scope.io.now - began)
+    }
+
+    /// How it might even its load at that point.
+    pub fn idea_after(&mut self, scope: &Scope, placement: &mut Placement, began: Time) -> Option<Idea> {
+        let may_move = self.headway.allows_move(scope.io.now, scope.job) && !self.stays_put(scope);
+        self.balance.as_mut().filter(|_| may_move)?.after_checkpoint(scope, &self.roster, placement, began)
     }
 
     /// Workers that have joined since it was placed must be tried first.
@@ -480,10 +478,23 @@ impl Run {
             let (id, is_unable) = (self.roster.worker(link)?.id, unable.contains(&link));
             (is_unable || scope.health.is_cut_off(id)).then_some((link, id, self.store_waits.cause_on(link)?))
         };
+        let check = self.cut_off_check.take();
         let (link, id, cause) = self.roster.links.keys().find_map(trouble)?;
-        let mut others = candidates(scope, false);
-        others.retain(|(other, _)| !self.store_waits.is_unable(*other) || !reads_store);
-        room::check(scope, placement, others, &mut Promised::new()).ok()?;
+        let check = check.unwrap_or_else(|| {
+            let links = scope.members.iter().map(|(link, _)| link);
+            let useless =
+                BTreeSet::from_iter(links.filter(|&it| reads_store && self.store_waits.is_unable(it)));
+            placement.ask(scope, &[], move |scope, placement, _| {
+                let mut others = candidates(scope, false);
+                others.retain(|(other, _)| !useless.contains(other));
+                room::check(scope, placement, others, &mut Promised::new()).is_ok()
+            })
+        });
+        let Some(fits) = check.take() else {
+            (self.cut_off_check, self.cut_off_check_at) = (Some(check), scope.io.now);
+            return None;
+        };
+        fits.then_some(())?;
         if unable.contains(&link) {
             scope.health.suspect(scope.io.now, id);
         }

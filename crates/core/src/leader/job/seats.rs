@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::placement::Slot;
+use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::ledger::RunChange;
 use kahn_protocol::lives::Seat;
@@ -15,6 +16,7 @@ use kahn_protocol::load::Load;
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::planted::Planted;
 
+use super::attempt::{Attempt, Basis};
 use super::candidates::{Chosen, candidates, last_unseating};
 use super::floors::{Search, Whole};
 use super::placement::Placement;
@@ -22,12 +24,15 @@ use super::planning::{Shortage, Terms, plan};
 use super::room;
 use super::roster::Roster;
 use crate::io::Link;
+use crate::leader::beside::Pending;
 use crate::leader::log::OnCommit;
 use crate::leader::members::{Member, Share};
 use crate::leader::scope::Scope;
 
 /// A seat that needs more new lives than this between two checkpoints is no better off for them.
 const MOST_LIVES: u32 = 2;
+
+type Parts = Vec<(Link, u64, WorkerPlan)>;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Vacancy {
@@ -40,6 +45,8 @@ enum Vacancy {
 #[derive(Default)]
 pub(super) struct Seats {
     vacant: BTreeMap<Seat, Vacancy>,
+    /// The plans of the lives that have none.
+    attempt: Option<Attempt<Result<Parts, String>>>,
     /// How many lives are on their way into the log.
     pub unlogged: usize,
     /// How many new lives each has been sent since the last checkpoint.
@@ -76,19 +83,9 @@ impl Seats {
         self.with_endings.insert(seat);
     }
 
-    /// Whether nothing is known that would keep a life from starting on this spare, and so restart the job.
-    pub fn is_safe_to_move(
-        &self,
-        scope: &Scope,
-        placement: &Placement,
-        roster: &Roster,
-        (seat, spare): (Seat, Contact),
-    ) -> bool {
-        let mut workers = roster.layout.workers.clone();
-        workers[seat as usize] = spare;
-        !self.with_endings.contains(&seat)
-            && !self.unserved.values().any(|seats| seats.contains(&seat))
-            && plan_lives(scope, placement, (roster, &workers), &[seat], &[]).is_ok()
+    /// Whether nothing is known of a seat's floors that would keep a life from starting, and so restart the job.
+    pub fn is_safe_to_move(&self, seat: Seat) -> bool {
+        !self.with_endings.contains(&seat) && !self.unserved.values().any(|seats| seats.contains(&seat))
     }
 
     /// Whether a seat's worker has had its plan, so that its death may be the doing of a process.
@@ -133,6 +130,7 @@ impl Seats {
         roster.layout.workers[seat as usize] = next;
         roster.links.retain(|_, index| *index != seat as usize || Planted::AnySaves.is_on());
         self.vacant.insert(seat, Vacancy::Unplanned);
+        self.attempt = None;
         scope.commit(RunChange::Life(seat, next));
         scope.then(OnCommit::Seat);
         self.unlogged += 1;
@@ -147,7 +145,8 @@ impl Seats {
     ) -> Result<(), String> {
         let (graph, seats) = (placement.graph(), self.vacant.keys().copied());
         let seats = Vec::from_iter(seats.filter(|&seat| !self.is_planned(seat)));
-        if self.unlogged > 0 || seats.is_empty() {
+        let is_planning = self.attempt.as_ref().is_some_and(|attempt| !attempt.answer.is_ready());
+        if self.unlogged > 0 || seats.is_empty() || is_planning {
             return Ok(());
         }
         let mut found = vec![];
@@ -161,7 +160,28 @@ impl Seats {
         if found.len() < seats.len() {
             return Ok(());
         }
-        let mut parts = plan_lives(scope, placement, (roster, &roster.layout.workers), &seats, &found)?;
+        let basis = || Basis::new(scope.job, &found, |sink| seats.contains(&(roster.index_of(sink) as Seat)));
+        let (basis, present) = (self.attempt.is_none().then(basis), basis());
+        if let Some(basis) = basis {
+            let pieces = Vec::from_iter(found.iter().flat_map(|floors| floors.pieces.iter().cloned()));
+            let answer = plan_lives(scope, placement, (roster, &roster.layout.workers), &seats, &pieces);
+            self.attempt = Some(Attempt::new(scope, placement, basis, answer));
+        }
+        let Some((answer, attempt)) = Attempt::finish(&mut self.attempt) else { return Ok(()) };
+        let mut parts = match answer {
+            Ok(parts)
+                if attempt.still_fits(
+                    scope,
+                    placement,
+                    &present,
+                    seats.iter().map(|&seat| &parts[seat as usize]),
+                ) =>
+            {
+                parts
+            }
+            Err(why) if attempt.is_of_present(scope, &present) => return Err(why),
+            _ => return Ok(()),
+        };
         roster.note_windows(graph, &parts);
         // Each removal leaves the lower seats' plans in their places.
         for (&seat, floors) in seats.iter().zip(found).rev() {
@@ -214,22 +234,24 @@ pub(super) fn spares<'a>(scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
     spares
 }
 
-/// Returns the parts of all the run's workers, of which only those of these seats must fit.
-fn plan_lives(
-    scope: &Scope,
+/// Gives the parts of all the run's workers, of which only those of these seats must fit.
+pub(super) fn plan_lives(
+    scope: &mut Scope,
     placement: &Placement,
     (roster, workers): (&Roster, &[Contact]),
     seats: &[Seat],
-    floors: &[Whole],
-) -> Result<Vec<(Link, u64, WorkerPlan)>, String> {
-    let find = |worker: &Contact| scope.members.find(worker.id);
-    let any = find(&workers[seats[0] as usize]).expect("a life ends with its worker");
-    // A worker that has gone had no processes, so any other may stand for it.
-    let chosen = workers.iter().map(|worker| find(worker).unwrap_or(any)).collect();
-    let pieces = Vec::from_iter(floors.iter().flat_map(|floors| floors.pieces.iter().cloned()));
-    match plan(scope, placement, &pieces, &chosen, Terms::Lives(roster, seats)) {
-        Ok(plans) => Ok(plans.parts),
-        Err(Shortage::Lasting(why)) => Err(why),
-        Err(_) => unreachable!("only a run that may go anywhere waits"),
-    }
+    pieces: &[PieceEntry],
+) -> Pending<Result<Parts, String>> {
+    let (roster, workers, seats) = (roster.clone(), workers.to_vec(), seats.to_vec());
+    placement.ask(scope, pieces, move |scope, placement, pieces| {
+        let find = |worker: &Contact| scope.members.find(worker.id);
+        let any = find(&workers[seats[0] as usize]).expect("a life ends with its worker");
+        // A worker that has gone had no processes, so any other may stand for it.
+        let chosen = workers.iter().map(|worker| find(worker).unwrap_or(any)).collect();
+        match plan(scope, placement, pieces, &chosen, Terms::Lives(&roster, &seats)) {
+            Ok(plans) => Ok(plans.parts),
+            Err(Shortage::Lasting(why)) => Err(why),
+            Err(_) => unreachable!("only a run that may go anywhere waits"),
+        }
+    })
 }

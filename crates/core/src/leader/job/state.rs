@@ -12,6 +12,7 @@ use super::balance::History;
 use super::cleanup::Cleanup;
 use super::deaths::Deaths;
 use super::fed::Fed;
+use super::launch::Launch;
 use super::lifecycle::{Interruption, Lifecycle};
 use super::loading::Loader;
 use super::loss::Loss;
@@ -22,6 +23,7 @@ use super::retries::Retries;
 use super::run::Run;
 use super::spreading::Spreads;
 use crate::io::Io;
+use crate::leader::beside::Pending;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
@@ -53,6 +55,10 @@ impl State {
     }
 }
 
+type Step = Box<dyn FnOnce(&mut Job, &mut Scope) + Send>;
+/// Gives a step, once its answer has come.
+type Sequel = Box<dyn FnMut() -> Option<Step> + Send>;
+
 pub(in crate::leader) struct Job {
     folder: String,
     /// How often the job had been mended. After another it has another graph.
@@ -64,6 +70,9 @@ pub(in crate::leader) struct Job {
     pub(super) loader: Loader,
     /// `None` until the graph is loaded.
     pub(super) placement: Option<Placement>,
+    pub(super) launch: Launch,
+    /// What waits for planning, in its present state.
+    sequels: Vec<Sequel>,
     pub(super) manifests: Manifests,
     pub(super) cleanup: Cleanup,
     pub(super) fed: Fed,
@@ -90,6 +99,8 @@ impl Job {
             lifecycle: Lifecycle::new(scope, silence),
             loader: Loader::default(),
             placement: None,
+            launch: Launch::default(),
+            sequels: vec![],
             manifests: Manifests::default(),
             cleanup: Cleanup::default(),
             fed: Fed::default(),
@@ -138,8 +149,33 @@ impl Job {
         self.loss.cancel(io);
     }
 
+    /// Takes a step once an answer has come, which may be at once, unless the run has ended by then.
+    pub(super) fn then<T: Send + 'static>(
+        &mut self,
+        scope: &mut Scope,
+        answer: Pending<T>,
+        step: impl FnOnce(&mut Self, &mut Scope, T) + Send + 'static,
+    ) {
+        if let Some(answer) = answer.take() {
+            return step(self, scope, answer);
+        }
+        let mut step = Some(step);
+        self.sequels.push(Box::new(move || {
+            let (answer, step) = (answer.take()?, step.take()?);
+            Some(Box::new(move |job, scope| step(job, scope, answer)))
+        }));
+    }
+
+    pub(super) fn take_answered_steps(&mut self, scope: &mut Scope) {
+        while let Some((at, step)) = self.sequels.iter_mut().zip(0..).find_map(|(it, at)| Some((at, it()?))) {
+            drop(self.sequels.remove(at));
+            step(self, scope);
+        }
+    }
+
     pub(super) fn enter(&mut self, next: State) -> Option<Box<Run>> {
         assert!(self.state.may_become(&next), "a job's states come in order");
+        (self.launch, self.sequels) = Default::default();
         let State::Placed(run) = std::mem::replace(&mut self.state, next) else { return None };
         self.last_usage = Usage { delays: Default::default(), ..run.usage.values().sum() };
         Some(run)

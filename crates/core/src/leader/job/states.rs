@@ -10,7 +10,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 
 use crate::plan::grown_states;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct States {
     /// What each has in the last checkpoint, beyond its declaration.
     undeclared: BTreeMap<ProcessId, u64>,

@@ -37,6 +37,8 @@ pub(super) enum Wait {
     /// Some of its workers may be on their way to this leader.
     OwnWorkers,
     Newcomers,
+    /// The leader is making its plans.
+    Planning,
     /// This worker may still be in a fresh start of one of its sinks, for an earlier run.
     OldStart(Contact),
     /// So many workers have died under it, and this may be to blame.
@@ -103,6 +105,7 @@ impl fmt::Display for Wait {
             ),
             Self::OwnWorkers => write!(f, "a new leader waits for its workers, which are still reporting"),
             Self::Newcomers => write!(f, "it starts once workers have stopped joining"),
+            Self::Planning => write!(f, "the leader is working out where its processes go"),
             Self::OldStart(worker) => write!(
                 f,
                 "an earlier run is still in a sink's `start` on worker {}, and could clear what the next writes; \

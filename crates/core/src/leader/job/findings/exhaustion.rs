@@ -49,6 +49,8 @@ pub(in crate::leader::job) struct Exhaustion {
     reported: BTreeSet<ProcessId>,
     /// When cycles were last offered for spreading.
     offered_at: Time,
+    /// A move for them is being planned, and until then the job is not given up.
+    pub is_weighed: bool,
     /// Whether the job could be tried in another order of growth, and whether it is out of memory only in this one.
     pub may_retry: bool,
     pub wants_retry: bool,
@@ -87,12 +89,20 @@ impl Exhaustion {
     pub fn take_lasting(&mut self, now: Time) -> Vec<Arc<Cycle>> {
         let is_due = |held: &&Held| held.seen_at >= held.since.max(self.offered_at) + SPREAD_AFTER;
         let lasting = BTreeMap::from_iter(
-            self.held.values().filter(is_due).map(|held| (held.waits.1, held.cycle.clone())),
+            self.held
+                .values()
+                .filter(|held| !self.is_weighed && is_due(held))
+                .map(|held| (held.waits.1, held.cycle.clone())),
         );
         if !lasting.is_empty() {
             self.offered_at = now;
         }
         lasting.into_values().collect()
+    }
+
+    /// No move would help them.
+    pub fn note_weighed(&mut self, now: Time) {
+        (self.is_weighed, self.offered_at) = (false, now);
     }
 
     /// Once the job is out of memory, returns the workers on which other jobs are the reason.
@@ -103,7 +113,8 @@ impl Exhaustion {
         describe: &Describer,
         endings: &Endings,
     ) -> Option<Vec<Contact>> {
-        let changed_at = self.held.values().map(|held| held.since.max(self.over_at)).max()?;
+        let changed_at = self.held.values().map(|held| held.since.max(self.over_at)).max();
+        let changed_at = changed_at.filter(|_| !self.is_weighed)?;
         let hops = self.held.values().flat_map(|held| &held.cycle.hops);
         let involved = BTreeSet::from_iter(hops.map(|hop| describe.roster.host_of(hop.process)));
         let members = involved.iter().filter_map(|worker| Some(scope.members.find(worker.id)?.1));
