@@ -168,7 +168,7 @@ impl Run {
             failed_at: None,
             hangs: BTreeMap::new(),
             ask_for_hangs_at: 0,
-            findings: Findings::new(processes, scope.job.stall.clone()),
+            findings: Findings::new(scope, processes),
             store_waits: StoreWaits::default(),
             balance: None,
             stragglers: Stragglers::default(),
@@ -389,6 +389,7 @@ impl Run {
             };
             if self.frontier.is_behind() {
                 self.checkpoints.note_replay(now);
+                self.findings.note_replay(now);
             }
             while !self.frontier.is_behind()
                 && let Some(directive) =

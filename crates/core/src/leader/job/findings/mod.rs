@@ -50,7 +50,7 @@ pub(super) struct Findings {
 }
 
 impl Findings {
-    pub fn new(processes: usize, logged: Option<Stall>) -> Self {
+    pub fn new(scope: &Scope, processes: usize) -> Self {
         Self {
             predictor: Predictor::default(),
             stuck: BTreeSet::new(),
@@ -58,7 +58,7 @@ impl Findings {
             proofs: vec![],
             questions: BTreeMap::new(),
             stalls: Stalls::default(),
-            open_stalls: OpenStalls::new(logged),
+            open_stalls: OpenStalls::new(scope),
             has_told_of_night: false,
             exhaustion: Exhaustion::default(),
             backlogs: Backlogs::default(),
@@ -79,8 +79,15 @@ impl Findings {
 
     /// These processes start again from their floors.
     pub fn forget(&mut self, now: Time, processes: &[ProcessId]) {
-        self.note_over(now, processes);
+        self.pruning.note_over(now, processes);
         self.pruning.revive(processes);
+        self.exhaustion.note_over(now, processes);
+        self.open_stalls.note_life(now, processes);
+    }
+
+    /// Some process has yet to do again what its neighbour has seen.
+    pub fn note_replay(&mut self, now: Time) {
+        self.open_stalls.note_replay(now);
     }
 
     pub fn take(&mut self, scope: &mut Scope, describe: &Describer, classes: &[u32], finding: Finding) {
@@ -114,11 +121,11 @@ impl Findings {
             Finding::Held { sink, wait_number, cycle } => {
                 self.exhaustion.note_held(now, sink, wait_number, cycle)
             }
-            Finding::Resumed(sink) => self.open_stalls.end(sink),
+            Finding::Resumed(sink) => self.open_stalls.resume(sink),
             Finding::Stall { sink, waited, chain, lacks_memory } => {
                 let cause = describe.stall(sink, &chain, lacks_memory);
                 let since = scope.io.unix - waited as f64 / 1e9;
-                self.open_stalls.begin(Stall { sink, since, cause: cause.clone() });
+                self.open_stalls.begin(scope.job, Stall { sink, since, cause: cause.clone() });
                 let age = scope.job.origin.map_or(0.0, |origin| scope.io.unix - origin);
                 if describe.awaits_night(&chain, (age * 1e9) as Time)
                     && std::mem::replace(&mut self.has_told_of_night, true)
@@ -163,13 +170,14 @@ impl Findings {
     /// The job's status shows it until [`Finding::Resumed`] says that the process has returned.
     pub fn note_hung(&mut self, scope: &mut Scope, process: ProcessId, name: String, cause: Cause) {
         let since = scope.io.unix - kahn_protocol::limits::HUNG as f64 / 1e9;
-        self.open_stalls.begin(Stall { sink: process, since, cause: cause.clone() });
+        self.open_stalls.begin(scope.job, Stall { sink: process, since, cause: cause.clone() });
         scope.record_stall(vec![name], cause);
     }
 
     /// Its event was logged by an earlier leader.
     pub fn take_over_stall(&mut self, scope: &Scope, sink: ProcessId, waited: Time, cause: Cause) {
-        self.open_stalls.take_over(Stall { sink, since: scope.io.unix - waited as f64 / 1e9, cause });
+        self.open_stalls
+            .take_over(scope.job, Stall { sink, since: scope.io.unix - waited as f64 / 1e9, cause });
     }
 
     fn admit(&mut self, scope: &mut Scope, stall: EventKind) {

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
-use kahn_protocol::ledger::{EventKind, RunChange, Stall};
+use kahn_protocol::ledger::{EventKind, Job, RunChange, Stall};
+use kahn_protocol::limits::STALL;
 use kahn_protocol::time::{SECOND, Time};
 
 use crate::leader::scope::Scope;
@@ -14,28 +15,83 @@ const CALM: Time = 10 * SECOND;
 /// The rest are recorded as one event, this often.
 const FOLD: Time = SECOND;
 
+/// By this long after a replay, a detector has found again any stall that goes on.
+const FINDING_AGAIN: Time = 2 * STALL;
+
+struct Open {
+    stall: Stall,
+    /// What its sink had saved. A process that doesn't return may be no sink.
+    saved: Option<u64>,
+    /// A seat has had a new life since it began, and the replay may move its chain without giving its sink anything.
+    has_outlived: bool,
+    /// No detector stands by it any more. It lasts until its sink saves more, or it has not been found again in time.
+    is_doubted: bool,
+}
+
+fn saved(job: &Job, sink: ProcessId) -> Option<u64> {
+    job.sinks.get(&sink).map(|sink| sink.position.bytes)
+}
+
 /// The stalls that have not ended. The job's status has the longest.
 pub(super) struct OpenStalls {
-    by_sink: BTreeMap<ProcessId, Stall>,
+    by_sink: BTreeMap<ProcessId, Open>,
     logged: Option<Stall>,
     /// The sinks whose latest stall had no event, and so needs none at its end.
     eventless: BTreeSet<ProcessId>,
+    /// When the run was last replaying, or was taken up.
+    replayed_at: Time,
+    /// Whether any may be doubted.
+    has_doubts: bool,
 }
 
 impl OpenStalls {
     /// An adopted run goes on with the stall that the log has.
-    pub fn new(logged: Option<Stall>) -> Self {
-        let by_sink = logged.iter().map(|stall| (stall.sink, stall.clone())).collect();
-        Self { by_sink, logged, eventless: BTreeSet::new() }
+    pub fn new(scope: &Scope) -> Self {
+        let logged = scope.job.stall.clone();
+        let open = |stall: &Stall| {
+            let saved = saved(scope.job, stall.sink);
+            (stall.sink, Open { stall: stall.clone(), saved, has_outlived: false, is_doubted: true })
+        };
+        let by_sink = logged.iter().map(open).collect();
+        Self { by_sink, logged, eventless: BTreeSet::new(), replayed_at: scope.io.now, has_doubts: true }
     }
 
-    pub fn begin(&mut self, stall: Stall) {
+    pub fn begin(&mut self, job: &Job, mut stall: Stall) {
         self.eventless.remove(&stall.sink);
-        self.by_sink.insert(stall.sink, stall);
+        let saved = saved(job, stall.sink);
+        let goes_on = |open: &&Open| (open.has_outlived || open.is_doubted) && open.saved == saved;
+        let earlier = self.by_sink.get(&stall.sink).filter(goes_on);
+        stall.since = earlier.map_or(stall.since, |open| open.stall.since.min(stall.since));
+        self.by_sink
+            .insert(stall.sink, Open { stall, saved, has_outlived: earlier.is_some(), is_doubted: false });
     }
 
-    pub fn take_over(&mut self, stall: Stall) {
-        self.by_sink.entry(stall.sink).or_insert(stall);
+    pub fn take_over(&mut self, job: &Job, stall: Stall) {
+        let saved = saved(job, stall.sink);
+        let open = self.by_sink.entry(stall.sink);
+        open.or_insert(Open { stall, saved, has_outlived: false, is_doubted: false }).is_doubted = false;
+    }
+
+    /// These processes, which are in order, start again from their floors.
+    pub fn note_life(&mut self, now: Time, processes: &[ProcessId]) {
+        self.by_sink.retain(|id, open| {
+            let is_replaced = processes.binary_search(id).is_ok();
+            (open.has_outlived, open.is_doubted) = (true, open.is_doubted || is_replaced);
+            open.saved.is_some() || !is_replaced
+        });
+        (self.replayed_at, self.has_doubts) = (now, true);
+    }
+
+    pub fn note_replay(&mut self, now: Time) {
+        self.replayed_at = now;
+    }
+
+    /// Its detector has seen its chain move.
+    pub fn resume(&mut self, sink: ProcessId) {
+        match self.by_sink.get_mut(&sink).filter(|open| open.has_outlived && open.saved.is_some()) {
+            Some(open) => (open.is_doubted, self.has_doubts) = (true, true),
+            None => self.end(sink),
+        }
     }
 
     pub fn keep_out_of_events(&mut self, sink: ProcessId) {
@@ -47,14 +103,19 @@ impl OpenStalls {
     }
 
     pub fn log(&mut self, scope: &mut Scope) {
-        if self
-            .logged
-            .as_ref()
-            .map_or(self.by_sink.is_empty(), |logged| self.by_sink.get(&logged.sink) == Some(logged))
-        {
+        if self.has_doubts {
+            self.has_doubts = scope.io.now < self.replayed_at + FINDING_AGAIN;
+            self.by_sink.retain(|&sink, open| {
+                !open.is_doubted || self.has_doubts && open.saved == saved(scope.job, sink)
+            });
+        }
+        let is_open =
+            |logged: &Stall| self.by_sink.get(&logged.sink).is_some_and(|open| open.stall == *logged);
+        if self.logged.as_ref().map_or(self.by_sink.is_empty(), is_open) {
             return;
         }
-        let longest = self.by_sink.values().min_by(|one, other| one.since.total_cmp(&other.since)).cloned();
+        let stalls = self.by_sink.values().map(|open| &open.stall);
+        let longest = stalls.min_by(|one, other| one.since.total_cmp(&other.since)).cloned();
         scope.commit(RunChange::Stalled(longest.clone()));
         if let (Some(ended), None) = (std::mem::replace(&mut self.logged, longest), &self.logged)
             && !self.eventless.contains(&ended.sink)
