@@ -5,6 +5,8 @@ use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 
 use super::candidates::{Promised, candidates};
+use super::fitting::search;
+use super::planning::Shortage;
 use super::room;
 use super::state::{Job, State};
 use super::wait::Wait;
@@ -89,13 +91,18 @@ impl Job {
         match &self.state {
             State::Placed(run) => run.roster.links.keys().any(goes),
             State::Tidying(_) | State::Stopping => false,
-            _ => scope.job.state != JobState::Waiting && !self.is_held(),
+            // One that is paused needs room when it goes on.
+            _ => {
+                scope.job.state != JobState::Waiting
+                    && scope.members.get(link).is_some_and(|member| member.profile.can_run(scope.job))
+            }
         }
     }
 
     /// Whether it is known what memory the job would need, if this worker left.
     pub fn is_known_without(&self, scope: &Scope, link: Link) -> bool {
         !self.must_move_for(scope, link)
+            || self.is_held()
             || self.placement.as_ref().is_some_and(|placement| placement.queued.is_steady)
     }
 
@@ -112,9 +119,16 @@ impl Job {
         placement.ask(scope, &[], move |scope, placement, _| {
             let mut others = candidates(scope, true);
             others.retain(|(other, member)| *other != link && !member.is_going(scope.io.now));
-            let fits = room::check(scope, placement, others, &mut promised);
-            fits.map(|()| promised)
-                .map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
+            // The first counts backlogs and the other jobs that move. The second is what would place it.
+            let fits =
+                room::check(scope, placement, others.clone(), &mut promised).and_then(|()| {
+                    match search(scope, placement, others, &[]) {
+                        Ok(_) | Err(Shortage::Unknown) => Ok(promised),
+                        Err(Shortage::Passing(wait)) => Err(wait.to_string()),
+                        Err(Shortage::Lasting(why)) => Err(why),
+                    }
+                });
+            fits.map_err(|why| format!("the job `{}` cannot go on without it: {why}", scope.name))
         })
     }
 }
