@@ -57,6 +57,8 @@ pub const ABANDONED_AFTER: Time = 30 * SECOND;
 /// For this long after a starved queue has grown, the sink asks again almost at once, and then ever later.
 pub const HURRY_FOR: Time = SECOND;
 pub const HURRIED_INQUIRY: Time = 5 * MILLISECOND;
+/// While it is still in the same wait it starts from this, since a thousand queues may have to grow for one token.
+pub const NEXT_GROWTH: Time = 50 * MICROSECOND;
 
 /// A sink that has waited this long may be stalled. It leaves time for the report.
 pub const STALL_AFTER: Time = PROMISE - 100 * MILLISECOND;

@@ -38,6 +38,8 @@ pub(super) struct Starvation {
     request: Request,
     /// When it last asked for a growth that was not refused. It outlasts the wait.
     relieved_at: Option<Time>,
+    /// Whether that was in this wait.
+    has_grown: bool,
 }
 
 impl Starvation {
@@ -56,7 +58,7 @@ impl Starvation {
     /// The time until the next inquiry, if a queue has just grown and may soon be full again.
     pub fn hurried_delay(&self, now: Time) -> Option<Time> {
         let since = now.saturating_sub(self.relieved_at?);
-        (since < HURRY_FOR).then(|| HURRIED_INQUIRY.max(since / 2))
+        (since < HURRY_FOR).then(|| if self.has_grown { NEXT_GROWTH } else { HURRIED_INQUIRY }.max(since / 2))
     }
 
     /// Returns whether a queue on the chain may be starving the sink.
@@ -107,7 +109,7 @@ impl Starvation {
             return None;
         }
         if !self.lacks_memory() {
-            (self.request, self.relieved_at) = (Request::Sent(still), Some(now));
+            (self.request, self.relieved_at, self.has_grown) = (Request::Sent(still), Some(now), true);
         }
         let last = match (rest.first(), chain.end) {
             (Some(next), _) => Some(next.process),
