@@ -44,7 +44,9 @@ class Night(Cluster):
     def flaws(self, name="night"):
         """Station 0's frames that were sent and are zeros, and those that are other bytes."""
         require(self.finishes(name, self.seconds + 40), "the night did not finish")
-        require(self.antennas.worst_delay < 0.025, f"the sender was {self.antennas.worst_delay:.3f} s late")
         zeros, wrong = self.judge(name, 0, self.origin)
         print(*self.causes(name)[:3], sep="\n")
-        return [it for it in zeros if self.lag(it / FPS) is not None], wrong
+        lost, late = [it for it in zeros if self.lag(it / FPS) is not None], self.antennas.worst_delay
+        # A late sender can cause a flaw, which then shows nothing.
+        require(late < 0.025 or not (lost or wrong), f"the sender was {late:.3f} s late")
+        return lost, wrong
