@@ -205,3 +205,63 @@ def test_a_worker_that_cannot_run_the_job_is_named(scene, page):
     trouble = re.compile(r"127.0.0.1:\d+ cannot run it: it was started for another job")
     expect(page.locator("#alerts")).to_contain_text(trouble)
     assert trouble.search(scene.run("status", "night").stdout)
+
+
+def test_another_job_of_the_same_name_shows_its_own_cycle(scene, page):
+    def submit(loop):
+        processes = {loop: {"kind": "fork"}, "out": {"kind": "sink"}}
+        scene.submit("night", processes, [(f"{loop}.0", loop), (f"{loop}.1", "out")])
+
+    submit("first")
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator(".cycle .hop text")).to_have_text(["first"])
+    # The page must not see the moment with no job.
+    page.context.set_offline(True)
+    assert scene.run("rm", "night").returncode == 0
+    submit("second")
+    assert scene.run("wait", "night").returncode == 3
+    page.context.set_offline(False)
+    expect(page.locator(".cycle .hop text")).to_have_text(["second"])
+
+
+def test_the_page_goes_on_to_the_next_night_unless_one_has_ended_early(scene, page):
+    scene.submit("monday", *ENDLESS)
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("running")
+    assert scene.run("stop", "monday").returncode == 0
+    expect(page.locator("#verdict")).to_have_text("finished")
+    scene.submit("tuesday", *ENDLESS)
+    expect(page.locator("#job-name")).to_have_text("tuesday")
+    scene.run("cancel", "tuesday")
+    scene.submit("wednesday", *ENDLESS)
+    expect(page.locator("#alerts")).to_contain_text("This job is over, but another is not: wednesday")
+    assert page.locator("#job-name").inner_text() == "tuesday"
+
+
+def test_the_page_fades_before_it_gives_up_on_a_frozen_server(scene, page):
+    scene.submit("night", *ENDLESS)
+    server = scene.start("watch", "--http=0")
+    page.goto(scene.address(server))
+    expect(page.locator("#verdict")).to_have_text("waiting")
+    server.send_signal(signal.SIGSTOP)
+    alerts = "() => document.body.matches('.stale') && [document.getElementById('alerts').innerText]"
+    assert "doesn't answer" not in scene.eventually(lambda: page.evaluate(alerts))[0]
+    server.send_signal(signal.SIGCONT)
+    expect(page.locator("body.stale")).to_have_count(0)
+
+
+def test_a_new_event_does_not_take_the_focus_from_another(scene, page):
+    night = ENDLESS[0] | {"plus": {"kind": "add"}}, [("clock", "plus"), ("plus", "out")]
+    scene.submit("night", *night)
+    scene.worker()
+    page.goto(scene.watch())
+    expect(page.locator("#state")).to_have_text("running")
+    scene.run("cancel", "night")
+    scene.submit("night", *night)
+    resume = page.locator("#episodes li:has(.resume)")
+    resume.focus()
+    assert scene.run("set", "night", "plus", "amount=2").returncode == 0
+    expect(page.locator("#episodes .change")).to_be_visible()
+    expect(resume).to_be_focused()

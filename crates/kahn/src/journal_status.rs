@@ -25,6 +25,9 @@ pub struct JournalStatus {
     expendable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     disk_trouble: Option<String>,
+    /// The sources of which no listener answers.
+    #[serde(skip)]
+    pub unheard: Vec<String>,
 }
 
 /// A length that may be more is `null`.
@@ -79,6 +82,9 @@ impl JournalStatus {
                 Self {
                     live_sources,
                     disk_trouble: disks.as_ref().and_then(kahn_watch::disk_trouble),
+                    unheard: Option::zip(binding.as_ref(), disks.as_ref())
+                        .map(|(binding, disks)| kahn_watch::unheard_sources(binding, disks))
+                        .unwrap_or_default(),
                     antennas_start: binding.map(|binding| binding.start),
                     expendable: array.is_expendable(folder),
                     disks: disks.map(|disks| disks.naming_job(client.ledger())),

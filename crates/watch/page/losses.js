@@ -6,13 +6,13 @@ import { bytes, clock, number, share } from "./format.js";
 export function showLosses(job) {
   byId("losses").hidden = !job?.losses.length;
   if (!job?.losses.length) return;
-  const { fed, losses, history } = job;
-  const row = ({ source, gap_bytes, part, recent_part }) => [
-    source,
+  const { fed, losses } = job;
+  const row = ({ source, antenna, gap_bytes, part, recent_part, since }) => [
+    antenna ?? source,
     recent_part >= 1 ? "silent" : share(recent_part),
     bytes(gap_bytes),
     share(part),
-    clock(history.first_gaps[source]),
+    clock(since),
   ];
   show(
     "losses-title",

@@ -15,6 +15,7 @@ import { ofEvent, ofWhy, showWaits } from "./waits.js";
 import { showWorkers } from "./workers.js";
 
 const POLL_MS = 2000;
+const STALE_MS = 5000;
 const FIGURES_MS = 5000;
 const LEVELS = {
   healthy: "good",
@@ -43,10 +44,11 @@ const wantedJob = () => new URLSearchParams(location.search).get("job") ?? first
 async function poll() {
   clearTimeout(timer);
   const job = wantedJob();
+  const fading = setTimeout(() => document.body.classList.add("stale"), STALE_MS);
   try {
-    const answer = await ask("view", job ? { job } : {});
+    const answer = await ask("view", job ? { job } : {}).finally(() => clearTimeout(fading));
     if (job !== wantedJob()) return;
-    const isOtherJob = answer.job?.name !== view?.job?.name;
+    const isOtherJob = answer.job?.network !== view?.job?.network;
     const hasChanged = isOtherJob || answer.job?.state !== view?.job?.state;
     view = answer;
     if (isOtherJob) {
@@ -56,6 +58,9 @@ async function poll() {
     if (hasChanged) pollFigures();
     openedAt ??= view.cluster.time;
     firstJob = view.cluster.jobs.some(({ name }) => name === firstJob) ? firstJob : view.job?.name;
+    // The page goes on to the next night, unless this one has something to be looked into.
+    const next = view.cluster.jobs.find(({ stopped_at }) => stopped_at == null);
+    if (next && view.job?.state === "finished") firstJob = next.name;
     showLogin(false);
     document.body.classList.remove("stale");
     showAlerts();
@@ -111,6 +116,7 @@ function showAlerts(last) {
   const isLive = job && job.stopped_at == null;
   const hasJustFailed = ({ name, state, stopped_at }) =>
     name !== job?.name && FAILURES.includes(state) && stopped_at > openedAt;
+  const [next] = job && !isLive ? cluster.jobs.filter(({ stopped_at }) => stopped_at == null) : [];
   show(
     "alerts",
     cluster.store_trouble && alert("bad", `The store cannot be read: ${cluster.store_trouble}`),
@@ -126,6 +132,7 @@ function showAlerts(last) {
     cluster.jobs
       .filter(hasJustFailed)
       .map(({ name, state }) => alert("bad", `Another job has stopped: ${name} (${words(state)})`)),
+    next && alert("warning", `This job is over, but another is not: ${next.name} (${words(next.state)})`),
     last,
   );
 }

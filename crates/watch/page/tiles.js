@@ -14,13 +14,13 @@ export function showTiles(cluster, job) {
   const sources = job?.stages.filter((stage) => stage.is_source && !hasEnded(stage)) ?? [];
   const queues = job?.links.flatMap((link) => link.usage ?? []) ?? [];
   const input = isRunning ? trend.at(-1)?.source_rate : null;
-  const isSilent = input === 0 && job.fed?.ended === false;
+  const isSilent = (input === 0 || job?.is_unheard) && job.fed?.ended === false;
   // Samples that too few holders confirm reach the disks, but not the job.
-  const isHeld = isSilent && cluster.disks?.down > 0 && cluster.disks.seconds_left != null;
+  const isHeld = isSilent && !job.is_unheard && cluster.disks?.down > 0 && cluster.disks.seconds_left != null;
   show(
     "tiles",
     tile("Input", {
-      value: isHeld ? "to disks only" : isSilent ? "no input" : rate(input),
+      value: isHeld ? "disks only" : isSilent ? "no input" : rate(input),
       level: levelOf(isSilent && job.fed.durable > 0, false),
       note:
         sources.length > 0 &&
@@ -83,7 +83,7 @@ function weight({ share, without }) {
 }
 
 function disk(disks) {
-  if (!disks) return { value: "–", note: "no antennas" };
+  if (!disks) return { value: "–", note: "no antennas are mapped" };
   const { up, down, free_bytes, seconds_left } = disks;
   const left = seconds_left ?? Infinity;
   return {

@@ -20,6 +20,7 @@ export function showTimeline(job, now, { selected, onSelect }) {
       {
         class: episode.id === selected ? "selected" : null,
         role: "button",
+        "data-episode": episode.id,
         onclick: () => onSelect(episode),
       },
       html("time", {}, clock(episode.last)),
@@ -33,7 +34,10 @@ export function showTimeline(job, now, { selected, onSelect }) {
     );
   show("events-note", !job.is_history_whole ? "reading…" : !episodes.length && "nothing has happened");
   show("timeline", lanes(job, now));
+  // Rows are redrawn in place, so the focus has to follow its event.
+  const focused = document.activeElement?.dataset.episode;
   show("episodes", episodes.map(item));
+  if (focused) document.querySelector(`[data-episode="${focused}"]`)?.focus({ preventScroll: true });
 }
 
 function particulars({ sort, worst_ms, largest_bytes }) {

@@ -55,7 +55,7 @@ pub struct Episode {
     largest_bytes: u64,
     #[serde(skip)]
     likeness: String,
-    /// The event with the longest stall, or else the first.
+    /// The event with the longest stall, or else the first. That of gaps or losses has the bytes and sources of them all.
     #[serde(skip)]
     pub example: Arc<Event>,
     /// The queues that grew the largest: by channel, from what capacity to what.
@@ -71,18 +71,36 @@ pub struct History {
     bins: BTreeMap<u64, BTreeMap<Sort, u64>>,
     /// A bin lasts 2 to this power seconds.
     bin_exponent: u32,
-    /// When each live source first had a gap.
-    first_gaps: BTreeMap<String, f64>,
+    /// By live source.
+    #[serde(skip)]
+    pub gaps: BTreeMap<String, Gaps>,
     #[serde(skip)]
     events: u64,
+}
+
+/// Where a gap begins in its stream, if that is known, and the time of the first event that told of it.
+#[derive(Clone, Copy)]
+pub struct Onset {
+    pub offset: Option<u64>,
+    pub told_at: f64,
+}
+
+/// The first and the last of a source's gaps. Those that touch are one.
+#[derive(Clone, Copy)]
+pub struct Gaps {
+    pub first: Onset,
+    pub last: Onset,
+    end: u64,
 }
 
 impl History {
     pub fn add(&mut self, event: &Event) {
         self.events += 1;
         let new = Episode::of(self.events - 1, event);
-        if let EventKind::Gap { sources, .. } = &event.kind {
-            sources.iter().for_each(|source| _ = self.first_gaps.entry(source.clone()).or_insert(event.time));
+        if let EventKind::Gap { sources, ranges, .. } = &event.kind {
+            for source in sources {
+                self.add_gaps(source, ranges.get(source).map_or(&[], Vec::as_slice), event.time);
+            }
         }
         *self.totals.entry(new.sort).or_default() += 1;
         self.count(event.time as u64, new.sort, 1);
@@ -103,6 +121,17 @@ impl History {
             self.episodes.retain(|episode| Some(episode.id) != stalest);
         }
         self.episodes.push(new);
+    }
+
+    fn add_gaps(&mut self, source: &str, ranges: &[[u64; 2]], told_at: f64) {
+        let first = Onset { offset: ranges.first().map(|&[start, _]| start), told_at };
+        let gaps = self.gaps.entry(source.into()).or_insert(Gaps { first, last: first, end: 0 });
+        for &[start, end] in ranges {
+            if start > gaps.end {
+                gaps.last = Onset { offset: Some(start), told_at };
+            }
+            gaps.end = gaps.end.max(end);
+        }
     }
 
     fn count(&mut self, second: u64, sort: Sort, count: u64) {
@@ -179,6 +208,16 @@ impl Episode {
             && let Some((smallest, _)) = self.grown.iter().min_by_key(|(_, [_, to])| *to)
         {
             self.grown.remove(&smallest.clone());
+        }
+        if let (
+            EventKind::Gap { sources, gap_bytes: bytes, .. }
+            | EventKind::Lost { sources, lost_bytes: bytes, .. },
+            EventKind::Gap { sources: others, gap_bytes: more, .. }
+            | EventKind::Lost { sources: others, lost_bytes: more, .. },
+        ) = (&mut Arc::make_mut(&mut self.example).kind, &new.example.kind)
+        {
+            *bytes += more;
+            *sources = Vec::from_iter(BTreeSet::from_iter(sources.drain(..).chain(others.iter().cloned())));
         }
         if new.worst_ms > self.worst_ms {
             (self.worst_ms, self.example) = (new.worst_ms, new.example);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kahn_client::{Client, Cursor, Status};
-use kahn_ingest::{DiskStatus, Progress};
+use kahn_ingest::{Binding, DiskStatus, Progress};
 use kahn_process::Registry;
 use kahn_process::view::Weight;
 use kahn_protocol::ledger::{Event, Job, JobState, RunId};
@@ -21,7 +21,7 @@ use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
 use crate::workers::Worker;
-use crate::{Alarms, Behind, Hops, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers};
+use crate::{Alarms, Behind, Hops, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers, unheard_sources};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -31,6 +31,8 @@ const HISTORY_PATIENCE: Duration = Duration::from_millis(300);
 #[derive(Serialize)]
 pub struct JobView {
     pub name: String,
+    /// Another job of that name has another, and so has this one after a mend.
+    network: String,
     state: JobState,
     pub verdict: Verdict,
     cause: Option<String>,
@@ -47,7 +49,9 @@ pub struct JobView {
     pub weight: Option<Weight>,
     /// The sums over its live sources.
     pub fed: Option<Progress>,
-    pub losses: Vec<Loss>,
+    pub losses: Vec<LossView>,
+    /// Whether it has live sources of which every listener is silent, and no other.
+    is_unheard: bool,
     /// The capacity that queues have for speed, apart from what they have grown to.
     slack_bytes: Option<u64>,
     saved_bytes: u64,
@@ -69,6 +73,14 @@ pub struct JobView {
 
 fn is_some<T, S: Serializer>(value: &Option<T>, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.serialize_bool(value.is_some())
+}
+
+#[derive(Serialize)]
+pub struct LossView {
+    #[serde(flatten)]
+    pub loss: Loss,
+    antenna: Option<String>,
+    since: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -130,7 +142,7 @@ pub struct Reading<'a> {
     pub journal: Option<BTreeMap<String, Progress>>,
     pub disks: Option<&'a DiskStatus>,
     pub log_time: f64,
-    pub input_start: Option<f64>,
+    pub binding: Option<Arc<Binding>>,
     pub log_trouble: Option<String>,
     pub views: Option<(Arc<Views>, Arc<Job>)>,
     pub workers: &'a [Worker],
@@ -188,7 +200,7 @@ impl JobWatch {
             journal,
             disks,
             log_time,
-            input_start,
+            binding,
             log_trouble,
             views,
             workers,
@@ -223,7 +235,12 @@ impl JobWatch {
             disk_seconds_left: disks.and_then(|disks| disks.seconds_left),
             log_time,
             timetable: self.views.as_deref().map(Views::timetable),
-            input_start,
+            input_start: binding.as_ref().map(|binding| binding.start as f64),
+            unheard: binding
+                .as_ref()
+                .zip(disks)
+                .map(|(it, disks)| unheard_sources(it, disks))
+                .unwrap_or_default(),
             log_trouble,
             ..Sample::new(time, job, usage.cloned(), journal)
         }
@@ -254,8 +271,15 @@ impl JobWatch {
             });
         }
         self.trend.retain(|moment| moment.time > time - TREND_SECONDS);
+        let history = self.history.borrow().clone();
+        let loss_view = |loss: Loss| LossView {
+            antenna: self.outline.antennas.get(&loss.source).cloned(),
+            since: history.gaps.get(&loss.source).map(|gaps| loss.since(gaps, binding.as_deref())),
+            loss,
+        };
         JobView {
             name: status.name.into(),
+            network: job.submission.network.object.clone(),
             state: status.state,
             verdict: Verdict::of(job, &status, &now, trend),
             cause: status.cause.map(String::from),
@@ -268,14 +292,16 @@ impl JobWatch {
             hops: Hops::of(job, &now, &self.outline),
             weight: now.weight().filter(|_| !job.state.has_stopped()).cloned(),
             fed,
-            losses: Loss::all(&now, earlier),
+            losses: Loss::all(&now, earlier).into_iter().map(loss_view).collect(),
+            is_unheard: !job.state.has_stopped()
+                && now.unheard.len() == job.submission.live_sources.len().max(1),
             slack_bytes: usage.map(|usage| usage.slack_bytes),
             saved_bytes: status.saved_bytes(),
             save_rate: self.saved.rate(|saved| saved.iter().flatten().sum()).filter(|_| is_running),
             stages,
             links,
             trend: self.trend.iter().copied().collect(),
-            history: self.history.borrow().clone(),
+            history,
             is_history_whole: self.cursor == Cursor::after_events(job),
             shards: shown.map_or(0, |usage| usage.shards as usize),
             band: self.outline.band.clone(),

@@ -56,6 +56,6 @@ pub use loss::{Loss, input_progress};
 pub use outline::Outline;
 pub use server::serve;
 pub use timetable::Timetable;
-pub use troubles::{describe_weight, disk_trouble, unfit_workers};
+pub use troubles::{describe_weight, disk_trouble, unfit_workers, unheard_sources};
 pub use verdict::{Health, Sample, Trend, Verdict, is_only_delayed};
 pub use views::{Alarms, Views};

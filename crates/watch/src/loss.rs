@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use kahn_client::Client;
-use kahn_ingest::{Journal, Progress};
+use kahn_ingest::{Binding, Journal, Progress};
 use kahn_protocol::ledger::Job;
 use serde::Serialize;
 
 use crate::Sample;
+use crate::episodes::{Gaps, Onset};
 
 /// How far a job's live sources have come, with the same gaps and losses as its events.
 pub async fn input_progress(
@@ -60,6 +61,15 @@ impl Loss {
         let weight = |loss: &Self| loss.losing().map_or(loss.part, |part| 1.0 + part);
         losses.sort_by(|left, right| weight(right).total_cmp(&weight(left)));
         losses
+    }
+
+    /// When its silence began, if it is silent, and else its first gap. Only a binding dates a stream's bytes.
+    pub(crate) fn since(&self, gaps: &Gaps, binding: Option<&Binding>) -> f64 {
+        let Onset { offset, told_at } = if self.recent_part >= Some(1.0) { gaps.last } else { gaps.first };
+        let date = |(binding, offset): (&Binding, u64)| {
+            binding.start as f64 + (offset / 2) as f64 / f64::from(binding.sample_rate)
+        };
+        binding.zip(offset).map_or(told_at, date)
     }
 
     /// The part that it is losing now, if any.

@@ -150,7 +150,7 @@ impl Metrics {
                 "kahn_job_unread_bytes", "Live input that it has yet to read": unread;
             });
         }
-        for loss in job.losses.iter().filter(|_| fed.is_some()) {
+        for loss in job.losses.iter().map(|view| &view.loss).filter(|_| fed.is_some()) {
             series!(self, [(JOB, &*job.name), ("source", &loss.source)], {
                 "kahn_source_gap_bytes_total", "The gaps of a live source that has any": loss.gap_bytes;
             });

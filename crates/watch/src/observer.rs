@@ -202,8 +202,8 @@ impl Observer {
             true => (None, None),
             false => deadline.promptly(live).await.ok().unzip(),
         };
-        let input_start = binding.flatten().map(|binding| binding.start as f64);
-        let disks = input_start.and(self.cluster.disks.as_ref());
+        let binding = binding.flatten();
+        let disks = binding.as_ref().and(self.cluster.disks.as_ref());
         let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
         let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
@@ -219,7 +219,7 @@ impl Observer {
             journal,
             disks,
             log_time: self.cluster.log_time,
-            input_start,
+            binding,
             log_trouble: self.cluster.store_trouble.clone(),
             views,
             workers,

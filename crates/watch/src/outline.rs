@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::{Context, Result};
 use kahn_network::{Network, ProcessId, Stages};
+use kahn_process::Params;
 use kahn_protocol::usage::StageId;
 use serde::Serialize;
 use serde_json::Value;
@@ -17,6 +18,8 @@ pub struct Outline {
     pub(crate) processes: HashMap<String, ProcessId>,
     /// What an observation's antennas sample, unless that is the seeded sky's band.
     pub(crate) band: Option<Value>,
+    /// By source, what an observation's array file calls its antenna. Sources count from 0, and the file need not.
+    pub(crate) antennas: HashMap<String, String>,
 }
 
 #[derive(Clone, Serialize)]
@@ -77,6 +80,7 @@ impl Outline {
             stage_of: folded.stage_of,
             processes,
             band,
+            antennas: instrument.map(|process| antenna_names(&process.params)).unwrap_or_default(),
         })
     }
 
@@ -84,6 +88,15 @@ impl Outline {
     pub fn stage(&self, process: &str) -> Option<usize> {
         self.processes.get(process).map(|&id| self.stage_of[id as usize])
     }
+}
+
+fn antenna_names(instrument: &Params) -> HashMap<String, String> {
+    let names = instrument.get("labels").and_then(|labels| labels["names"].as_array());
+    let is_polarised = instrument.get("band").is_some_and(|band| band["polarisations"] == 2);
+    let suffixes: &[&str] = if is_polarised { &[" X", " Y"] } else { &[""] };
+    let inputs = names.into_iter().flatten().filter_map(Value::as_str);
+    let inputs = inputs.flat_map(|name| suffixes.iter().map(move |suffix| format!("antenna {name}{suffix}")));
+    inputs.enumerate().map(|(input, name)| (format!("antenna_{input}"), name)).collect()
 }
 
 #[cfg(test)]

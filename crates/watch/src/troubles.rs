@@ -1,6 +1,6 @@
 //! Machines and inputs that are of no use to a job, in the words that the page and `kahn status` share.
 
-use kahn_ingest::DiskStatus;
+use kahn_ingest::{Binding, DiskStatus};
 use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
 
@@ -20,6 +20,12 @@ pub fn disk_trouble(disks: &DiskStatus) -> Option<String> {
     Some(format!("these holders of the journal don't answer: {down}; {input}"))
 }
 
+/// A job's sources of which no listener answers.
+pub fn unheard_sources(binding: &Binding, disks: &DiskStatus) -> Vec<String> {
+    let unheard = binding.stations.iter().filter(|(_, station)| disks.unheard.contains(station));
+    unheard.map(|(source, _)| source.clone()).collect()
+}
+
 /// Names the workers that cannot run a job, and gives the first one's reason.
 pub fn unfit_workers<'a>(workers: impl IntoIterator<Item = &'a WorkerView>, job: &str) -> Option<String> {
     let unfit =
@@ -34,7 +40,7 @@ pub fn describe_weight(weight: &Weight) -> String {
     format!("{:.1}% of the latest data has weight{}", 100.0 * weight.share, without.unwrap_or_default())
 }
 
-fn listed(mut names: impl Iterator<Item = String>) -> Option<String> {
+pub(crate) fn listed(mut names: impl Iterator<Item = String>) -> Option<String> {
     let named = Vec::from_iter(names.by_ref().take(MOST_NAMED)).join(", ");
     match names.count() {
         0 => Some(named).filter(|named| !named.is_empty()),

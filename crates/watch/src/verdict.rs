@@ -17,6 +17,7 @@ use serde::Serialize;
 
 use crate::lateness::{BEHIND_SECONDS, Lateness};
 use crate::limit::limit;
+use crate::troubles::listed;
 use crate::{Alarms, Behind, Lag, Loss, Outline, Timetable, describe_weight};
 
 const MOST_NAMED: usize = 3;
@@ -95,6 +96,8 @@ pub struct Sample {
     pub input_start: Option<f64>,
     /// How many holders of the journal don't answer, if its sources read from holders.
     pub holders_down: usize,
+    /// Its sources of which no listener answers.
+    pub unheard: Vec<String>,
     /// How long the fullest of their disks would last.
     pub disk_seconds_left: Option<u64>,
     /// When its views expect its output.
@@ -203,6 +206,7 @@ impl Verdict {
             }
             Health::Healthy => {
                 let findings = [
+                    lack_of_listeners(now),
                     deadlock(status),
                     stall(job, status, now),
                     loss(now, trend),
@@ -343,13 +347,24 @@ fn sink_wait(job: &Job) -> Option<&SinkWait> {
     if let Reason::SinkWaits(wait) = &stall.cause.reason { Some(wait) } else { None }
 }
 
+/// The stall that follows is the lesser evil.
+fn lack_of_listeners(now: &Sample) -> Option<Finding> {
+    let is_open =
+        |source: &&String| now.journal.as_ref().and_then(|it| it.get(*source)).is_none_or(|it| !it.ended);
+    let sources = listed(now.unheard.iter().filter(is_open).map(|source| format!("`{source}`")))?;
+    Some((Health::LosingInput, format!("no listener answers for {sources}")))
+}
+
 fn loss(now: &Sample, trend: Option<Trend>) -> Option<Finding> {
-    let losses = Loss::all(now, Some(trend?.earlier));
-    let losing = Vec::from_iter(losses.iter().filter_map(|loss| Some((&loss.source, loss.losing()?))));
-    let describe = |&(source, part): &(&String, f64)| match part {
-        1.0.. => format!("`{source}` is silent"),
-        ..0.001 => format!("`{source}` loses under 0.1%"),
-        _ => format!("`{source}` loses {:.1}%", 100.0 * part),
+    let Trend { earlier, outline } = trend?;
+    let losses = Loss::all(now, Some(earlier));
+    let name =
+        |source: &String| outline.antennas.get(source).cloned().unwrap_or_else(|| format!("`{source}`"));
+    let losing = Vec::from_iter(losses.iter().filter_map(|loss| Some((name(&loss.source), loss.losing()?))));
+    let describe = |(name, part): &(String, f64)| match part {
+        1.0.. => format!("{name} is silent"),
+        ..0.001 => format!("{name} loses under 0.1%"),
+        _ => format!("{name} loses {:.1}%", 100.0 * part),
     };
     let silent = losing.iter().filter(|(_, part)| *part >= 1.0).count();
     let named = Vec::from_iter(losing.iter().take(MOST_NAMED).map(describe)).join(", ");

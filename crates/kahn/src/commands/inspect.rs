@@ -214,6 +214,7 @@ async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, O
     let sample = Sample::new(time, job, usage, journal.sources().cloned()).with_workers(name, &workers);
     let sample = Sample {
         holders_down: journal.holders_down(),
+        unheard: journal.unheard.clone(),
         disk_seconds_left: journal.disk_seconds_left(),
         log_time,
         input_start: journal.input_start(),

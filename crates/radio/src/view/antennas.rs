@@ -52,7 +52,9 @@ impl<'a> Antennas<'a> {
     pub fn alarms(&self) -> Result<Vec<String>> {
         let flagged = self.flagged(&self.tallies).filter(|&percent| percent > 50.0);
         let storm = flagged.map(|percent| format!("{percent:.0}% of the data is flagged as interference"));
-        let dead = self.dead().map(|dead| format!("only zeros or saturated samples come from {dead}"));
+        let dead = self
+            .dead()
+            .map(|dead| format!("only zeros, saturated samples or blocks with gaps come from {dead}"));
         let alarms = Vec::from_iter(dead.into_iter().chain(storm));
         ensure!(self.is_whole || !alarms.is_empty(), "the antennas' latest reports have been freed");
         Ok(alarms)
@@ -63,7 +65,10 @@ impl<'a> Antennas<'a> {
         let note = |percent: Option<f32>, what| {
             percent.map_or("no report yet".into(), |percent| format!("{percent:.1}% {what}"))
         };
-        let dead = self.dead().map(|dead| format!("; dead: {dead}")).unwrap_or_default();
+        let dead = self
+            .dead()
+            .map(|dead| format!("; dead: {dead} (or with a gap in every block)"))
+            .unwrap_or_default();
         let each = || self.tallies.chunks(1);
         // Antennas' reports cover unlike lengths of time, so each counts by its own share.
         let all_gaps = each().filter_map(gaps).reduce(|sum, one| sum + one);
