@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -26,7 +25,6 @@ struct Shared {
     /// The assembler has been given every packet that came before this.
     read_to: Mutex<Duration>,
     heard_at: Mutex<Option<Duration>>,
-    unasked_to: AtomicU64,
     origin: OnceLock<u64>,
 }
 
@@ -53,7 +51,6 @@ impl Inbox {
                 assembler: assembler.into(),
                 read_to: now.into(),
                 heard_at: None.into(),
-                unasked_to: 0.into(),
                 origin: OnceLock::new(),
             }
             .into(),
@@ -108,15 +105,6 @@ impl Inbox {
     /// Whether a frame has come within this long.
     pub fn has_heard(&self, within: Duration) -> bool {
         self.0.heard_at.lock().expect("no holder panics").is_some_and(|at| moment().now < at + within)
-    }
-
-    /// The end of the last hole that was given up with no answer from the peer.
-    pub fn unasked_to(&self) -> u64 {
-        self.0.unasked_to.load(SeqCst)
-    }
-
-    pub fn note_unasked(&self, end: u64) {
-        self.0.unasked_to.fetch_max(end, SeqCst);
     }
 }
 

@@ -3,7 +3,7 @@
 mod inbox;
 mod peer;
 mod recorder;
-mod rival;
+mod relay;
 mod routes;
 
 use std::collections::BTreeMap;
@@ -18,8 +18,9 @@ use kahn_vdif::Sideband;
 use tokio::time::sleep;
 
 use self::inbox::Inbox;
-use self::peer::Peer;
+use self::peer::{Peer, Reach};
 use self::recorder::{Recorder, Stream};
+use self::relay::Relay;
 use crate::catalog::{Catalog, Entry, Origin};
 use crate::packets::HIGHEST_SAMPLE_RATE;
 use crate::{Journal, Refused};
@@ -65,6 +66,7 @@ impl Capture {
         let routes = journal.troubles.persist(|| self.recall_routes(journal, folder)).await?;
         let inbox = Inbox::listen(self, &routes, journal.losses.clone()).with_context(cannot_listen)?;
         let credentials = journal.store.credentials();
+        let (rate, reach) = (Rate(self.sample_rate), &Reach::default());
         let answer = async {
             if self.peer.is_none() {
                 return pending().await;
@@ -79,11 +81,13 @@ impl Capture {
                 address => address,
             };
             let listener = Listener::bind(address, credentials).await.with_context(cannot_listen)?;
-            peer::answer(listener, inbox.clone(), folder.into()).await
+            let memory = self.memory / self.stations.len() as u64;
+            let relay = Relay { journal, folder, inbox: &inbox, reach, rate, memory };
+            tokio::try_join!(peer::answer(listener, inbox.clone(), folder.into()), relay.run()).map(drop)
         };
         tokio::select! {
             outcome = answer => outcome,
-            outcome = peer::settle(&inbox, Rate(self.sample_rate), self.peer(journal, folder)) => outcome,
+            outcome = peer::settle(&inbox, rate, self.peer(journal, folder), reach) => outcome,
             outcome = self.record(journal, folder, &inbox) => outcome,
         }
     }
@@ -133,10 +137,7 @@ impl Capture {
             streams.sort_by_key(|stream| stream.source);
             let writer = journal.troubles.persist(|| journal.writer(folder, lane)).await?;
             let (inbox, losses) = (inbox.clone(), journal.losses.clone());
-            let (lateness, memory) = (self.lateness, self.memory / self.stations.len() as u64);
-            Recorder { inbox, losses, writer, streams, origin, end, lateness, memory }
-                .run(self.peer.is_some())
-                .await
+            Recorder { inbox, losses, writer, streams, origin, end, lateness: self.lateness }.run().await
         };
         tokio::select! {
             outcome = try_join_all(lanes.into_iter().map(record)) => outcome.map(drop),

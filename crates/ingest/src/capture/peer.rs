@@ -3,6 +3,8 @@
 use std::future::pending;
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::inbox::Inbox;
+use super::relay::LONGEST_LOOK;
 use crate::lane::unless_absent;
 use crate::{Complaints, wire};
 
@@ -20,25 +23,40 @@ const SETTLE_EVERY: Duration = Duration::from_millis(20);
 const TELL_EVERY: Duration = Duration::from_millis(500);
 const BYTES_PER_QUESTION: u64 = 4 << 20;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// A peer that cannot be asked gets this long to commit what it has by itself.
+/// A peer is given up once it has been out of reach for this long, both directly and through the store.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
-#[derive(Serialize, Deserialize)]
-struct Question {
-    folder: String,
-    station: u16,
-    missing: Vec<Range<u64>>,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Question {
+    pub folder: String,
+    pub station: u16,
+    pub missing: Vec<Range<u64>>,
     /// What the journal has, which a capture that is cut off from the log cannot see.
     #[serde(deserialize_with = "unless_absent")]
-    journalled: Option<Range<u64>>,
+    pub journalled: Option<Range<u64>>,
+}
+
+impl Question {
+    pub fn answer(&self, inbox: &Inbox, folder: &str) -> Result<Answer> {
+        let station = self.station;
+        ensure!(self.folder == folder, "it captures for another job");
+        self.journalled.iter().for_each(|told| inbox.release(station, told.clone()));
+        let (arrears, hears, received) = (inbox.arrears(), inbox.has_heard(GIVE_UP_AFTER), inbox.lock());
+        // It believes no time while the journal is ahead of all that it hears.
+        let overdue = hears.then(|| received.overdue().unwrap_or(0));
+        let awaited = received.overdue_of(station).filter(|&it| Some(it) < received.overdue());
+        let held = received.stream(station).with_context(|| format!("it doesn't capture station {station}"))?;
+        let frames = self.missing.iter().flat_map(|positions| held.frames_in(positions.clone()));
+        Ok(Answer { frames: first_frames(frames), arrears, awaited, overdue })
+    }
 }
 
 /// By position. They stop once they come to [`BYTES_PER_QUESTION`].
 type Frames = Vec<(u64, Bytes)>;
 
-#[derive(Serialize, Deserialize)]
-struct Answer {
-    frames: Frames,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Answer {
+    pub frames: Frames,
     /// See [`Inbox::arrears`].
     arrears: Duration,
     /// The first of the frames that have come, and that it has yet to judge.
@@ -48,8 +66,12 @@ struct Answer {
 }
 
 impl Answer {
-    /// The position from which the peer may have more than it gave, if frames were `overdue` so far when it was asked.
-    fn final_to(&self, overdue: u64, rate: Rate) -> u64 {
+    /// Keeps its frames. Returns the position from which the peer may have more, if frames were `overdue` so far when it
+    /// was asked.
+    pub fn fill(&self, inbox: &Inbox, station: u16, overdue: u64, rate: Rate) -> u64 {
+        for (position, samples) in &self.frames {
+            inbox.lock().stream_mut(station).fill(*position, samples.clone());
+        }
         let unread = overdue.saturating_sub(rate.bytes(self.arrears));
         // One that has no time, or is far behind, must not hold the stream up for good.
         let unheard = self.overdue.map(|it| it.max(overdue.saturating_sub(rate.bytes(GIVE_UP_AFTER))));
@@ -75,19 +97,30 @@ fn cut_short_at(answer: &Frames) -> Option<u64> {
 }
 
 pub async fn answer(listener: Listener, inbox: Inbox, folder: String) -> Result<()> {
-    let find = move |question: Question| {
-        ensure!(question.folder == folder, "it captures for another job");
-        question.journalled.into_iter().for_each(|told| inbox.release(question.station, told));
-        let (arrears, hears, received) = (inbox.arrears(), inbox.has_heard(GIVE_UP_AFTER), inbox.lock());
-        // It believes no time while the journal is ahead of all that it hears.
-        let overdue = hears.then(|| received.overdue().unwrap_or(0));
-        let awaited = received.overdue_of(question.station).filter(|&it| Some(it) < received.overdue());
-        let held = received.stream(question.station);
-        let held = held.with_context(|| format!("it doesn't capture station {}", question.station))?;
-        let frames = question.missing.into_iter().flat_map(|positions| held.frames_in(positions));
-        Ok(Answer { frames: first_frames(frames), arrears, awaited, overdue })
-    };
-    wire::serve(listener, find).await
+    wire::serve(listener, move |question: Question| question.answer(&inbox, &folder)).await
+}
+
+/// What the two ways of asking know of the peer.
+#[derive(Default)]
+pub struct Reach {
+    is_failing: AtomicBool,
+    absent_at: Mutex<Option<Instant>>,
+}
+
+impl Reach {
+    /// Whether the last direct question failed.
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(SeqCst)
+    }
+
+    /// Takes the time of a look at the store that has found it not worth waiting for.
+    pub fn note_absent(&self, at: Option<Instant>) {
+        *self.absent_at.lock().expect("no holder panics") = at;
+    }
+
+    fn is_absent(&self) -> bool {
+        self.absent_at.lock().expect("no holder panics").is_some_and(|at| at.elapsed() < LONGEST_LOOK)
+    }
 }
 
 pub struct Peer {
@@ -152,7 +185,7 @@ pub async fn keep_telling(inbox: &Inbox, peer: Option<Peer>) -> Result<()> {
 }
 
 /// Moves each stream's `settled` position along behind the clock.
-pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>) -> Result<()> {
+pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>, reach: &Reach) -> Result<()> {
     let stations: Vec<_> = inbox.lock().stations().collect();
     loop {
         sleep(SETTLE_EVERY).await;
@@ -170,17 +203,11 @@ pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>) -> Result
                 if let Some(peer) = peer.as_mut().filter(|_| !missing.is_empty()) {
                     let answer = if has_failed { None } else { peer.ask(station, missing, None).await };
                     has_failed = answer.is_none();
-                    if has_failed && !peer.is_given_up() {
-                        break;
-                    }
+                    reach.is_failing.store(has_failed, SeqCst);
                     match answer {
-                        Some(answer) => {
-                            positions.end = positions.end.min(answer.final_to(overdue, rate));
-                            for (position, samples) in answer.frames {
-                                inbox.lock().stream_mut(station).fill(position, samples);
-                            }
-                        }
-                        None => inbox.note_unasked(positions.end),
+                        Some(answer) => positions.end = positions.end.min(answer.fill(inbox, station, overdue, rate)),
+                        None if peer.is_given_up() && reach.is_absent() => {}
+                        None => break,
                     }
                 }
                 if positions.is_empty() {

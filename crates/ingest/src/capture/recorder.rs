@@ -2,10 +2,7 @@
 //!
 //! Both captures could commit everything, since the log takes each offset once. To spare the store, the one
 //! that committed last goes on, and the other holds its frames until it sees them in the log.
-//!
-//! A gap of which it could not ask the other waits while that one [holds more](super::rival), and this one has room.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -13,9 +10,8 @@ use kahn_journal::assembler::Run;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::inbox::Inbox;
-use super::rival::{Rival, SIGN_EVERY};
 use crate::LossTally;
-use crate::lane::{Content, Lane, Piece, Writer};
+use crate::lane::{Content, Piece, Writer};
 
 const COMMIT_EVERY: Duration = Duration::from_millis(50);
 const BATCH_BYTES: u64 = 32 << 20;
@@ -48,26 +44,11 @@ pub struct Recorder {
     /// The position at which the streams end.
     pub end: u64,
     pub lateness: Duration,
-    /// How many bytes of each stream can wait.
-    pub memory: u64,
 }
 
 impl Recorder {
     /// Returns once every stream has ended.
-    pub async fn run(self, has_peer: bool) -> Result<()> {
-        if !has_peer {
-            return self.record(None).await;
-        }
-        let rival = self.writer.lane.troubles.persist(|| Rival::open(&self.writer)).await?;
-        let streams = Vec::from_iter(self.streams.iter().map(|it| (it.station, it.source)));
-        let signs = keep_signing(&rival, self.writer.lane.clone(), self.inbox.clone(), streams);
-        tokio::select! {
-            outcome = self.record(Some(&rival)) => outcome,
-            outcome = signs => outcome,
-        }
-    }
-
-    async fn record(mut self, rival: Option<&Rival>) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
         let mut ticks = interval(COMMIT_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -81,25 +62,11 @@ impl Recorder {
             let is_stuck = |stream: &Stream| stream.moved_at.elapsed() > self.lateness + RELIEVE_AFTER;
             if [0, self.writer.id].contains(&last_writer) || self.streams.iter().any(is_stuck) {
                 let pieces: Vec<_> = self.streams.iter().flat_map(|stream| self.pieces(stream)).collect();
-                let unasked_to = self.inbox.unasked_to();
-                let is_unasked = |it: &Piece| {
-                    matches!(it.content, Content::Gap(_)) && self.origin + it.offset < unasked_to
-                };
-                let gives_way = match rival.filter(|_| pieces.iter().any(is_unasked)) {
-                    Some(rival) => self.gives_way(rival).await,
-                    None => false,
-                };
-                if !gives_way && !pieces.is_empty() {
+                if !pieces.is_empty() {
                     self.while_following(self.commit(pieces)).await?;
                 }
             }
         }
-    }
-
-    async fn gives_way(&self, rival: &Rival) -> bool {
-        let others = rival.held().await.unwrap_or(u64::MAX);
-        let own = Vec::from_iter(self.streams.iter().map(|it| held_bytes(&self.inbox, it.station)));
-        others > own.iter().sum() && own.iter().all(|&held| held < self.memory / 2)
     }
 
     /// While the store holds this capture up, the other may go on. Frames that the journal has must not fill the memory.
@@ -173,31 +140,5 @@ impl Recorder {
             _ => piece(positions.start, Content::Bytes(samples.concat().into())),
         });
         pieces.chain((reached >= self.end).then(|| piece(reached, Content::End))).collect()
-    }
-}
-
-fn held_bytes(inbox: &Inbox, station: u16) -> u64 {
-    inbox.lock().stream_mut(station).frames_in(0..u64::MAX).map(|(_, samples)| samples.len() as u64).sum()
-}
-
-/// Signs while it holds frames of these stations and sources, and the journal gets none. The log's troubles are told by
-/// those who commit.
-async fn keep_signing(
-    rival: &Rival,
-    lane: Arc<Lane>,
-    inbox: Inbox,
-    streams: Vec<(u16, usize)>,
-) -> Result<()> {
-    let mut last = None;
-    loop {
-        sleep(SIGN_EVERY).await;
-        _ = rival.held().await;
-        let journalled: u64 =
-            streams.iter().map(|it| lane.progress(it.1)).map(|it| it.durable - it.gap_bytes).sum();
-        if last.replace(journalled) == Some(journalled)
-            && let held @ 1.. = streams.iter().map(|it| held_bytes(&inbox, it.0)).sum()
-        {
-            _ = rival.sign(held).await;
-        }
     }
 }

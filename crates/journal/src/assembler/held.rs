@@ -215,6 +215,11 @@ impl Held {
         fits
     }
 
+    /// The memory that its frames take.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
     /// The position up to which the journal is known to reach, once that is known.
     pub fn journalled(&self) -> Option<u64> {
         self.journalled
