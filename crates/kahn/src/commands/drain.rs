@@ -1,15 +1,19 @@
 //! `drain`: taking a worker out of a running cluster.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use kahn_client::bad_input;
+use kahn_client::{Client, bad_input};
+use tokio::time::sleep;
 
 use super::StoreArgument;
 use super::ask::ask_leader;
 use crate::address;
 use crate::terminal::{confirm, note};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Drain {
@@ -42,11 +46,20 @@ impl Drain {
             if counted_on.is_some_and(|all| all.iter().all(|other| staying.contains(other))) {
                 break worker;
             }
-            journal.array().await_relief(address, &going).await.map_err(|why| match going.first() {
-                Some(other) => why.context(format!("{other} is being drained too; drain one at a time")),
-                None => why,
-            })?;
-            counted_on = Some(staying);
+            counted_on = tokio::select! {
+                relief = journal.array().await_relief(address, &going) => {
+                    relief.map_err(|why| match going.first() {
+                        Some(other) => why.context(format!("{other} is being drained too; drain one at a time")),
+                        None => why,
+                    })?;
+                    Some(staying)
+                }
+                () = await_one_staying(&mut client, &going) => None,
+            };
+            if counted_on.is_none() {
+                // Two that have waited for each other must not ask together again.
+                sleep(LOOK_EVERY.mul_f64(2.0 * fastrand::f64())).await;
+            }
         };
         // A log that was restored without its last changes of holders would look for the samples on this worker.
         client.confirm_changes().await?;
@@ -55,5 +68,18 @@ impl Drain {
         client.confirm_changes().await?;
         confirm(format!("worker {address} has left"));
         Ok(())
+    }
+}
+
+/// Returns once one that was `going` is not after all. Its own drain may have been refused, or wait for this one.
+async fn await_one_staying(client: &mut Client, going: &[SocketAddr]) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        if !going.is_empty()
+            && let Ok(workers) = ask_leader(client, async |store, it| kahn_runtime::going(store, it).await).await
+            && going.iter().any(|other| workers.get(other) == Some(&false))
+        {
+            return;
+        }
     }
 }
