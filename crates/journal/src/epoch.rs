@@ -56,6 +56,11 @@ impl Epoch {
         self.holders.map(|holder| holder.address)
     }
 
+    /// Whether a map of these machines names none of its holders.
+    pub(crate) fn is_retired(&self, machines: &[SocketAddr]) -> bool {
+        !self.addresses().iter().any(|holder| machines.contains(holder))
+    }
+
     /// Whether any of these blocks lie before those that it seals.
     pub fn passes_over(&self, blocks: &Range<Block>) -> bool {
         self.start < blocks.end && blocks.start < self.first_sealed

@@ -1,5 +1,6 @@
 //! Reading a station's blocks, on any machine.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::epoch::{epoch_of, keepers, named, next_doubt};
 use crate::world::{PATIENCE, ask};
-use crate::{BLOCK_TIME, Block, Cluster, Doubt, Epoch, Reply, Request, Station};
+use crate::{BLOCK_TIME, Block, Cluster, Doubt, Epoch, Plan, Reply, Request, Station};
 
 /// While a station is quiet, the log is read this often.
 const REFRESH_EVERY: Duration = Duration::from_secs(2);
@@ -46,6 +47,8 @@ pub struct Reader {
     station: Station,
     /// This machine, whose own disk is tried first.
     here: Option<SocketAddr>,
+    /// The map's machines, and when it dropped each former listener.
+    map: Option<(Vec<SocketAddr>, BTreeMap<SocketAddr, Block>)>,
     known: Mutex<Known>,
 }
 
@@ -60,7 +63,21 @@ impl Reader {
             helper: None,
             kept: None,
         };
-        Self { station, here, known: known.into() }
+        Self { station, here, map: None, known: known.into() }
+    }
+
+    /// One whose samples stay true, if they are handed on within [`Plan::lease`] of a look at the map. Holders that a map
+    /// has dropped may go on behind a partition, while others begin the next epoch.
+    pub fn by_plan(station: Station, here: Option<SocketAddr>, mut plan: Plan) -> Self {
+        let map = (plan.machines, plan.dropped.remove(&station).unwrap_or_default());
+        Self { map: plan.listeners.contains_key(&station).then_some(map), ..Self::new(station, here) }
+    }
+
+    /// The first block that the last epoch's holders have no say in, since the map has dropped them.
+    fn retired_from(&self, last: &Epoch) -> Option<Block> {
+        let (_, dropped) = self.map.as_ref().filter(|(machines, _)| last.is_retired(machines))?;
+        let dates = last.addresses().into_iter().filter_map(|holder| dropped.get(&holder).copied());
+        Some(dates.max().unwrap_or(0).max(last.first_sealed))
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -70,7 +87,8 @@ impl Reader {
     /// The end of the blocks, from one on, that can be read without waiting.
     pub fn released(&self, from: Block) -> Block {
         let known = self.known();
-        known.released.min(next_doubt(&known.history, from).unwrap_or(Block::MAX))
+        let retired_from = known.history.last().and_then(|last| self.retired_from(last));
+        next_doubt(&known.history, from).into_iter().chain(retired_from).fold(known.released, Block::min)
     }
 
     /// Keeps a block that was read, in place of the last, since it will be asked for again.
@@ -149,6 +167,10 @@ impl Reader {
                 }
             };
             bail!("station {station} at Unix second {second} waits for {why}");
+        }
+        if self.retired_from(last).is_some_and(|from| block >= from) {
+            let holders = named(last.addresses());
+            bail!("station {station} at Unix second {second} waits for the map's workers to take over from {holders}");
         }
         let (mut keepers, helper) = (keepers(history, index), self.known().helper);
         // A source is away from its owner mostly because that machine is slow.

@@ -126,6 +126,7 @@ impl Array {
             Some((array.jobs.get(folder)?.binding.clone(), array.cut(folder, station), array.halt(folder)))
         };
         loop {
+            let map = log.view().state.map.clone();
             let (binding, cut, halt) = known().context("the job was removed")?;
             if halt.next_hole.is_some() {
                 sleep(patience.min(MARGIN)).await;
@@ -142,7 +143,7 @@ impl Array {
             };
             self.renew_lease().await?;
             let array = &log.view().state;
-            if array.cut(folder, station) == cut && array.halt(folder) == halt {
+            if array.cut(folder, station) == cut && array.halt(folder) == halt && array.has_map(&map) {
                 return read;
             }
         }

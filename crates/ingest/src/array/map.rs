@@ -15,6 +15,7 @@ use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
 use super::accepted::Stored;
+use super::ending::{MARGIN, lease};
 use super::halts::Halt;
 use crate::Refused;
 use crate::lane::unless_absent;
@@ -368,6 +369,11 @@ impl Array {
         self.cuts.get(folder)?.get(&station).copied()
     }
 
+    /// Whether no map has been made since this one was taken from it, not even an equal one.
+    pub fn has_map(&self, map: &Option<Arc<AntennaMap>>) -> bool {
+        self.map.as_ref().map(Arc::as_ptr) == map.as_ref().map(Arc::as_ptr)
+    }
+
     pub fn halt(&self, folder: &str) -> Halt {
         self.halts.get(folder).cloned().unwrap_or_default()
     }
@@ -414,6 +420,7 @@ impl Array {
             machines: self.map.iter().flat_map(|map| map.machines()).collect(),
             domains: self.domains.clone(),
             kept: self.kept(),
+            lease: lease(self) + MARGIN,
         }
     }
 }

@@ -29,7 +29,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Cluster, Reader, Station, find_missing};
+use kahn_journal::{Cluster, Station, find_missing};
 use kahn_retry::Domains;
 use kahn_store::Store;
 use tokio::sync::{OnceCell, watch};
@@ -57,7 +57,7 @@ pub struct Array(Arc<Parts>);
 struct Parts {
     links: Links,
     log: OnceCell<Arc<Replica<map::Array>>>,
-    readers: Mutex<HashMap<Station, Arc<Reader>>>,
+    readers: Mutex<reading::Readers>,
     /// By the job's folder.
     accepted: tokio::sync::Mutex<HashMap<String, Arc<accepted::Index>>>,
     /// Until when the view of the log is fresh enough to read samples by.

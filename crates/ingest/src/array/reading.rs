@@ -1,5 +1,6 @@
 //! Reading a live source's bytes from the holders.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,12 +13,19 @@ use tokio::time::Instant;
 
 use super::accepted::Index;
 use super::bystander::Unnoticed;
-use super::{Array, Binding};
+use super::{AntennaMap, Array, Binding};
 use crate::Lost;
 
 const READS_AT_ONCE: usize = 4;
 /// A change of holders is over sooner than this, so its errors are not passed on.
 const RETRY_FOR: Duration = Duration::from_secs(4);
+
+/// They all follow one map.
+#[derive(Default)]
+pub(super) struct Readers {
+    map: Option<Arc<AntennaMap>>,
+    of: HashMap<Station, Arc<Reader>>,
+}
 
 /// How one job reads one station.
 #[derive(Clone, Copy)]
@@ -47,7 +55,7 @@ impl Array {
         if start == limit {
             return Ok(Some((Vec::new(), offset >= length)));
         }
-        let (reader, last_needed) = (self.reader(station), rate.block(enough.max(start + 1) - 1));
+        let (reader, last_needed) = (self.reader(station).await?, rate.block(enough.max(start + 1) - 1));
         let Some(last) = self.await_block(source, &reader, last_needed, patience).await? else {
             return Ok(None);
         };
@@ -86,10 +94,13 @@ impl Array {
         Ok(Some((pieces, end == origin + length)))
     }
 
-    fn reader(&self, station: Station) -> Arc<Reader> {
-        let here = self.0.links.here.get().map(|(here, _)| *here);
-        let mut readers = self.0.readers.lock().expect("no holder panics");
-        readers.entry(station).or_insert_with(|| Reader::new(station, here).into()).clone()
+    async fn reader(&self, station: Station) -> Result<Arc<Reader>> {
+        let (here, array) = (self.0.links.here.get().map(|(here, _)| *here), &self.log().await?.view().state);
+        let Readers { map, of } = &mut *self.0.readers.lock().expect("no holder panics");
+        if !array.has_map(map) {
+            (*map, *of) = (array.map.clone(), HashMap::new());
+        }
+        Ok(of.entry(station).or_insert_with(|| Reader::by_plan(station, here, array.plan()).into()).clone())
     }
 
     /// Whether a station's listeners have overwritten expendable samples from after a block. That may not be released yet.

@@ -148,14 +148,16 @@ impl<W: World> Holder<W> {
                 self.world.amend(station, doubt).await?;
                 continue;
             }
-            // Workers that the map no longer names have stopped listening.
-            let is_retired =
-                !epoch.addresses().iter().any(|holder| self.lock().plan.machines.contains(holder));
+            // Workers that the map no longer names may not know that, but readers do within a lease.
+            let (is_retired, lease) = {
+                let plan = &self.lock().plan;
+                (epoch.is_retired(&plan.machines), plan.lease)
+            };
             let (asked, tail) = (Instant::now(), Tail::ask(&self.world, station, epoch).await);
             let over_at = (is_retired || tail.is_over()).then(|| {
                 let mut state = self.lock();
-                let (known, at) =
-                    (&mut state.shelf(station).over_since, if is_retired { asked } else { Instant::now() });
+                let at = if tail.is_over() { Instant::now() } else { asked + lease };
+                let known = &mut state.shelf(station).over_since;
                 known.insert(known.filter(|(id, _)| *id == epoch.id).unwrap_or((epoch.id, at))).1
             });
             let waited = over_at.filter(|at| at.elapsed() >= DOUBT_AFTER);

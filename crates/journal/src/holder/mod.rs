@@ -19,7 +19,8 @@
 //! 4. **Until then the stretch is in doubt.** After 5 s the next epoch begins at the present, if the last is
 //!    surely over: one of its holders has restarted, or the map names none of them. If the antennas are not
 //!    heard, the present is the workers' date, and that epoch is dropped again once the stretch is known.
-//!    Holders that are only silent are never replaced, since they may be at work behind a partition.
+//!    Holders that are only silent are never replaced, since they may be at work behind a partition. So may those
+//!    that the map has dropped, but once its lease is over no reader takes what they release.
 //!
 //! The next holders are chosen after that. A side that lacks most of the listeners waits 3 s longer, so that
 //! the other side of a partition wins. After five changes in 10 s, each further one waits longer, up to 2 s.
@@ -113,6 +114,8 @@ pub struct Plan {
     pub domains: Arc<kahn_retry::Domains>,
     /// What jobs keep.
     pub kept: Kept,
+    /// How long after a new map a job may still be given samples by the old one.
+    pub lease: Duration,
 }
 
 struct State {

@@ -241,7 +241,6 @@ async fn a_stretch_that_no_job_keeps_is_settled_once_its_disks_are_back() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Changed")]
 async fn what_holders_release_after_a_map_has_dropped_them_unheard_never_changes() {
     let drill = Drill::new(1, 6, &[0, 1, 2]);
     drill.at(5).await;

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::drafts::Drafted;
-use super::world::{LARGE_DISK, Life, Node, Sim};
+use super::world::{LARGE_DISK, LEASE, Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
 use crate::{
-    BLOCK_TIME, Block, Cluster, Reader, Reply, Request, Station, find_lost, give_up_absent, give_up_lost,
+    BLOCK_TIME, Block, Cluster, Plan, Reader, Reply, Request, Station, find_lost, give_up_absent, give_up_lost,
 };
 
 /// After a repair, the job has this long to read all that was heard by then.
@@ -83,14 +83,25 @@ impl Job {
     }
 
     async fn read(self, station: usize) {
-        let (reader, node) = (Reader::new(station as Station, None), Node::apart(&self.sim));
+        let follow = |plan: Plan| (plan.machines.clone(), Reader::by_plan(station as Station, None, plan));
+        let ((mut machines, mut reader), node) = (follow(self.sim.lock().plan()), Node::apart(&self.sim));
+        let mut renewed_at = Instant::now();
         loop {
             let (next, paused_until) = {
                 let seen = self.seen();
                 (FIRST_BLOCK + seen.blocks[station].len() as Block, seen.paused_until)
             };
             sleep_until(paused_until.unwrap_or(self.dusk)).await;
-            if let Ok(Some(samples)) = reader.read(&node, next).await {
+            let read = reader.read(&node, next).await;
+            if renewed_at.elapsed() >= LEASE {
+                let plan = self.sim.lock().plan();
+                renewed_at = Instant::now();
+                if plan.machines != machines {
+                    (machines, reader) = follow(plan);
+                    continue;
+                }
+            }
+            if let Ok(Some(samples)) = read {
                 self.seen().blocks[station].push(samples);
                 self.sim.lock().read[station] = next + 1;
             }

@@ -28,6 +28,7 @@ use crate::{
 /// Where the job runs and the log is. No fault strikes it.
 pub const APART: usize = 9;
 pub const LARGE_DISK: u64 = u64::MAX / 2;
+pub const LEASE: Duration = Duration::from_secs(2);
 const BATCHES_PER_SEGMENT: u32 = 16;
 
 #[derive(Clone)]
@@ -214,6 +215,7 @@ impl State {
                 .cloned()
                 .chain([Claim { blocks: self.keep..Block::MAX, is_expendable: false }])
                 .collect(),
+            lease: LEASE,
         }
     }
 }
