@@ -170,7 +170,9 @@ impl Reader {
         }
         if self.retired_from(last).is_some_and(|from| block >= from) {
             let holders = named(last.addresses());
-            bail!("station {station} at Unix second {second} waits for the map's workers to take over from {holders}");
+            bail!(
+                "station {station} at Unix second {second} waits for the map's workers to take over from {holders}"
+            );
         }
         let (mut keepers, helper) = (keepers(history, index), self.known().helper);
         // A source is away from its owner mostly because that machine is slow.

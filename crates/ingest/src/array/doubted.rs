@@ -126,11 +126,11 @@ impl Array {
         (holder, me): (&Holder<Machine>, SocketAddr),
         jobs: &Jobs,
         folder: &str,
-        Bound { binding, needed, logged }: &Bound,
+        job @ Bound { binding, logged, .. }: &Bound,
         reached: &mut BTreeMap<Station, u64>,
     ) -> Result<()> {
         let (rate, origin, store) = (binding.rate(), binding.origin(), &self.0.links.store);
-        let used = needed.map_or(binding.length.unwrap_or(logged.to), |it| it + rate.bytes(LEAD));
+        let used = job.unmoved().map_or(binding.length.unwrap_or(logged.to), |it| it + rate.bytes(LEAD));
         let end = origin + used.min(binding.length.unwrap_or(u64::MAX));
         for &station in binding.stations.values() {
             while let Some((first, over)) =

@@ -4,7 +4,6 @@
 //! first announced, which holds the readers up. Once all must know of it, it is put after all that they can have read.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,11 +11,10 @@ use bytes::Bytes;
 use kahn_journal::Station;
 use tokio::time::{Instant, sleep};
 
-use super::halts::Halt;
+use super::Array;
 use super::map::{self, Bound, Change, Cut, Rest};
 use super::progress::Cover;
 use super::reading::Source;
-use super::{Array, Binding};
 use crate::Complaints;
 use crate::troubles::Troubles;
 
@@ -121,13 +119,19 @@ impl Array {
         patience: Duration,
     ) -> Result<Option<(Vec<Bytes>, bool)>> {
         let log = self.log().await?;
-        let known = || -> Option<(Arc<Binding>, _, Halt)> {
+        let known = || {
             let array = &log.view().state;
-            Some((array.jobs.get(folder)?.binding.clone(), array.cut(folder, station), array.halt(folder)))
+            let job = array.jobs.get(folder)?;
+            Some((
+                job.binding.clone(),
+                job.moved.blocks.clone(),
+                array.cut(folder, station),
+                array.halt(folder),
+            ))
         };
         loop {
             let map = log.view().state.map.clone();
-            let (binding, cut, halt) = known().context("the job was removed")?;
+            let (binding, moved, cut, halt) = known().context("the job was removed")?;
             if halt.next_hole.is_some() {
                 sleep(patience.min(MARGIN)).await;
                 return log.refresh().await.map(|()| None);
@@ -136,14 +140,28 @@ impl Array {
                 continue;
             }
             let (is_expendable, accepted) = (self.is_expendable(folder), &self.accepted(folder).await?);
-            let source = Source { binding: &binding, station, holes: &halt.holes, is_expendable, accepted };
+            let source = Source {
+                folder,
+                binding: &binding,
+                station,
+                holes: &halt.holes,
+                moved: &moved,
+                is_expendable,
+                accepted,
+            };
             let read = match cut {
                 None => self.read_released(source, offset, lengths, patience).await,
                 Some(cut) => self.read_around(cut, source, offset, lengths, patience).await,
             };
             self.renew_lease().await?;
             let array = &log.view().state;
-            if array.cut(folder, station) == cut && array.halt(folder) == halt && array.has_map(&map) {
+            let has_moved =
+                read.is_err() && array.jobs.get(folder).is_some_and(|job| job.moved.blocks != moved);
+            if !has_moved
+                && array.cut(folder, station) == cut
+                && array.halt(folder) == halt
+                && array.has_map(&map)
+            {
                 return read;
             }
         }

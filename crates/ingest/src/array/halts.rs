@@ -1,6 +1,6 @@
 //! Letting a stopped job's later samples give way to a running job's.
 //!
-//! What had been heard when it stopped stays. What came later stays too, until the disks are nearly full. The oldest of
+//! What had been heard when it stopped stays, or [moves](super::backlog). What came later stays too, until the disks are nearly full. The oldest of
 //! that then becomes a hole: zeros, for this job alone.
 //!
 //! A hole must lie beyond all that the job has read, and it may be resumed at any moment. So a halt is first announced,
@@ -23,7 +23,7 @@ use super::Array;
 use super::ending::{MARGIN, lease};
 use super::giving_up::stretches;
 use super::jobs::Jobs;
-use super::map::{self, Change};
+use super::map::{self, Bound, Change};
 use super::progress::Cover;
 
 /// Room is made for a job this long before its first sample.
@@ -71,6 +71,11 @@ impl Halt {
         self.holes.iter().chain([&(end..end)]).map(before).filter(|run| !run.is_empty()).collect()
     }
 
+    /// The end of what had been heard at the last stop that was placed.
+    pub fn heard_to(&self) -> Block {
+        self.place.map_or(0, |(_, block)| block)
+    }
+
     /// The oldest `count` blocks that may give way, and that lie before `limit`.
     fn next_to_give(&self, count: u64, limit: Block) -> Option<Range<Block>> {
         let start = self.place.filter(|_| self.stage == Stage::Placed)?.1;
@@ -93,46 +98,67 @@ fn stop_of(job: &Job) -> Option<Stop> {
     (job.state.has_stopped() || cannot_run).then_some((job.run, job.stopped_at.or(job.paused_at)))
 }
 
+/// Stopped jobs beside running ones.
+pub(super) struct Pressure {
+    pub stopped: Vec<String>,
+    /// Running jobs keep the blocks from here on too, so those would free no room.
+    pub limit: Block,
+    /// That of the running jobs' antennas.
+    pub leeway: Leeway,
+}
+
 impl Array {
-    /// Notes which jobs have stopped, and has them give way if that is due. Anybody may call it at any time.
-    pub(super) async fn review_halts(&self, jobs: &Jobs) -> Result<()> {
-        let log = self.log().await?;
-        log.refresh().await?;
-        let (mut bound, expendable) = {
-            let array = &log.view().state;
-            (array.jobs.clone(), array.expendable.clone())
-        };
-        bound.retain(|folder, job| job.needed.is_some() && !expendable.contains(folder));
-        let mut stopped = BTreeSet::new();
-        for folder in bound.keys() {
-            self.tell_next_hole(jobs, folder).await?;
-            if jobs.look(folder, stop_of).await?.flatten().is_some() {
-                self.place_halt(jobs, folder).await?;
-                stopped.insert(folder);
-            } else {
-                self.end_halt(folder).await?;
+    /// The jobs whose samples must not be overwritten.
+    async fn claimants(&self) -> Result<BTreeMap<String, Bound>> {
+        let array = &self.log().await?.view().state;
+        let mut bound = array.jobs.clone();
+        bound.retain(|folder, job| job.needed.is_some() && !array.expendable.contains(folder));
+        Ok(bound)
+    }
+
+    pub(super) async fn pressure(&self, jobs: &Jobs) -> Result<Option<Pressure>> {
+        let (mut running, mut stopped) = (self.claimants().await?, Vec::new());
+        for folder in Vec::from_iter(running.keys().cloned()) {
+            if jobs.look(&folder, stop_of).await?.flatten().is_some() {
+                running.remove(&folder);
+                stopped.push(folder);
             }
         }
         let date = self.0.links.date();
         let is_at_work = |kept: &Range<Block>| kept.start <= date + blocks(LEAD) && kept.end > date;
-        let running = bound.iter().filter(|(folder, _)| !stopped.contains(folder));
         let running =
-            Vec::from_iter(running.filter_map(|(_, job)| Some((job, job.kept().filter(is_at_work)?))));
-        // What a running job keeps too would free no room.
+            Vec::from_iter(running.values().filter_map(|job| Some((job, job.kept().filter(is_at_work)?))));
         let limit = running.iter().map(|(_, kept)| kept.start.min(date)).min();
-        let Some(limit) = limit.filter(|_| !stopped.is_empty()) else { return Ok(()) };
+        let Some(limit) = limit.filter(|_| !stopped.is_empty()) else { return Ok(None) };
         // Other antennas' disks may fill, since that costs those jobs nothing.
         let read = BTreeSet::from_iter(running.iter().flat_map(|(job, _)| job.binding.stations.values()));
-        let mut plan = log.view().state.plan();
+        let mut plan = self.log().await?.view().state.plan();
         plan.listeners.retain(|station, _| read.contains(station));
         let holders = self.ask_holders(plan.machines.iter().copied(), 0..0).await;
+        Ok(plan.leeway(&holders).map(|leeway| Pressure { stopped, limit, leeway }))
+    }
+
+    /// Notes which jobs have stopped, and has them give way if that is due. Anybody may call it at any time.
+    pub(super) async fn review_halts(&self, jobs: &Jobs) -> Result<()> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        let (bound, mut has_stopped) = (self.claimants().await?, false);
+        for folder in bound.keys() {
+            self.tell_next_hole(jobs, folder).await?;
+            if jobs.look(folder, stop_of).await?.flatten().is_some() {
+                self.place_halt(jobs, folder).await?;
+                has_stopped = true;
+            } else {
+                self.end_halt(folder).await?;
+            }
+        }
         // With nothing to spare, the holders would give a listener up that a running job waits for.
-        let is_due = |leeway: &Leeway| leeway.spare <= leeway.margin / 2;
-        let Some(Leeway { margin, .. }) = plan.leeway(&holders).filter(is_due) else { return Ok(()) };
-        for folder in stopped {
-            let halt = log.view().state.halt(folder);
-            let end = bound[folder].binding.blocks(u64::MAX).end;
-            if let next_hole @ Some(_) = halt.next_to_give(margin, limit.min(end))
+        let is_due = |it: &Pressure| it.leeway.spare <= it.leeway.margin / 2;
+        let pressure = if has_stopped { self.pressure(jobs).await? } else { None };
+        let Some(Pressure { stopped, limit, leeway }) = pressure.filter(is_due) else { return Ok(()) };
+        for (folder, job) in bound.iter().filter(|(folder, _)| stopped.contains(folder)) {
+            let (halt, end) = (log.view().state.halt(folder), job.binding.blocks(u64::MAX).end);
+            if let next_hole @ Some(_) = halt.next_to_give(leeway.margin, limit.min(end))
                 && halt.next_hole.is_none()
             {
                 self.replace_halt(folder, &halt, Halt { next_hole, ..halt.clone() }).await?;

@@ -55,7 +55,7 @@ impl Jobs {
         let (ledger, log) = (self.ledger().await?, array.log().await?);
         log.refresh().await?;
         let array = &log.view().state;
-        let mark = |(folder, Bound { binding, logged, needed }): (&String, &Bound)| {
+        let mark = |(folder, Bound { binding, logged, needed, .. }): (&String, &Bound)| {
             let (_, job) = in_folder(&ledger, folder)?;
             let sources = job.submission.live_sources.iter();
             let readers = sources.filter(|(_, name)| binding.stations.get(name) == Some(&station));

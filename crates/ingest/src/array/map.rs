@@ -15,6 +15,7 @@ use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
 use super::accepted::Stored;
+use super::backlog::Moved;
 use super::ending::{MARGIN, lease};
 use super::halts::Halt;
 use crate::Refused;
@@ -156,6 +157,9 @@ pub struct Bound {
     /// The offset from which the job may still read, unless it needs nothing any more.
     pub needed: Option<u64>,
     pub logged: Logged,
+    /// A snapshot has it in a list of its own.
+    #[serde(skip)]
+    pub moved: Moved,
 }
 
 /// How far a job's events have its gaps.
@@ -175,7 +179,7 @@ pub struct Logged {
 
 impl Bound {
     pub fn new(binding: Binding) -> Self {
-        Self { binding: binding.into(), needed: Some(0), logged: Logged::default() }
+        Self { binding: binding.into(), needed: Some(0), logged: Logged::default(), moved: Moved::default() }
     }
 
     /// The positions whose gaps no event has yet.
@@ -190,7 +194,13 @@ impl Bound {
 
     /// The first offset that the disks must keep for it.
     pub fn kept_from(&self) -> Option<u64> {
-        self.needed.into_iter().chain(self.has_unlogged().then_some(self.logged.to)).min()
+        self.unmoved().into_iter().chain(self.has_unlogged().then_some(self.logged.to)).min()
+    }
+
+    /// The first offset that it may still read from the disks.
+    pub fn unmoved(&self) -> Option<u64> {
+        let freed_to = self.binding.rate().positions(self.moved.freed_to).start;
+        Some(self.needed?.max(freed_to.saturating_sub(self.binding.origin())))
     }
 
     /// The blocks from there to its end.
@@ -242,6 +252,9 @@ pub struct Array {
     /// The blocks that were given up. A snapshot of format 3 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     pub lost: Runs,
+    /// By the job's folder: see [`Bound::moved`]. A snapshot of format 3 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    moved: BTreeMap<String, Moved>,
 }
 
 pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
@@ -297,6 +310,7 @@ pub enum Change {
     BindAccepted(String, Binding, Stored),
     /// They are added.
     Lost(Runs),
+    Moved(String, Moved),
 }
 
 impl State for Array {
@@ -305,7 +319,14 @@ impl State for Array {
 
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else {
-            return decode_as(if let [format @ (2 | 3), ..] = *bytes { format } else { Self::FORMAT }, bytes);
+            let mut array: Self =
+                decode_as(if let [format @ (2 | 3), ..] = *bytes { format } else { Self::FORMAT }, bytes)?;
+            array
+                .moved
+                .clone()
+                .into_iter()
+                .for_each(|(folder, moved)| array.apply(Change::Moved(folder, moved)));
+            return Ok(array);
         };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
         let map = map.map(|map| Arc::new(AntennaMap::from(map)));
@@ -354,7 +375,12 @@ impl State for Array {
             Change::Lost(runs) => runs
                 .into_iter()
                 .for_each(|(station, runs)| self.lost.entry(station).or_default().extend(runs)),
+            Change::Moved(folder, moved) => {
+                self.jobs.entry(folder.clone()).and_modify(|job| job.moved = moved.clone());
+                self.moved.insert(folder, moved);
+            }
             Change::Forget(folder) => {
+                self.moved.remove(&folder);
                 self.halts.remove(&folder);
                 self.accepted.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))

@@ -5,6 +5,7 @@
 //! Its logs are stored as postcard. A listener's sign of life may end after its count.
 
 mod accepted;
+mod backlog;
 mod bystander;
 mod delays;
 mod doubted;
@@ -225,11 +226,11 @@ impl Array {
         };
         let log = self.log().await?;
         log.refresh().await?;
-        if decide(&log.view().state)?.is_none() {
-            return Ok(());
+        if decide(&log.view().state)?.is_some() {
+            self.0.links.store.prepare_to_free().await?;
+            log.change(decide).await?;
         }
-        self.0.links.store.prepare_to_free().await?;
-        log.change(decide).await
+        self.drop_spent_backlog(folder).await
     }
 }
 

@@ -30,10 +30,13 @@ pub(super) struct Readers {
 /// How one job reads one station.
 #[derive(Clone, Copy)]
 pub(super) struct Source<'a> {
+    pub folder: &'a str,
     pub binding: &'a Binding,
     pub station: Station,
     /// See [`Halt`](super::halts::Halt).
     pub holes: &'a [Range<Block>],
+    /// The blocks that are [in the store](super::backlog).
+    pub moved: &'a Range<Block>,
     pub is_expendable: bool,
     pub accepted: &'a Index,
 }
@@ -60,7 +63,8 @@ impl Array {
             return Ok(None);
         };
         // What else is released comes too, in whole tokens, so a source that is behind reads ahead in large steps.
-        let released = rate.positions(reader.released(last_needed).max(last_needed + 1)).start;
+        let released = reader.released(last_needed).max(source.moved.end).max(last_needed + 1);
+        let released = rate.positions(released).start;
         let end = if released >= limit { limit } else { released - (released - start) % least.max(1) };
         let read = |block: Block| {
             let (reader, last) = (&reader, last.clone());
@@ -114,13 +118,15 @@ impl Array {
     /// Gives up at the first "not yet" after `patience`.
     async fn await_block(
         &self,
-        Source { station, holes, is_expendable, .. }: Source<'_>,
+        Source { folder, station, holes, moved, is_expendable, .. }: Source<'_>,
         reader: &Reader,
         block: Block,
         patience: Duration,
     ) -> Result<Option<Bytes>> {
         if holes.iter().any(|hole| hole.contains(&block)) {
             return Ok(Some(Bytes::new()));
+        } else if moved.contains(&block) {
+            return self.read_moved(folder, station, block).await.map(Some);
         }
         let (started, links) = (Instant::now(), &self.0.links);
         let is_overwritten = || async {

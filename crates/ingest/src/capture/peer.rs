@@ -45,7 +45,8 @@ impl Question {
         // It believes no time while the journal is ahead of all that it hears.
         let overdue = hears.then(|| received.overdue().unwrap_or(0));
         let awaited = received.overdue_of(station).filter(|&it| Some(it) < received.overdue());
-        let held = received.stream(station).with_context(|| format!("it doesn't capture station {station}"))?;
+        let held =
+            received.stream(station).with_context(|| format!("it doesn't capture station {station}"))?;
         let frames = self.missing.iter().flat_map(|positions| held.frames_in(positions.clone()));
         Ok(Answer { frames: first_frames(frames), arrears, awaited, overdue })
     }
@@ -205,7 +206,9 @@ pub async fn settle(inbox: &Inbox, rate: Rate, mut peer: Option<Peer>, reach: &R
                     has_failed = answer.is_none();
                     reach.is_failing.store(has_failed, SeqCst);
                     match answer {
-                        Some(answer) => positions.end = positions.end.min(answer.fill(inbox, station, overdue, rate)),
+                        Some(answer) => {
+                            positions.end = positions.end.min(answer.fill(inbox, station, overdue, rate))
+                        }
                         None if peer.is_given_up() && reach.is_absent() => {}
                         None => break,
                     }

@@ -142,7 +142,8 @@ impl Relay<'_> {
                 }
                 None => return Ok(Vec::new()),
             };
-            let could_go_on = silent_since.elapsed() < GIVE_UP_AFTER && self.is_half_full() && self.can_put().await;
+            let could_go_on =
+                silent_since.elapsed() < GIVE_UP_AFTER && self.is_half_full() && self.can_put().await;
             let now = Instant::now();
             let was_away = now - std::mem::replace(&mut looked_at, now) > LONGEST_LOOK;
             if std::mem::replace(&mut seen, signs) != signs || was_away {
@@ -179,7 +180,8 @@ impl Relay<'_> {
                 never = signs => match never {},
             };
             let decide = |Letters(all): &Letters| {
-                let is_open = matches!(all.get(&asker), Some(Letter::Asked { number: open, .. }) if *open == number);
+                let is_open =
+                    matches!(all.get(&asker), Some(Letter::Asked { number: open, .. }) if *open == number);
                 Ok(is_open.then(|| Change::Replace(asker, letter.clone())))
             };
             log.change(decide).await?;

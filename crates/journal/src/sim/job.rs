@@ -12,7 +12,8 @@ use super::world::{LARGE_DISK, LEASE, Life, Node, Sim};
 use super::{FIRST_BLOCK, RATE, STATIONS, frame, milliseconds};
 use crate::epoch::epoch_of;
 use crate::{
-    BLOCK_TIME, Block, Cluster, Plan, Reader, Reply, Request, Station, find_lost, give_up_absent, give_up_lost,
+    BLOCK_TIME, Block, Cluster, Plan, Reader, Reply, Request, Station, find_lost, give_up_absent,
+    give_up_lost,
 };
 
 /// After a repair, the job has this long to read all that was heard by then.

@@ -76,7 +76,8 @@ async fn await_one_staying(client: &mut Client, going: &[SocketAddr]) {
     loop {
         sleep(LOOK_EVERY).await;
         if !going.is_empty()
-            && let Ok(workers) = ask_leader(client, async |store, it| kahn_runtime::going(store, it).await).await
+            && let Ok(workers) =
+                ask_leader(client, async |store, it| kahn_runtime::going(store, it).await).await
             && going.iter().any(|other| workers.get(other) == Some(&false))
         {
             return;

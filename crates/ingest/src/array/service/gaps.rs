@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Result;
 use tokio::time::{Instant, sleep};
 
 use crate::Complaints;
@@ -46,15 +47,28 @@ fn rank(map: &AntennaMap, me: SocketAddr) -> Option<usize> {
 
 /// Whoever logs gaps has shown that it reaches the holders and the log, so it sees to stopped jobs too.
 pub async fn keep_reviewing_halts(array: Array, me: SocketAddr) {
+    let jobs = &Jobs::new(array.0.links.store.clone());
+    // A slow store must not keep later samples from giving way.
+    tokio::join!(
+        see_to(&array, me, jobs, || array.review_halts(jobs)),
+        see_to(&array, me, jobs, || array.move_backlogs(jobs))
+    );
+}
+
+async fn see_to<Work: Future<Output = Result<()>>>(
+    array: &Array,
+    me: SocketAddr,
+    jobs: &Jobs,
+    work: impl Fn() -> Work,
+) {
     let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
-    let jobs = Jobs::new(array.0.links.store.clone());
     loop {
         let period = period(log.view().state.machines());
         sleep(period).await;
         let is_mine = |job: &Bound| job.needed.is_some() && job.logged.by == Some(me);
         if !log.view().state.jobs.values().any(is_mine) {
             jobs.forget().await;
-        } else if let Err(error) = array.review_halts(&jobs).await {
+        } else if let Err(error) = work().await {
             complaints.make(format_args!("cannot see to stopped jobs' samples for now: {error:#}"));
         }
     }

@@ -247,14 +247,3 @@ async fn a_night_that_stays_behind_loses_no_sample() {
     drill.job.catch_up().await.unwrap();
     assert_eq!(drill.job.flaws(0, 0..120), 0, "the disks were full");
 }
-
-/// The claim is what a job had heard when it stopped. The simulation has no store to move that to.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the backlog has kept its room")]
-async fn a_stopped_jobs_backlog_costs_a_running_one_nothing() {
-    let drill = Drill::with_disks([60 * SECOND; 3], Some(15));
-    drill.claim(0, 40, false);
-    drill.at(120).await;
-    drill.job.catch_up().await.unwrap();
-    assert_eq!(drill.job.flaws(0, 0..120), 0, "the backlog has kept its room");
-}
