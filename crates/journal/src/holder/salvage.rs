@@ -46,10 +46,16 @@ impl<W: World> Holder<W> {
         loop {
             sleep(LOOK_EVERY).await;
             let history = self.lock().shelf(station).history.clone();
-            for pair in history.windows(2).filter(|pair| pair[0].absent.contains(&self.me.address)) {
+            let mut was_given_up = false;
+            for pair in history.windows(2) {
+                let is_absent = pair[0].absent.contains(&self.me.address);
+                was_given_up = is_absent && (was_given_up || pair[0].gives_up);
                 let blocks =
                     if pair[0].doubt.is_some() { pair[0].first_sealed } else { pair[0].start }..pair[1].start;
-                if !done.contains(&blocks) && self.salvage(station, &history, blocks.clone()).await.is_ok() {
+                if is_absent
+                    && !done.contains(&blocks)
+                    && self.salvage(station, &history, blocks.clone(), was_given_up).await.is_ok()
+                {
                     done.push(blocks);
                 }
             }
@@ -61,6 +67,7 @@ impl<W: World> Holder<W> {
         station: Station,
         history: &[Epoch],
         Range { start, end }: Range<Block>,
+        was_given_up: bool,
     ) -> Result<()> {
         let (mut after, mut has_announced) = (Included((start, 0)), false);
         let next = |after| {
@@ -78,7 +85,13 @@ impl<W: World> Holder<W> {
             let ask = |holder| self.ask(holder, Request::Gaps { station, within: within.clone() });
             let gaps = |reply| if let Reply::Gaps(gaps, _) = reply { gaps } else { Gaps::default() };
             let answers = try_join_all(holders.map(ask)).await?.into_iter().map(gaps);
-            let Gaps { known_to, ranges, .. } = answers.max_by_key(|it| it.known_to).unwrap_or_default();
+            let Gaps { known_to, mut ranges, .. } = answers.max_by_key(|it| it.known_to).unwrap_or_default();
+            // The holders have overwritten it, so any frame may be a gap. A sealed one is none.
+            let is_sealed =
+                self.lock().shelf(station).seals.range((key.0, 0)..(key.0 + 1, 0)).next().is_some();
+            if was_given_up && known_to <= within.start && !is_sealed {
+                ranges.push(rate.positions(key.0));
+            }
             let whole_to = rate.block(ranges.first().map_or(known_to, |first| first.start));
             after = if whole_to > key.0 { Included((whole_to, 0)) } else { Excluded(key) };
             self.salvage_draft(station, key.0, digest, &ranges).await?;

@@ -406,6 +406,14 @@ impl Job {
         flaws
     }
 
+    /// Whether the frame at a position was read as zeros.
+    pub fn has_gap(&self, station: usize, position: u64) -> bool {
+        let block = RATE.block(position);
+        let at = (position - RATE.positions(block).start) as usize;
+        let samples = &self.seen().blocks[station][(block - FIRST_BLOCK) as usize];
+        samples.get(at..at + 8).is_none_or(|read| read == [0; 8])
+    }
+
     pub fn digest(&self) -> Result<u32, Broken> {
         Ok(crc32fast::hash(&self.seen().blocks.concat().concat()))
     }

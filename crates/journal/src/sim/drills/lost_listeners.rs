@@ -319,7 +319,7 @@ async fn frames_that_come_too_late(back_at: u64) -> (usize, usize) {
             samples,
             Vec::from_iter((position..within.start).step_by(8).flat_map(|it| crate::sim::frame(it, 1)))
         );
-        found += samples.len() / 8;
+        found += (position..within.start).step_by(8).filter(|&it| drill.job.has_gap(0, it)).count();
     }
     let gaps = drill.job.flaws(0, 0..20);
     (gaps, gaps - found)
@@ -332,7 +332,6 @@ async fn what_a_listener_brings_back_after_it_was_given_up_is_set_aside() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no holder knew the gaps")]
 async fn what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside() {
     assert_eq!(frames_that_come_too_late(200).await.1, 0, "no holder knew the gaps");
 }
