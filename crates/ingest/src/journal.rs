@@ -13,7 +13,7 @@ use kahn_store::Store;
 use tokio::sync::{OnceCell, watch};
 
 use crate::Refused;
-use crate::array::{Array, Binding};
+use crate::array::{Array, Binding, Purpose};
 use crate::catalog::{Catalog, Entry, Seat};
 use crate::lane::{Content, Lane, Piece, Progress, ReadingRoom, Writer};
 use crate::losses::LossTally;
@@ -37,6 +37,7 @@ pub struct Journal {
     pub(crate) losses: LossTally,
     pub(crate) room: Arc<ReadingRoom>,
     array: Array,
+    purpose: Purpose,
     catalogs: Arc<Opened<Replica<Catalog>>>,
     lanes: Arc<Opened<Lane>>,
 }
@@ -52,12 +53,18 @@ impl Journal {
         Self {
             room: ReadingRoom::new(bytes).into(),
             array: Array::new(store.clone()),
+            purpose: Purpose::Job,
             store,
             troubles: Troubles::default(),
             losses: LossTally::default(),
             catalogs: Arc::default(),
             lanes: Arc::default(),
         }
+    }
+
+    /// One whose reads are for no job. So a stopped job's samples can give way meanwhile.
+    pub fn for_export(store: Store) -> Self {
+        Self { purpose: Purpose::Export, ..Self::new(store) }
     }
 
     /// Whether writes through this handle are held up, and why.
@@ -103,7 +110,7 @@ impl Journal {
             binding = self.array.binding(folder).await?;
         }
         if let Some(&station) = binding.as_ref().and_then(|it| it.stations.get(source)) {
-            let read = self.array.read(folder, station, offset, (least, most), patience);
+            let read = self.array.read((folder, self.purpose), station, offset, (least, most), patience);
             return read.await.with_context(|| format!("cannot read the journal of `{source}`"));
         }
         if !self.reaches_within(folder, source, offset + least, patience).await? {

@@ -6,7 +6,7 @@ Right: both jobs have every frame, and the store keeps no backlog. Control: the 
 
 from antennas._nights import *
 
-BACKLOG, SECONDS = 29, 30
+BACKLOG, SECONDS = 30, 30
 
 with Cluster(3, "512MiB" if IS_CONTROL else "20MiB") as cluster:
     cluster.flags = [flags + ["--allow-programs"] for flags in cluster.flags]

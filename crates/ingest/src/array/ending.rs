@@ -30,6 +30,15 @@ pub(super) fn lease(array: &map::Array) -> Duration {
     SHORTEST_LEASE.max(LEASE_PER_MACHINE * array.most_machines)
 }
 
+/// Whom samples are read for.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Purpose {
+    /// A replay must get the same.
+    Job,
+    /// It leaves a stopped job's samples free to [give way](super::halts).
+    Export,
+}
+
 impl Array {
     /// Ends a job's streams. No source may have read beyond `length`, which only a stop in lockstep makes sure of.
     async fn end(&self, folder: &str, length: u64) -> Result<()> {
@@ -112,7 +121,7 @@ impl Array {
     /// See [`Journal::read_within`](crate::Journal::read_within).
     pub(crate) async fn read(
         &self,
-        folder: &str,
+        (folder, purpose): (&str, Purpose),
         station: Station,
         offset: u64,
         lengths: (u64, u64),
@@ -132,10 +141,10 @@ impl Array {
         loop {
             let map = log.view().state.map.clone();
             let (binding, moved, cut, halt) = known().context("the job was removed")?;
-            if halt.next_hole.is_some() {
+            if purpose == Purpose::Job && halt.next_hole.is_some() {
                 sleep(patience.min(MARGIN)).await;
                 return log.refresh().await.map(|()| None);
-            } else if halt.lasts() {
+            } else if purpose == Purpose::Job && halt.lasts() {
                 self.end_halt(folder).await?;
                 continue;
             }
@@ -157,11 +166,9 @@ impl Array {
             let array = &log.view().state;
             let has_moved =
                 read.is_err() && array.jobs.get(folder).is_some_and(|job| job.moved.blocks != moved);
-            if !has_moved
-                && array.cut(folder, station) == cut
-                && array.halt(folder) == halt
-                && array.has_map(&map)
-            {
+            // An export may keep what has become a hole since.
+            let fits_halt = array.halt(folder) == halt || purpose == Purpose::Export && read.is_ok();
+            if !has_moved && fits_halt && array.cut(folder, station) == cut && array.has_map(&map) {
                 return read;
             }
         }

@@ -135,7 +135,7 @@ impl Array {
         let mut plan = self.log().await?.view().state.plan();
         plan.listeners.retain(|station, _| read.contains(station));
         let holders = self.ask_holders(plan.machines.iter().copied(), 0..0).await;
-        Ok(plan.leeway(&holders).map(|leeway| Pressure { stopped, limit, leeway }))
+        Ok(plan.least_leeway(&holders).map(|leeway| Pressure { stopped, limit, leeway }))
     }
 
     /// Notes which jobs have stopped, and has them give way if that is due. Anybody may call it at any time.
@@ -168,7 +168,7 @@ impl Array {
         Ok(())
     }
 
-    /// Whoever reads for a job does this first.
+    /// Whoever reads for a job's stages does this first.
     pub(super) async fn end_halt(&self, folder: &str) -> Result<()> {
         let halt = self.log().await?.view().state.halt(folder);
         self.replace_halt(folder, &halt, Halt { stage: Stage::Over, ..halt.clone() }).await
@@ -191,7 +191,7 @@ impl Array {
         sleep(lease + MARGIN).await;
         let Some(stop) = jobs.look(folder, stop_of).await?.flatten() else { return Ok(()) };
         let from = match halt.place {
-            // An export reads too, and must not move it.
+            // A stale reader may have ended it, and must not move it.
             Some((placed, from)) if placed == stop => from,
             _ => {
                 let progress = self.measure(folder, Cover::Heard).await?;
@@ -218,7 +218,8 @@ impl Array {
         let runs = BTreeMap::from_iter(job.binding.stations.values().map(|&it| (it, vec![hole.clone()])));
         let lost = stretches(&job, &runs);
         jobs.report(folder, &job.binding, |job| job.newly_lost(&lost, CAUSE)).await?;
-        self.0.links.store.prepare_to_free().await?;
+        // This must not wait for the store, in whose outage the room is needed most. If a restored etcd lacks the hole,
+        // the job waits there for `give-up`.
         self.replace_halt(folder, &halt, halt.clone().with_next_hole()).await
     }
 

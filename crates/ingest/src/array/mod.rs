@@ -37,6 +37,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 pub use self::bystander::{Bystander, Held};
+pub(crate) use self::ending::Purpose;
 use self::jobs::Jobs;
 pub use self::links::HOLDER_GREETING;
 use self::links::Links;

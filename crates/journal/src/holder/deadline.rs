@@ -2,6 +2,7 @@
 //!
 //! A job that waits for one antenna frees no other's, so the disks that fill first may be any in the map.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -66,16 +67,28 @@ pub struct Leeway {
     pub margin: u64,
 }
 
+impl HolderStatus {
+    /// It has none while it holds no station.
+    fn leeway(&self) -> Option<Leeway> {
+        let per_block = self.bytes_per_second * BLOCK_TIME.as_millis() as u64 / 1000;
+        let (all, kept) = (self.capacity_bytes.checked_div(per_block)?, self.kept_bytes / per_block);
+        let margin = BLOCKS_TO_FREE.min(all / 3);
+        Some(Leeway { spare: all.saturating_sub(kept + margin), margin })
+    }
+}
+
 impl Plan {
     /// That of the antenna which is the first to have no listener that keeps it, as far as these holders tell.
-    pub fn leeway(&self, holders: &BTreeMap<SocketAddr, HolderStatus>) -> Option<Leeway> {
-        let of = |listener: &SocketAddr| {
-            let it = holders.get(listener)?;
-            let per_block = it.bytes_per_second * BLOCK_TIME.as_millis() as u64 / 1000;
-            let (all, kept) = (it.capacity_bytes.checked_div(per_block)?, it.kept_bytes / per_block);
-            let margin = BLOCKS_TO_FREE.min(all / 3);
-            Some(Leeway { spare: all.saturating_sub(kept + margin), margin })
-        };
+    fn leeway(&self, holders: &BTreeMap<SocketAddr, HolderStatus>) -> Option<Leeway> {
+        let of = |listener: &SocketAddr| holders.get(listener)?.leeway();
         self.listeners.values().filter_map(|listeners| listeners.iter().filter_map(of).max()).min()
+    }
+
+    /// Until the first listener drops what it alone may hear, or under three disks have room.
+    pub fn least_leeway(&self, holders: &BTreeMap<SocketAddr, HolderStatus>) -> Option<Leeway> {
+        let listeners = self.listeners.values().flatten().filter_map(|it| holders.get(it)?.leeway());
+        let mut all = Vec::from_iter(holders.values().map(HolderStatus::leeway));
+        all.sort_by_key(|it| it.map(Reverse));
+        listeners.chain(all.get(2).copied().flatten()).min()
     }
 }

@@ -29,7 +29,7 @@ struct Input<'a> {
 /// Writes each source's bytes to `NAME.bin`, or with `as_vdif` to `NAME.vdif`. It replaces no file, and frees nothing.
 pub async fn export(client: &Client, job: &Job, directory: &Path, as_vdif: bool) -> Result<()> {
     ensure!(!job.submission.live_sources.is_empty(), bad_input("the job has no live source"));
-    let (journal, folder) = (Journal::new(client.store().clone()), &job.submission.folder);
+    let (journal, folder) = (Journal::for_export(client.store().clone()), &job.submission.folder);
     let mut progress = journal.array().released_progress(folder).await?;
     if let Some((source, _)) = progress.iter().find(|(_, progress)| progress.is_unknown) {
         anyhow::bail!(
