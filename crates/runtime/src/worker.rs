@@ -22,7 +22,7 @@ use kahn_transport::Listener;
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::clock::RealClock;
 use crate::driver::Driver;
@@ -167,9 +167,30 @@ async fn open_store(config: &WorkerConfig) -> Result<(Store, Option<(Service, Bu
     if let Ok(store) = tokio::time::timeout(OPENING_TIME, &mut opening).await {
         return Ok((store?, None));
     }
-    let warn = |error: &_| tracing::warn!("cannot listen until the store answers: {error:#}");
-    let (store, early) = tokio::join!(opening, async { listen_early(config).await.inspect_err(warn) });
-    Ok((store?, early.ok().flatten().map(|early| (early.holder, early.budget))))
+    let has_opened = Notify::new();
+    // Its network may come up later. A try that has begun is never dropped, since it has the disk and the port.
+    let early = async {
+        let mut has_warned = false;
+        loop {
+            match listen_early(config).await {
+                Ok(Some(early)) => return Some(early),
+                Err(error) if !std::mem::replace(&mut has_warned, true) => {
+                    tracing::warn!("cannot listen until the store answers: {error:#}")
+                }
+                _ => {}
+            }
+            if tokio::time::timeout(OPENING_TIME, has_opened.notified()).await.is_ok() {
+                return None;
+            }
+        }
+    };
+    let opening = async {
+        let store = opening.await;
+        has_opened.notify_one();
+        store
+    };
+    let (store, early) = tokio::join!(opening, early);
+    Ok((store?, early.map(|early| (early.holder, early.budget))))
 }
 
 async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> Result<()> {
