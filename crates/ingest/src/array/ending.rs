@@ -124,7 +124,7 @@ impl Array {
         (folder, purpose): (&str, Purpose),
         station: Station,
         offset: u64,
-        lengths: (u64, u64),
+        (least, most): (u64, u64),
         patience: Duration,
     ) -> Result<Option<(Vec<Bytes>, bool)>> {
         let log = self.log().await?;
@@ -141,12 +141,18 @@ impl Array {
         loop {
             let map = log.view().state.map.clone();
             let (binding, moved, cut, halt) = known().context("the job was removed")?;
+            let mut lengths = (least, most);
             if purpose == Purpose::Job && halt.next_hole.is_some() {
                 sleep(patience.min(MARGIN)).await;
                 return log.refresh().await.map(|()| None);
             } else if purpose == Purpose::Job && halt.lasts() {
-                self.end_halt(folder).await?;
-                continue;
+                let end = binding.rate().positions(halt.given_to().unwrap_or(0)).start;
+                let (room, step) = (end.saturating_sub(binding.origin() + offset), least.min(most).max(1));
+                if room < step {
+                    self.end_halt(folder).await?;
+                    continue;
+                }
+                lengths.1 = most.min(room - room % step);
             }
             let (is_expendable, accepted) = (self.is_expendable(folder), &self.accepted(folder).await?);
             let source = Source {

@@ -5,7 +5,7 @@
 //!
 //! A hole must lie beyond all that the job has read, and it may be resumed at any moment. So a halt is first announced,
 //! and a reader that sees it ends it. Its place is found once all readers must know of it, and holes are made only
-//! while it lasts.
+//! while it lasts. A job that is resumed frees nothing by reading holes, so only a read beyond them ends it.
 //!
 //! The design is explained in `journal/decisions/stopped-jobs.md`.
 
@@ -56,7 +56,7 @@ pub struct Halt {
 }
 
 impl Halt {
-    /// Whether nothing has been read for the job since this was announced.
+    /// Whether nothing has been read for the job since this was announced, but for what lies before [`Halt::given_to`].
     pub fn lasts(&self) -> bool {
         self.stage != Stage::Over
     }
@@ -69,6 +69,14 @@ impl Halt {
             run
         };
         self.holes.iter().chain([&(end..end)]).map(before).filter(|run| !run.is_empty()).collect()
+    }
+
+    /// The end of the last hole, if this halt has made one. A job that is resumed gives way until it has read that far.
+    pub fn given_to(&self) -> Option<Block> {
+        self.holes
+            .last()
+            .map(|last| last.end)
+            .filter(|&end| self.stage == Stage::Placed && end > self.heard_to())
     }
 
     /// The end of what had been heard at the last stop that was placed.
@@ -119,7 +127,8 @@ impl Array {
     pub(super) async fn pressure(&self, jobs: &Jobs) -> Result<Option<Pressure>> {
         let (mut running, mut stopped) = (self.claimants().await?, Vec::new());
         for folder in Vec::from_iter(running.keys().cloned()) {
-            if jobs.look(&folder, stop_of).await?.flatten().is_some() {
+            let has_holes_ahead = self.log().await?.view().state.halt(&folder).given_to().is_some();
+            if has_holes_ahead || jobs.look(&folder, stop_of).await?.flatten().is_some() {
                 running.remove(&folder);
                 stopped.push(folder);
             }
@@ -147,6 +156,8 @@ impl Array {
             self.tell_next_hole(jobs, folder).await?;
             if jobs.look(folder, stop_of).await?.flatten().is_some() {
                 self.place_halt(jobs, folder).await?;
+                has_stopped = true;
+            } else if log.view().state.halt(folder).given_to().is_some() {
                 has_stopped = true;
             } else {
                 self.end_halt(folder).await?;
