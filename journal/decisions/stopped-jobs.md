@@ -18,6 +18,17 @@ The oldest 30 s of them, or a third of a small disk, then become a hole in that 
 A tester (a model) found two more in it. A job for tomorrow, or one on other workers' disks, counted as in need, and erased a stopped night's samples for nothing.
 And holes were made only at the deadline itself, so a paused listener could be given up in the same second.
 
-**Cost.** That holder keeps the cluster's ledger in memory, and reads its news every second or few. An export of input writes a record to the array's log.
+## Its backlog moves to the store
 
-**Left.** What a job had heard when it stopped is not moved to the store. So a job that stops far behind the sky can still keep most of a disk.
+What it had heard when it stopped is copied once the room is down to twice that margin, so before any hole is due (`ingest/src/array/backlog.rs`).
+
+| question | chosen | others (argued) |
+| --- | --- | --- |
+| in what form? | an object for each block, named by it, and one range in the map's log | the index of accepted samples would have 60 bytes for each block of each antenna, in every reader's memory |
+| when are the disks free? | after the range is logged, and the store has a copy of that log | a restored etcd would otherwise send the job to disks that have overwritten it |
+| need the job be held still? | no. A released block never changes, and a reader that misses it looks at the log again | |
+| before or after later samples give way? | side by side | a slow store must not hold holes up |
+
+**Cost.** That holder keeps the cluster's ledger in memory, and reads its news every second or few.
+
+**Left.** One worker copies, so the backlog of a large array moves more slowly than the sky.

@@ -8,4 +8,4 @@ Found by an independent tester (a model). Released samples became zeros, and beh
 
 **Test.** `holders_that_are_mapped_away_while_they_are_off_keep_their_stretch` and `a_lossy_listener_neither_wins_a_partition_nor_its_end` in `crates/journal/src/sim/drills.rs`.
 
-**Left.** Holders that were mapped away are taken to have stopped listening. Ones that cannot read the map, and that a job still reaches, would break that.
+Holders that were mapped away may not know that, which was [another bug](dropped-holders-release-other-samples.md).

@@ -5,5 +5,6 @@ Found by a developer (a model), by reading.
 - **How it showed:** What only a listener had heard became a gap once that was given up, or had been down for 4 s. If it came back, the frames lay on its disk until they were overwritten.
 - **Fix:** It goes through the stretches that were decided without it, asks the holders for their gaps, and sets aside the frames that it has of those (`holder/salvage.rs`). They are then kept and exported as doubted ones are.
 - **Test:** The drill `what_a_listener_brings_back_after_it_was_given_up_is_set_aside`.
-- **Left:** Once the holders have overwritten that stretch, only the jobs' events know its gaps, and nothing is set aside. The listener may also overwrite its drafts first, if its disk is full when it returns.
-  Both are likely after a wait that ended because the disks were filling. `what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside` is expected to fail.
+- **Later:** Once the holders had overwritten that stretch, nobody knew its gaps, and nothing was set aside. A listener that was given up now sets aside all that it has of such a stretch.
+  The drill is `what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside`. That costs room in the store for frames that may be no gaps.
+- **Left:** The listener may overwrite its drafts first, if its own disk has gone round. One that was killed while cut off, and not given up, sets aside only the gaps that holders still know.

@@ -12,7 +12,7 @@ In one run the deaf capture's probe got through 0.2 s after the outage, and the 
 
 **Test.** `inputs/deaf_capture_wins_the_race_after_an_outage`.
 
-**Fix.** The probe and the head start are gone. A capture whose frames do not reach the journal says in a log of its lane how many bytes it holds, which takes no put (`capture/rival.rs`).
+**Fix,** which [questions through the store have replaced](captures-that-cannot-ask-each-other-write-gaps.md). The probe and the head start are gone. A capture whose frames do not reach the journal says in a log of its lane how many bytes it holds, which takes no put.
 A gap of which the peer could not be asked waits while the peer holds more, unless half of this one's memory is used. A peer that has left no sign for 3 s of a working log counts as dead.
 That also covers a store that refuses only the capture that hears.
 

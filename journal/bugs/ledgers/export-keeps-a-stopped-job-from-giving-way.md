@@ -10,6 +10,8 @@ The workers' disks filled meanwhile, and the night was zeros from then until the
 **Cause.** Read. `Array::read` ends the job's halt before every read, and an export reads as the job. `place_halt` needs 2.2 s with no read, and only a placed halt makes holes.
 So no hole is made while an export goes at over 4 MB/s. Disks of any size have only 45 to 75 s of room left by then, and exporting their hours takes far longer.
 
-**Suggested fix.** Let an export read without ending the halt. It need only look at the holes after each read, as `Array::read` does already.
+**Fix.** An export reads without ending the halt (`Journal::for_export`).
+
+**Cost.** What gives way before the export comes to it is zeros there too, as the job's `lost` events say.
 
 **Test.** `ledgers/export_of_a_cancelled_job_costs_the_night_its_samples`.

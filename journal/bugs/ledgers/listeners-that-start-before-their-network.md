@@ -10,6 +10,8 @@ The address came 3 s later, and etcd 8 s after that. They took no packet until e
 **Cause.** Read. `open_store` calls `listen_early` once, half a second after the start. With no interface up, the advertised address is loopback's, which the memo does not name.
 By reading, a stated address fails to bind, and is not tried again either. The unit's `network-online.target` narrows this, but has a timeout.
 
-**Suggested fix.** Try `listen_early` every second until it works or the store opens.
+**Fix.** It tries every half second, until that works or the store opens.
+
+**Cost.** None.
 
 **Test.** `ledgers/listeners_that_start_before_their_network_wait_for_the_store`.

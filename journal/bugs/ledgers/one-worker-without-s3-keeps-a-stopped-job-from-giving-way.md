@@ -10,6 +10,8 @@ The disks filled, and the night was zeros from then to its end. Only that spare'
 **Cause.** Read, and the spare's log agrees. Only the holder that logs gaps reviews halts (`keep_reviewing_halts`), and that is a spare if there is one. Logging needs only etcd, so it keeps the duty.
 But `tell_next_hole` calls `prepare_to_free`, which puts to S3 and fails each time.
 
-**Suggested fix.** Let any holder review halts once a `next_hole` has waited for some periods, or once its own disk is short. Anybody may call `review_halts`.
+**Fix.** [Holes need only etcd](stopped-jobs-leave-no-room-for-an-outage.md), which has the cost.
+
+**Left.** A stopped job's backlog is moved by the same worker, and waits while that is cut off from S3.
 
 **Test.** `ledgers/spare_without_s3_keeps_a_cancelled_job_from_giving_way`.

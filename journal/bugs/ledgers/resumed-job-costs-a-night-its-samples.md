@@ -10,6 +10,8 @@ The night was on time throughout, and became zeros 15 s later. If the job was no
 **Cause.** Read. A running job claims every later sample, and gets no more holes. It must first work through the zeros of its holes, which frees nothing.
 Disks of any size have only 45 to 75 s of room left by then, while the holes may span hours.
 
-**Suggested fix.** Let a job go on giving way until it has passed its last hole, ahead of where it reads. Or have `submit` refuse it without `--expendable`.
+**Fix.** A halt that has made holes lasts until the job reads beyond the last of them. Until then it gives way as before, ahead of where it reads.
+
+**Cost.** A resumed job that is no faster than the sky reads zeros for as long as another job needs the room.
 
 **Test.** `ledgers/resumed_job_costs_a_timely_night_its_samples`.

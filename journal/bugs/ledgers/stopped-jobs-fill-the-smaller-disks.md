@@ -14,6 +14,8 @@ With the job removed, or with three small disks, the night was whole.
 **Cause.** Read. `Array::review_halts` makes a hole only when `Plan::leeway` is short. That goes by each antenna's *roomiest* listener, which suits giving a listener up.
 But the other listeners drop frames, and a full holder holds the night up, long before then. Stand-ins are not counted at all.
 
-**Suggested fix.** Go by the fullest disk among the listeners and holders of the antennas that running jobs read.
+**Fix.** It goes by the fullest listener of the antennas that running jobs read, or by the third roomiest disk of all (`Plan::least_leeway`). So a small stand-in that can be replaced costs nothing.
+
+**Cost.** A stopped job keeps only as much as the smallest of those listeners can.
 
 **Tests.** `ledgers/cancelled_job_stops_a_night_on_unequal_disks` and `ledgers/cancelled_job_leaves_an_antenna_one_listener`.

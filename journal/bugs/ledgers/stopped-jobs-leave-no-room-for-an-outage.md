@@ -10,6 +10,11 @@ The night's last 6 s of that became zeros. With the job removed, nothing was los
 **Cause.** Read. `Array::review_halts` makes a hole of 30 s only when 45 s of room are left, however large the disks are. A hole needs the log, and S3 for `prepare_to_free`.
 So beside a cancelled or failed job, disks of many hours ride out 45 to 75 s of an outage. By reading, the same holds for a listener that is cut off.
 
-**Suggested fix.** Give way far sooner, as when half of the room is left. Or let holders overwrite what lies beyond a placed halt when they must, and tell of it before the job reads again.
+**Fix.** A hole no longer waits for the store's copy of the logs, so it needs only etcd.
+
+**Cost.** If etcd is then restored without that hole, the resumed job waits there for `give-up`.
+
+**Left.** Beside a stopped job, an outage of etcd still has only 45 to 75 s. Giving way at half of a disk would delete samples for an outage that may never come.
+Holders that overwrite by themselves would need a resumed job to find out what is gone from holders that may not yet know of its resumption. Neither was built.
 
 **Test.** `ledgers/cancelled_job_makes_a_short_outage_cost_samples`.
