@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use kahn_core::io::{Action, Input, Link, Ticket};
-use kahn_ingest::Journal;
 use kahn_protocol::control::Control;
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
@@ -15,7 +14,6 @@ use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 
-use crate::gathering::Puts;
 use crate::inputs::Inputs;
 use crate::lane::{Lanes, Mail};
 use crate::requests::Storage;
@@ -40,14 +38,13 @@ pub(crate) struct Driver {
 impl Driver {
     pub fn new(
         store: Store,
-        journal: Journal,
-        puts: Arc<Puts>,
+        storage: Storage,
         bulk: Handle,
         inputs: Inputs,
         lanes: Arc<Lanes>,
         runs: watch::Sender<Runs>,
     ) -> Self {
-        let (credentials, storage) = (store.credentials(), Storage::new(store.clone(), journal, puts));
+        let credentials = store.credentials();
         let (links, requests) = Default::default();
         Self { storage, bulk, credentials, store, inputs, lanes, runs, links, requests, accepted: 0 }
     }

@@ -1,4 +1,6 @@
 //! Carrying out a node's requests to the store, the log and the journal.
+//!
+//! A call takes memory that no budget counts, so only so many are under way at once. The others wait in order, as small values.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,22 +11,67 @@ use kahn_ingest::{Journal, Lost};
 use kahn_protocol::checkpoint::twin_of;
 use kahn_protocol::ledger::LogTail;
 use kahn_store::{Store, Tail};
+use tokio::sync::Semaphore;
 
 use crate::gathering::Puts;
 
+/// A worker makes one call of each sort at a time for so much of its memory. One takes some 50 kB.
+const MEMORY_PER_CALL: u64 = 2 << 20;
+
 #[derive(Clone)]
-pub(crate) struct Storage {
+pub(crate) struct Storage(Arc<Parts>);
+
+struct Parts {
     store: Store,
     journal: Journal,
     puts: Arc<Puts>,
+    turns: Turns,
+}
+
+/// Each sort has its own, so that output never waits for a locked object or a dead holder.
+struct Turns {
+    puts: Semaphore,
+    objects: Semaphore,
+    journals: Semaphore,
+}
+
+impl Turns {
+    fn new(memory: u64) -> Self {
+        let turns = || Semaphore::new((memory / MEMORY_PER_CALL).clamp(1, u32::MAX.into()) as usize);
+        Self { puts: turns(), objects: turns(), journals: turns() }
+    }
+
+    /// The log has few calls, and none may wait. A live source has one read, which waits for its input.
+    fn of(&self, request: &Request) -> Option<&Semaphore> {
+        use Request::*;
+        match request {
+            Put { .. } | PutUnique { .. } => Some(&self.puts),
+            Twin { .. } | Get { .. } | List { .. } | Delete { .. } | Discard { .. } => Some(&self.objects),
+            TrimJournal { .. } | MeasureJournal { .. } | ListFreed { .. } | EndJournal { .. } => {
+                Some(&self.journals)
+            }
+            ReadLog { .. } | WatchLog { .. } | Append { .. } | Compact { .. } | ReadJournal { .. } => None,
+        }
+    }
 }
 
 impl Storage {
-    pub fn new(store: Store, journal: Journal, puts: Arc<Puts>) -> Self {
-        Self { journal, store, puts }
+    pub fn new(store: Store, journal: Journal, puts: Arc<Puts>, memory: u64) -> Self {
+        Self(Arc::new(Parts { journal, store, puts, turns: Turns::new(memory) }))
     }
 
     pub async fn perform(&self, request: Request) -> Result<Reply> {
+        let _turn = match self.0.turns.of(&request) {
+            Some(turns) => Some(turns.acquire().await?),
+            None => None,
+        };
+        Box::pin(self.0.call(request)).await
+    }
+}
+
+impl Parts {
+    /// The journal's calls are boxed, since every request would otherwise take as much as they do.
+    async fn call(&self, request: Request) -> Result<Reply> {
         let (objects, log) = (&self.store, self.store.log());
         Ok(match request {
             Request::Put { name, chunks } => objects.put(&name, chunks).await.map(|()| Reply::Done)?,
@@ -57,7 +104,9 @@ impl Storage {
             }
             Request::ReadJournal { folder, source, offset, least, most, patience } => {
                 let patience = Duration::from_nanos(patience);
-                match self.journal.read_within(&folder, &source, offset, (least, most), patience).await {
+                let read =
+                    Box::pin(self.journal.read_within(&folder, &source, offset, (least, most), patience));
+                match read.await {
                     Err(error) if error.is::<Lost>() => Reply::Missing,
                     read => {
                         read?.map_or(Reply::Quiet, |(pieces, is_last)| Reply::tokens(&pieces, least, is_last))
@@ -65,21 +114,22 @@ impl Storage {
                 }
             }
             Request::MeasureJournal { folder } => {
-                let progress = self.journal.known_progress(&folder).await?;
+                let progress = Box::pin(self.journal.known_progress(&folder)).await?;
                 Reply::Lengths(progress.into_iter().map(|(source, it)| (source, it.durable)).collect())
             }
             Request::ListFreed { folder } => {
-                let progress = self.journal.progress(&folder).await?.into_iter();
+                let progress = Box::pin(self.journal.progress(&folder)).await?.into_iter();
                 Reply::Names(progress.filter(|(_, it)| it.trimmed > 0).map(|(source, _)| source).collect())
             }
             Request::EndJournal { folder, sources } => {
-                self.journal.end(&folder, &sources.into_iter().map(|source| (source, 0)).collect()).await?;
+                let ends = sources.into_iter().map(|source| (source, 0)).collect();
+                Box::pin(self.journal.end(&folder, &ends)).await?;
                 Reply::Done
             }
             Request::TrimJournal { folder, needed, over } => {
                 // The next checkpoint tries again, and a job's end need not wait for it.
                 let needed = |source: &str| needed.get(source).copied().unwrap_or(0);
-                let trimmed = self.journal.trim_without(&folder, needed, &over).await;
+                let trimmed = Box::pin(self.journal.trim_without(&folder, needed, &over)).await;
                 trimmed.unwrap_or_else(|error| tracing::warn!("cannot trim the journal: {error:#}"));
                 Reply::Done
             }

@@ -30,6 +30,7 @@ use crate::gathering::Puts;
 use crate::inputs::{Event, Inputs};
 use crate::lane::Lanes;
 use crate::peers::Peers;
+use crate::requests::Storage;
 use crate::spilling::Spiller;
 use crate::upkeep::keep_watch;
 use crate::wire::{self, Greeting};
@@ -275,7 +276,8 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         },
         clock.moment(),
     );
-    let mut driver = Driver::new(store.clone(), journal, puts, bulk.clone(), inputs, lanes, runs);
+    let storage = Storage::new(store.clone(), journal, puts, config.memory);
+    let mut driver = Driver::new(store.clone(), storage, bulk.clone(), inputs, lanes, runs);
     let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));
     loop {
         memory::tidy();

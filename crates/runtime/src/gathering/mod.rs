@@ -62,7 +62,7 @@ impl Puts {
         is_read_back: bool,
         gathering: Option<Gathering>,
     ) -> Result<Stored> {
-        let alone = put_alone(&self.store, &name, chunks.clone(), is_read_back);
+        let alone = Box::pin(put_alone(&self.store, &name, chunks.clone(), is_read_back));
         let Some(Gathering { by, group, window }) = gathering else { return alone.await };
         let length = chunks.iter().map(Bytes::len).sum::<usize>() as u32;
         let offer =
