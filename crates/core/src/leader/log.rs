@@ -31,6 +31,8 @@ const COMPACT_RECORDS: u64 = 256;
 const COMPACT_BYTES: usize = 2 << 20;
 /// A chapter is closed once it has this many segments and names, or fewer if its job has stopped.
 const CHAPTER_ITEMS: usize = 4000;
+/// Many jobs share so many, since the ledger has all of their open chapters.
+const OPEN_ITEMS: usize = 2 * CHAPTER_ITEMS;
 const LAST_CHAPTER_ITEMS: usize = 50;
 
 /// What a run does once its changes are in the log.
@@ -336,11 +338,13 @@ impl Log {
                 Purpose::Object(name.clone(), change.into()),
             );
         }
+        let live = self.ledger.jobs.values().filter(|job| !job.state.has_stopped()).count();
+        let most = (OPEN_ITEMS / live.max(1)).clamp(LAST_CHAPTER_ITEMS, CHAPTER_ITEMS);
         for (name, job) in &self.ledger.jobs {
             let recent = &job.recent;
             let items = recent.outputs.iter().map(|output| output.segments.len() + 2).sum::<usize>()
                 + 8 * recent.events.len();
-            if items >= if job.state.has_stopped() { LAST_CHAPTER_ITEMS } else { CHAPTER_ITEMS } {
+            if items >= if job.state.has_stopped() { LAST_CHAPTER_ITEMS } else { most } {
                 let object =
                     format!("{}/chapters/{:x}-{}", job.submission.folder, self.contact.id, io.number());
                 let bytes = ledger::encode(recent);

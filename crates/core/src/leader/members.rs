@@ -113,6 +113,8 @@ pub(super) struct Members {
     released_at: Time,
     /// The memory that the leader's own worker holds for each job's graph.
     pub leading: BTreeMap<String, u64>,
+    /// What it needs for the ledger.
+    pub history: u64,
     /// It rises whenever a worker joins, begins to leave or is lost, or gains or loses a floor.
     pub changes: u64,
 }
@@ -133,6 +135,7 @@ impl Members {
             arrivals: Arrivals::new(now),
             released_at: now,
             leading: BTreeMap::new(),
+            history: 0,
             changes: 0,
         }
     }
@@ -156,7 +159,7 @@ impl Members {
     }
 
     pub fn leading_bytes(&self) -> u64 {
-        self.leading.values().sum()
+        self.leading.values().sum::<u64>() + self.history
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Link, &Member)> {

@@ -10,6 +10,7 @@ mod arrivals;
 mod backlog;
 mod beside;
 mod health;
+mod history;
 mod job;
 mod late_puts;
 mod leaving;
@@ -31,6 +32,7 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
 pub(crate) use self::beside::MOST_AT_ONCE;
 use self::health::Health;
+use self::history::History;
 use self::job::Job;
 use self::late_puts::LatePuts;
 use self::leaving::Departure;
@@ -53,6 +55,7 @@ pub(crate) struct Leader {
     own: OwnWorker,
     members: Members,
     health: Health,
+    history: History,
     log: Log,
     output_gap: OutputGap,
     /// One for each job that has not stopped, by name.
@@ -73,6 +76,7 @@ impl Leader {
     ) -> Self {
         let mut leader = Self {
             contact,
+            history: History::new(&budget),
             own: OwnWorker { registry, budget, most_at_once, large_launches: 0, needs_memory: false },
             members: Members::new(io.now, predecessor.lost),
             health: Health::default(),
@@ -306,6 +310,7 @@ impl Leader {
     /// Returns when it next has something to do.
     pub fn advance(&mut self, io: &mut Io) -> Time {
         self.output_gap.review(io.now);
+        self.members.history = self.history.review(self.log.ledger());
         if self.members.is_review_due(io.now) {
             for link in self.members.silent(io.now) {
                 self.lose(io, link, Loss::Silent);

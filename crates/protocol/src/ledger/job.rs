@@ -457,6 +457,8 @@ impl Job {
                 recent.earlier.truncate(Chapter::MOST_EARLIER);
                 recent.first_output += recent.outputs.drain(..*outputs).len() as u64;
                 recent.first_event += recent.events.drain(..*events).len() as u64;
+                recent.outputs.shrink_to_fit();
+                recent.events.shrink_to_fit();
             }
             _ => {}
         }
