@@ -122,9 +122,11 @@ impl Starvation {
     /// A starved queue leaves memory for deadlocks, unless that has not been enough and its reader will not come back.
     pub fn claim(&self, end: ChainEnd, candidates: &[Candidate]) -> Claim {
         let is_abandoned = |candidate: &Candidate| candidate.full.unmoved >= ABANDONED_AFTER;
-        let is_quiet = matches!(end, ChainEnd::Process(_, Activity::Quiet, _));
-        let is_for_good = !is_quiet && candidates.iter().all(is_abandoned);
-        if self.lacks_memory() && is_for_good { Claim::Needed } else { Claim::Spare }
+        match end {
+            ChainEnd::Process(_, Activity::Quiet, _) => Claim::Early,
+            _ if self.lacks_memory() && candidates.iter().all(is_abandoned) => Claim::Needed,
+            _ => Claim::Spare,
+        }
     }
 
     pub fn take_outcome(&mut self, outcome: Outcome) {

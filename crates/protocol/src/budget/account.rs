@@ -15,6 +15,8 @@ pub struct Account {
     budget: Arc<Budget>,
     reserved: u64,
     granted: u64,
+    early: u64,
+    has_cycles: bool,
     transient: u64,
     contenders: u64,
     has_overdrawn: bool,
@@ -32,6 +34,8 @@ impl Account {
             budget: budget.clone(),
             reserved: 0,
             granted: 0,
+            early: 0,
+            has_cycles: false,
             transient: 0,
             contenders: 0,
             has_overdrawn: false,
@@ -143,6 +147,18 @@ impl Account {
         self.budget.granted.fetch_add(after.wrapping_sub(before), SeqCst);
     }
 
+    /// Notes that the part of one queue's grant which [`Claim::Early`] has had has changed.
+    pub fn note_early(&mut self, before: u64, after: u64) {
+        self.early = self.early + after - before;
+        self.budget.early.fetch_add(after.wrapping_sub(before), SeqCst);
+    }
+
+    /// Notes whether any of its queues is on a cycle, and so may have to grow for a deadlock.
+    pub fn note_cycles(&mut self, has_cycles: bool) {
+        let before = std::mem::replace(&mut self.has_cycles, has_cycles);
+        self.budget.with_cycles.fetch_add(u64::from(has_cycles).wrapping_sub(before.into()), SeqCst);
+    }
+
     /// Notes that so many of its queues have ceased to [contend](Budget::contenders), and so many have begun.
     pub fn note_contenders(&mut self, ceased: u64, begun: u64) {
         self.contenders = self.contenders + begun - ceased;
@@ -159,6 +175,8 @@ impl Account {
 impl Drop for Account {
     fn drop(&mut self) {
         self.note_granted(self.granted, 0);
+        self.note_early(self.early, 0);
+        self.note_cycles(false);
         self.note_contenders(self.contenders, 0);
         self.release(self.reserved);
         self.budget.transient.fetch_sub(self.transient, SeqCst);

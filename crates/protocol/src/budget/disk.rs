@@ -106,7 +106,7 @@ impl DiskRoom {
         let room = self.limit().saturating_sub(self.lent());
         match claim {
             Claim::Needed => room,
-            Claim::Spare => room.saturating_sub(self.limit() / 4),
+            Claim::Spare | Claim::Early => room.saturating_sub(self.limit() / 4),
             Claim::Predicted | Claim::Unclaimed => 0,
         }
     }

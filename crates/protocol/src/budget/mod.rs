@@ -36,6 +36,9 @@ pub enum Claim {
     Predicted,
     /// A starved or restored queue. It leaves a quarter of the budget for real deadlocks.
     Spare,
+    /// A starved queue whose reader waits for a quiet source, and so will come back. As [`Claim::Spare`], but while a
+    /// deadlock could want the promised half, such queues together get no more than the [`discretionary`] part.
+    Early,
     /// It is for speed, or for a deadlock on which no sink is known to wait. It may have only the
     /// [`discretionary`] part.
     Unclaimed,
@@ -66,6 +69,10 @@ pub struct Budget {
     reserved: AtomicU64,
     /// The part of `reserved` that counts against the discretionary part.
     granted: AtomicU64,
+    /// The part of `granted` that [`Claim::Early`] has had.
+    early: AtomicU64,
+    /// How many accounts have queues on a cycle.
+    with_cycles: AtomicU64,
     /// The most that the runs' firings take and give back, which a measurement may not have seen.
     transient: AtomicU64,
     contenders: AtomicU64,
@@ -128,6 +135,10 @@ impl Budget {
             Claim::Needed => self.room().max(self.allowance.load(SeqCst)),
             Claim::Predicted => leaving(self.limit / 8),
             Claim::Spare => leaving(self.limit / 4),
+            Claim::Early if self.with_cycles.load(SeqCst) == 0 => self.room_for(Claim::Spare),
+            Claim::Early => self
+                .room_for(Claim::Spare)
+                .min(discretionary(self.limit).saturating_sub(self.early.load(SeqCst))),
             Claim::Unclaimed => {
                 self.room().min(discretionary(self.limit).saturating_sub(self.granted.load(SeqCst)))
             }

@@ -51,6 +51,21 @@ fn only_a_needed_backlog_overdraws_and_only_by_what_was_measured() {
 }
 
 #[test]
+fn queues_that_wait_for_a_quiet_source_leave_the_promised_half_while_a_deadlock_could_want_it() {
+    for memory in [64 * MIB, 256 * MIB, 2048 * MIB] {
+        let budget = Arc::new(Budget::for_worker(memory, 1));
+        let (mut starved, mut cyclic) = (Account::new(&budget), Account::new(&budget));
+        cyclic.note_cycles(true);
+        let room = budget.room_for(Claim::Early);
+        assert!(room > 0 && starved.try_claim(room, Claim::Early));
+        starved.note_early(0, room);
+        assert!(budget.room_for(Claim::Early) == 0 && budget.room() >= memory / 2 * 107 / 100);
+        drop(cyclic);
+        assert_eq!(budget.room_for(Claim::Early), budget.room_for(Claim::Spare));
+    }
+}
+
+#[test]
 fn the_memory_that_is_advised_gives_the_budget() {
     for limit in (1..4000).map(|step| step * 1_234_567) {
         let advised = memory_for(limit, 32, false);

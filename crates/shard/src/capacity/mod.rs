@@ -25,7 +25,8 @@
 //! - A deadlock that no sink is known to wait on: Only from the discretionary part. In a run that only repeats for a
 //!   mend, every deadlock counts as one that a sink waits on.
 //! - A starved queue: Until a quarter of the budget is left. After 30 s unread it is treated as a deadlock that a sink
-//!   waits on, unless its reader waits for a quiet source.
+//!   waits on, unless its reader waits for a quiet source. On a worker that has queues on a cycle, those that wait for a
+//!   quiet source together get only as much as the discretionary part.
 //! - A predicted queue: Until an eighth is left, in fair parts for like queues.
 //! - A deadlock that a sink waits on: All that is free, and then an overdraft.
 //!
@@ -107,6 +108,8 @@ struct Grant {
     stated: u64,
     /// The share before the last shrink, to go straight back to if the need returns.
     remembered: u64,
+    /// The memory that it has gained while its reader waited for a quiet source.
+    early: u64,
     /// The part of the share that is there for speed.
     slack: u64,
     /// It has been [lent](loans) slack, which is meant for rare backlogs.
@@ -163,6 +166,7 @@ pub(crate) struct Capacity {
 impl Capacity {
     pub fn new(plan: &ShardPlan, mut account: Account) -> Self {
         account.note_granted(0, plan.windows);
+        account.note_cycles(plan.ends.iter().any(|end| end.on_cycle));
         let grants =
             plan.ends.iter().map(|end| Grant { base: end.share, stated: end.stated, ..Grant::default() });
         Self {
@@ -415,6 +419,15 @@ impl Capacity {
         if !is_paid {
             return false;
         }
+        let early = match claim {
+            // On no cycle, it can have needed nothing of what an earlier run has left it.
+            Some(Claim::Early) if !channels[index].on_cycle => {
+                after.saturating_sub(footprint.grant(grant.base))
+            }
+            Some(Claim::Early) => (grant.early + after).saturating_sub(before),
+            _ => grant.early.saturating_sub(before.saturating_sub(after)),
+        };
+        self.account.note_early(std::mem::replace(&mut grant.early, early), early);
         grant.granted = granted;
         channels.set_share(index, share);
         self.account.note_granted(before, after);

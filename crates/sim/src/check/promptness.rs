@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use kahn_network::ProcessId;
 use kahn_process::Role;
-use kahn_protocol::budget::Budget;
+use kahn_protocol::budget::{Budget, Claim};
 use kahn_protocol::time::{NEVER, SECOND, Time};
 use kahn_shard::WaitView;
 
@@ -119,7 +119,6 @@ fn check_starvation(
             |&&process: &&ProcessId| now >= picture.still_since(&[process]).max(free_since) + span;
         picture.remedies(&chain[..chain.iter().take_while(is_stopped).count()], now.saturating_sub(span))
     };
-    let could_grow = |(bytes, budget): &(u64, &Budget)| bytes + budget.limit() / 4 <= budget.room();
     // A slow store is backpressure, for which nothing may grow.
     let last = &picture.processes[chain[chain.len() - 1] as usize];
     let is_sending_held = matches!(last.wait, WaitView::Write(id) if picture.channels[id as usize].ends[0].is_being_saved)
@@ -138,9 +137,12 @@ fn check_starvation(
         || is_store_awaited
         || is_sending_held
         || last.held_at.is_some_and(|at| now < at + SECOND / 10);
-    // A quiet source ends the wait by itself, so the last quarter stays for deadlocks.
+    // A quiet source ends the wait by itself, so what deadlocks are promised stays for them.
     let end = chain[chain.len() - 1];
     let is_quiet = picture.graph.process(end).inputs.is_empty() && picture.awaited(end).is_none();
+    let could_grow = |(bytes, budget): &(u64, &Budget)| {
+        bytes + budget.limit() / 4 <= budget.room() && (!is_quiet || *bytes <= budget.room_for(Claim::Early))
+    };
     let must_grow = || stopped_for(ABANDONED_LIMIT).iter().any(|(bytes, budget)| *bytes <= budget.room());
     let is_starved = !is_held
         && (stopped_for(DEADLOCK_LIMIT - ROOM_FOR).iter().any(could_grow) || !is_quiet && must_grow());
