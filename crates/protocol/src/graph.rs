@@ -11,6 +11,9 @@ use crate::ledger::Extent;
 /// The version of the format. Raise it whenever [`Graph`] changes.
 const GRAPH_VERSION: u8 = 1;
 
+/// What the leader needs for an initial token: in the graph, in a plan, and twice while it sends that.
+const INITIAL_BYTES: u64 = 36;
+
 /// Where a graph is stored, and how large it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredGraph {
@@ -20,15 +23,16 @@ pub struct StoredGraph {
     pub processes: u64,
     /// How many channels it has.
     pub channels: u64,
-    /// The memory that its long parameters take.
+    /// The memory that its long parameters and initial tokens take.
     #[serde(default)]
     pub params_bytes: u64,
 }
 
-/// The memory for a graph's long parameters, and for the longest to double while it is read.
+/// The memory for a graph's long parameters, for the longest to double while it is read, and for its initial tokens.
 pub fn params_bytes(graph: &Graph) -> u64 {
     let each = graph.processes.iter().map(GraphProcess::long_params_bytes);
-    each.clone().sum::<u64>() + 2 * each.max().unwrap_or(0)
+    let initial = graph.channels.iter().map(|channel| channel.initial.len() as u64).sum::<u64>();
+    each.clone().sum::<u64>() + 2 * each.max().unwrap_or(0) + INITIAL_BYTES * initial
 }
 
 /// The version, and then the graph as MessagePack.

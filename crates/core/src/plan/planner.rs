@@ -21,6 +21,8 @@ use super::sizing::{LARGEST_CAPACITY, agree_on_windows};
 
 /// State that a kind need not declare.
 const FREE_STATE_BYTES: u64 = 1024;
+/// What an initial token takes on its way to its queue, in the plan and in the message that brings that.
+const INITIAL_BYTES: u64 = 12;
 /// A smaller worker has too little margin to be kept under its cap by measuring alone.
 const OVERDRAWING_BUDGET: u64 = 256 << 20;
 /// How often processes are placed again, when a worker turns out to be too full.
@@ -385,15 +387,19 @@ impl Planner<'_> {
                     BTreeSet::from_iter([writes.then_some(channel.writer), reads.then_some(channel.reader)]);
                 let weight = owners.into_iter().filter_map(|owner| restored.get(&(id, owner?))).sum();
                 let in_flight = if reads { 0 } else { footprint.memory(channel.sizes.heaviest()) };
-                shard.restored += footprint.grant_to_hold(weight);
-                shard.reserved += footprint.least() + footprint.grant_to_hold(weight) + in_flight + END_BYTES;
+                let initial = if self.pieces.is_empty() { &channel.initial[..] } else { &[] };
+                let (initial, beyond_end) = if reads { (initial, &[][..]) } else { (&[][..], initial) };
+                let restored = footprint.grant_to_hold(weight) + INITIAL_BYTES * initial.len() as u64;
+                shard.restored += restored;
+                shard.reserved += footprint.least() + restored + in_flight + END_BYTES;
                 shard.ends.push(EndPlan {
                     channel: id,
                     beyond,
                     footprint,
                     share: 0,
                     stated: channel.capacity.unwrap_or(0),
-                    initial: if self.pieces.is_empty() { channel.initial.clone() } else { vec![] },
+                    initial: initial.to_vec(),
+                    initial_beyond: beyond_end.len() as u64,
                     restored_chunk: 0,
                     feedback: channel.feedback,
                     on_cycle: channel.on_cycle,
@@ -443,6 +449,7 @@ impl Planner<'_> {
             share,
             stated: 0,
             initial: vec![],
+            initial_beyond: 0,
             restored_chunk: 0,
             feedback: false,
             on_cycle: false,

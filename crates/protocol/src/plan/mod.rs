@@ -179,8 +179,10 @@ pub struct EndPlan {
     pub share: u64,
     /// The capacity that the network states for the channel, or 0.
     pub stated: u64,
-    /// Tokens that are in it at the start of the job.
+    /// Tokens that are in it at the start of the job. They are at the reader's end.
     pub initial: Vec<u64>,
+    /// How many of those are at the far end. This one counts on from them.
+    pub initial_beyond: u64,
     /// If its reader's saved tokens are restored onto the disk, the weight of their heaviest piece. Otherwise 0.
     pub restored_chunk: u64,
     /// As in the graph.

@@ -208,8 +208,8 @@ impl Channels {
         let queues = plan.ends.iter().map(|end| {
             let mut queue = Queue::new(end.footprint.sizes);
             end.initial.iter().for_each(|value| queue.push(Token::from_slice(&value.to_le_bytes())));
-            // The reader's end has the initial tokens, and the writer's counts on from them.
-            if matches!(end.beyond, Beyond::Reader(_)) {
+            for _ in 0..end.initial_beyond {
+                queue.push(Token::from_slice(&[0; 8]));
                 queue.drop_below(queue.pushed());
             }
             queue

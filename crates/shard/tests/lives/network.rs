@@ -208,6 +208,7 @@ impl Network {
             share,
             stated: 0,
             initial: vec![],
+            initial_beyond: 0,
             restored_chunk: 0,
             is_live: false,
             class: 0,

@@ -1,7 +1,7 @@
 //! Loading a job's graph, within the memory of the leader's worker.
 //!
-//! Leading takes 3 KiB for each process, 1 KiB for each channel, and up to 96 bytes for each element of a long list
-//! in the network's parameters.
+//! Leading takes 3 KiB for each process, 1 KiB for each channel, 36 bytes for each initial token, and up to 96 bytes for
+//! each element of a long list in the network's parameters.
 
 use anyhow::Result;
 use kahn_network::{Graph, Network, Stages};
