@@ -106,13 +106,20 @@ impl Planner<'_> {
         restored: &Weights,
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let assuming = |remote| self.place(reservations(self.graph, remote), restored);
+        // Channels between workers can cost more than a second worker has.
+        let together = || {
+            let memory = self.with_tokens(reservations(self.graph, false), restored);
+            self.lay_out(&self.slots_on_roomiest(&memory)?, restored, false).ok()
+        };
         let overdrawn = || {
             let memory = self.may_overdraw.then(|| self.with_tokens(lasting_memory(self.graph), restored))?;
             self.lay_out(&self.slots(&memory, self.hosts).ok()?, restored, true).ok()
         };
         match wish.map(|slots| self.lay_out(slots, restored, false)) {
             Some(Ok(planned)) => Ok(planned),
-            _ => assuming(true).or_else(|_| assuming(false)).or_else(|unfit| overdrawn().ok_or(unfit)),
+            _ => assuming(true)
+                .or_else(|_| assuming(false))
+                .or_else(|unfit| together().or_else(overdrawn).ok_or(unfit)),
         }
     }
 
@@ -191,6 +198,17 @@ impl Planner<'_> {
             };
             Unfit(format!("{error}{advice}"))
         })
+    }
+
+    /// Slots that are all on the worker with the most memory.
+    pub(super) fn slots_on_roomiest(&self, memory: &[u64]) -> Option<Vec<Slot>> {
+        let roomiest = (0..self.hosts.len()).max_by_key(|&worker| self.hosts[worker].memory)?;
+        let only = |(worker, host): (usize, &Host)| Host {
+            memory: if worker == roomiest { host.memory } else { 0 },
+            ..host.clone()
+        };
+        let fits = memory.iter().copied().fold(0, u64::saturating_add) <= self.hosts[roomiest].memory;
+        fits.then(|| self.slots(memory, &Vec::from_iter(self.hosts.iter().enumerate().map(only))).ok())?
     }
 
     /// Without detection nothing would restore a stated capacity that started smaller, and the job could hang.

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kahn_network::placement::{Host, Slot};
+use kahn_network::placement::Slot;
 use kahn_network::{ChannelId, Graph};
 use kahn_protocol::plan::WorkerPlan;
 
@@ -29,15 +29,7 @@ impl Planner<'_> {
                 Some(self.saved_by_sharing(slots)).filter(|saved| saved.iter().any(|&bytes| bytes > 0))?;
             self.overdrawing(&saved, |planner| planner.lay_out(slots, &restored, false).ok())
         };
-        wish.and_then(with).or_else(|| {
-            let roomiest = (0..self.hosts.len()).max_by_key(|&worker| self.hosts[worker].memory)?;
-            let only = |(worker, host): (usize, &Host)| Host {
-                memory: if worker == roomiest { host.memory } else { 0 },
-                ..host.clone()
-            };
-            let hosts = Vec::from_iter(self.hosts.iter().enumerate().map(only));
-            with(&self.slots(&lasting_memory(self.graph), &hosts).ok()?)
-        })
+        wish.and_then(with).or_else(|| with(&self.slots_on_roomiest(&lasting_memory(self.graph))?))
     }
 
     /// By worker: the memory that is reserved for second copies of its tokens.
