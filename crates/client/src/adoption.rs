@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use kahn_ingest::Journal;
-use kahn_protocol::checkpoint::{self, PieceEntry, twin_of};
+use kahn_protocol::checkpoint::{self, twin_of};
 use kahn_protocol::ledger::{self, Change, Chapter, Extent, Job};
 use kahn_store::{InitOptions, Store};
 
@@ -71,7 +71,7 @@ impl Client {
         let is_needed = job.sinks.values().any(|sink| sink.ending.is_none());
         for manifest in job.checkpoint.iter().filter(|_| is_needed).flat_map(|last| &last.manifests) {
             holdings.need_piece(manifest)?;
-            let (mut pieces, _) = checkpoint::decode::<Vec<PieceEntry>>(&self.read_piece(manifest).await?)?;
+            let (mut pieces, _) = checkpoint::decode_manifest(&self.read_piece(manifest).await?)?;
             checkpoint::locate(&mut pieces, manifest);
             pieces.iter().try_for_each(|piece| holdings.need_piece(&piece.extent))?;
         }

@@ -271,7 +271,7 @@ impl Client {
         };
         let mut entries = vec![];
         for manifest in &old.manifests {
-            let (mut own, _) = checkpoint::decode::<Vec<PieceEntry>>(&self.read_piece(manifest).await?)?;
+            let (mut own, _) = checkpoint::decode_manifest(&self.read_piece(manifest).await?)?;
             checkpoint::locate(&mut own, manifest);
             entries.extend(own);
         }

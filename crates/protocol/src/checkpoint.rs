@@ -20,8 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ledger::{Extent, SinkPosition};
 
-/// The version of the format of pieces and manifests.
+/// The version of the format of pieces, and of manifests that say nothing of [shared](Shared) tokens.
 pub const CHECKPOINT_VERSION: u8 = 1;
+/// That of the other manifests.
+const SHARING_VERSION: u8 = 2;
 
 /// A process at one of its firing boundaries.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -170,6 +172,18 @@ pub struct TokenSpan {
     pub indexes: Range<u64>,
     /// Their weight in a queue.
     pub weight: u64,
+    /// Those that are known to be shared.
+    pub shared: Vec<Shared>,
+}
+
+/// Long tokens of one length in a piece, whose memory other queues shared. Within a checkpoint, tokens with the same
+/// number are equal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shared {
+    /// Their numbers.
+    pub numbers: Range<u64>,
+    /// The length of each.
+    pub length: u32,
 }
 
 /// One line of a manifest.
@@ -181,6 +195,40 @@ pub struct PieceEntry {
     pub tokens: Option<TokenSpan>,
     /// Where it is. A backlog that has not moved stays where an earlier checkpoint put it.
     pub extent: Extent,
+}
+
+/// A [`PieceEntry`] as it is stored. What all the lines share follows them, if anything.
+type Line<E> = (ProcessId, Option<(ChannelId, Range<u64>, u64)>, E);
+
+/// The stored form of a manifest.
+pub fn encode_manifest(entries: &[PieceEntry]) -> Vec<u8> {
+    let lines = Vec::from_iter(entries.iter().map(|PieceEntry { process, tokens, extent }| -> Line<_> {
+        (*process, tokens.as_ref().map(|span| (span.channel, span.indexes.clone(), span.weight)), extent)
+    }));
+    let shared = Vec::from_iter(entries.iter().flat_map(|entry| &entry.tokens).map(|span| &span.shared));
+    match shared.iter().all(|shared| shared.is_empty()) {
+        true => postcard::to_extend(&lines, vec![CHECKPOINT_VERSION]),
+        false => postcard::to_extend(&(lines, shared), vec![SHARING_VERSION]),
+    }
+    .expect("a vector has room")
+}
+
+/// A stored manifest, and the bytes after it.
+pub fn decode_manifest(bytes: &[u8]) -> Result<(Vec<PieceEntry>, &[u8])> {
+    let ((lines, shared), rest): ((Vec<Line<Extent>>, Vec<_>), _) = match bytes {
+        [SHARING_VERSION, rest @ ..] => postcard::take_from_bytes(rest)?,
+        _ => decode(bytes).map(|(lines, rest)| ((lines, vec![]), rest))?,
+    };
+    let mut shared = shared.into_iter();
+    let mut span = |(channel, indexes, weight)| TokenSpan {
+        channel,
+        indexes,
+        weight,
+        shared: shared.next().unwrap_or_default(),
+    };
+    let entry =
+        |(process, tokens, extent): Line<_>| PieceEntry { process, tokens: tokens.map(&mut span), extent };
+    Ok((lines.into_iter().map(entry).collect(), rest))
 }
 
 /// Completes a manifest's lines. A piece that names no object is in the manifest's own, and its range counts from
@@ -215,13 +263,34 @@ pub fn twin_of(object: &str) -> String {
 }
 
 /// A value as it is stored.
-pub fn encode(value: &impl Serialize) -> Bytes {
+fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_extend(value, vec![CHECKPOINT_VERSION]).expect("a vector has room").into()
 }
 
 /// A stored value, and the bytes after it.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8])> {
     let (&version, rest) = bytes.split_first().context("a part of the checkpoint is empty")?;
     ensure!(version == CHECKPOINT_VERSION, "the checkpoint has format {version}, which needs a newer kahn");
     Ok(postcard::take_from_bytes(rest)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_keeps_what_is_shared_and_is_as_of_old_without_that() {
+        let extent = Extent { object: "o".into(), range: 1..2, crc: 3 };
+        let with = |shared| {
+            let span = TokenSpan { channel: 5, indexes: 6..7, weight: 8, shared };
+            [None, Some(span)].map(|tokens| PieceEntry { process: 4, tokens, extent: extent.clone() })
+        };
+        let old = b"\x01\x02\x04\x00\x01o\x01\x02\x03\x04\x01\x05\x06\x07\x08\x01o\x01\x02\x03";
+        assert_eq!(encode_manifest(&with(vec![])), old);
+        for entries in [with(vec![]), with(vec![Shared { numbers: 9..10, length: 2000 }])] {
+            let stored = [&encode_manifest(&entries)[..], b"layout"].concat();
+            let (read, rest) = decode_manifest(&stored).unwrap();
+            assert_eq!((format!("{read:?}"), rest), (format!("{entries:?}"), &b"layout"[..]));
+        }
+    }
 }

@@ -6,7 +6,7 @@ use kahn_network::{Graph, Network};
 use kahn_process::engine::{Batch, Scope};
 use kahn_process::prelude::*;
 use kahn_process::{Registry, Role};
-use kahn_protocol::checkpoint::{self, Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
+use kahn_protocol::checkpoint::{self, Piece, PortSnapshot, Snapshot, TokenSpan};
 use kahn_protocol::ledger::{Change, Checkpoint, JobChange, JobOptions, RunChange, Submission};
 use kahn_protocol::mend::Packer;
 use serde_json::json;
@@ -63,7 +63,7 @@ async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
         for &channel in process.inputs.iter().filter(|&&channel| read(channel) < 100) {
             let (first, mut batch) = (read(channel), Batch::default());
             (first..100).for_each(|index| batch.push_bytes(&index.to_le_bytes()));
-            let span = TokenSpan { channel, indexes: first..100, weight: 8 * batch.len() };
+            let span = TokenSpan { channel, indexes: first..100, weight: 8 * batch.len(), shared: vec![] };
             packer.add(id, Some(span), &Piece::Tokens { channel, first, batch });
         }
     }
@@ -75,7 +75,7 @@ async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
 
     client.mend(&network(new), &[], &registry).await?;
     let manifest = &client.job("job")?.checkpoint.as_ref().unwrap().manifests[0];
-    let (entries, _) = checkpoint::decode::<Vec<PieceEntry>>(&client.read_extent(manifest).await?)?;
+    let (entries, _) = checkpoint::decode_manifest(&client.read_extent(manifest).await?)?;
     let graph = network(new).resolve(&registry)?;
     let spans = entries.into_iter().filter_map(|entry| entry.tokens);
     Ok(Vec::from_iter(spans.map(|span| format!("{} {:?}", graph.channel_name(span.channel), span.indexes)))

@@ -79,6 +79,11 @@ impl Kept {
         first
     }
 
+    /// The saved tokens of the last part that was committed.
+    pub fn spans(&self) -> impl Iterator<Item = &TokenSpan> {
+        self.committed.iter().map(span)
+    }
+
     /// A queue's committed pieces that have any of these tokens.
     pub fn pieces(&self, queue: Queue, tokens: Range<u64>) -> impl Iterator<Item = PieceEntry> {
         let start = self.committed.partition_point(|entry| queue_of(entry) < queue);
@@ -138,7 +143,8 @@ mod tests {
                 for first in (until..end).step_by(largest_piece as usize) {
                     let weight = largest_piece.min(end - first);
                     let extent = Extent { object: object.clone(), range: bytes..bytes + weight, crc: 0 };
-                    let tokens = Some(TokenSpan { channel, indexes: first..first + weight, weight });
+                    let tokens =
+                        Some(TokenSpan { channel, indexes: first..first + weight, weight, shared: vec![] });
                     entries.push(PieceEntry { process: 0, tokens, extent });
                     bytes += weight;
                 }

@@ -9,6 +9,7 @@ mod outbox;
 mod pacing;
 mod pack;
 mod restore;
+mod sharing;
 mod states;
 mod unsent;
 mod upload;

@@ -27,6 +27,7 @@ use super::delays::Delays;
 use super::kept::Kept;
 use super::pacing::Pacing;
 use super::pack::Pack;
+use super::sharing::Numbers;
 use super::states::{LargeStates, Split};
 use super::unsent::{Size, Unsent};
 use super::window::{self, Place, Window};
@@ -120,6 +121,7 @@ pub(super) struct Uploads {
     open: Option<OpenPart>,
     pub states: LargeStates,
     pub kept: Kept,
+    numbers: Numbers,
     pub delays: Delays,
     in_order: VecDeque<Upload>,
 }
@@ -136,12 +138,13 @@ fn writers(plan: &WorkerPlan, is_such: fn(&EndPlan) -> bool) -> impl Iterator<It
 
 impl Uploads {
     pub fn new(plan: &WorkerPlan, staging_limit: u64) -> Self {
+        // Each life numbers its own objects.
+        let worker = plan.index + plan.life * plan.workers.len() as u32;
         Self {
             folder: plan.folder.clone(),
             output_folder: output_folder(&plan.folder, plan.run, 0),
             run: plan.tenure(),
-            // Each life numbers its own objects.
-            worker: plan.index + plan.life * plan.workers.len() as u32,
+            worker,
             shards: plan.shards.len(),
             object_bytes: (staging_limit / window::OBJECTS as u64).min(LARGEST_OBJECT),
             pacing: Pacing::new(&plan.workers, plan.index),
@@ -157,6 +160,7 @@ impl Uploads {
             open: None,
             states: LargeStates::default(),
             kept: Kept::default(),
+            numbers: Numbers::new(worker),
             delays: Delays::new(plan),
             in_order: VecDeque::new(),
         }
@@ -192,6 +196,7 @@ impl Uploads {
     pub fn begin_part(&mut self, number: u64, committed: u64) {
         self.output_folder = output_folder(&self.folder, self.run.run, committed);
         self.states.begin(number, committed, format!("{}-{}", self.group(number), self.worker));
+        self.numbers.keep_only(self.kept.spans());
         self.open = Some(OpenPart { number, unfinished_shards: self.shards, ..OpenPart::default() });
     }
 
@@ -215,7 +220,7 @@ impl Uploads {
         io: &mut Io,
         number: u64,
         process: ProcessId,
-        tokens: Option<TokenSpan>,
+        mut tokens: Option<TokenSpan>,
         mut piece: Piece,
         staged: Staged,
     ) {
@@ -227,6 +232,9 @@ impl Uploads {
             }
             _ => Some(staged),
         };
+        if let (Some(span), Piece::Tokens { batch, .. }) = (&mut tokens, &piece) {
+            span.shared = self.numbers.of(batch);
+        }
         let chunks = piece.encode();
         let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let size = Size { bytes, charged: staged.as_ref().map_or(0, Staged::bytes) };
@@ -476,7 +484,7 @@ impl Uploads {
     /// Sends the manifest, followed by the pieces that have not gone yet.
     fn send_part(&mut self, io: &mut Io, run: Tenure, pieces: Pack, requests: &mut RunRequests) {
         let Some(open) = self.open.take() else { return };
-        let (list, mut pack) = (checkpoint::encode(&open.entries), Pack::default());
+        let (list, mut pack) = (Bytes::from(checkpoint::encode_manifest(&open.entries)), Pack::default());
         let part = Part {
             number: open.number,
             manifest: Extent::whole(String::new(), &list),

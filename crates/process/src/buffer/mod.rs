@@ -147,6 +147,12 @@ impl Buffer {
         self.header().owners.load(Acquire) == 1
     }
 
+    /// How many buffers have these very bytes just now, itself included.
+    #[doc(hidden)]
+    pub fn owners(&self) -> usize {
+        self.header().owners.load(Relaxed)
+    }
+
     /// A buffer of `len` zero bytes.
     #[inline]
     pub fn zeroed(len: usize) -> Self {

@@ -54,7 +54,7 @@ impl Packer {
 
     /// The last object to store, and the checkpoint.
     pub fn finish(mut self, old: &Checkpoint) -> ((String, Bytes), Checkpoint) {
-        let manifests = vec![self.append(&checkpoint::encode(&self.entries))];
+        let manifests = vec![self.append(&checkpoint::encode_manifest(&self.entries))];
         (self.close(), Checkpoint { manifests, ..old.clone() })
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::{Batch, Ending};
-use kahn_protocol::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot};
+use kahn_protocol::checkpoint::{self, Piece, PieceEntry, PortSnapshot, Snapshot};
 use kahn_protocol::ledger::{
     self, Change, Chapter, Checkpoint, EventKind, Extent, JobChange, JobState, Reason, Record, RunChange,
     SavedObject,
@@ -31,9 +31,8 @@ fn read(objects: &Objects, extent: &Extent) -> Bytes {
 }
 
 fn read_manifest(objects: &Objects, extent: &Extent) -> Vec<PieceEntry> {
-    let mut entries: Vec<_> =
-        postcard::from_bytes(&read(objects, extent)[1..]).expect("a manifest follows its version");
-    kahn_protocol::checkpoint::locate(&mut entries, extent);
+    let (mut entries, _) = checkpoint::decode_manifest(&read(objects, extent)).expect("it can be read");
+    checkpoint::locate(&mut entries, extent);
     entries
 }
 

@@ -92,8 +92,7 @@ impl<'a> World<'a> {
     pub(super) fn read_checkpoint(&self, job: &Job) -> (Vec<PieceEntry>, BTreeMap<ProcessId, Snapshot>) {
         let mut entries = vec![];
         for manifest in job.checkpoint.iter().flat_map(|last| &last.manifests) {
-            let (mut own, _) =
-                checkpoint::decode::<Vec<PieceEntry>>(&self.read(manifest)).expect("it can be read");
+            let (mut own, _) = checkpoint::decode_manifest(&self.read(manifest)).expect("it can be read");
             checkpoint::locate(&mut own, manifest);
             entries.extend(own);
         }

@@ -99,7 +99,8 @@ impl Manifests {
         if last.manifests.len() > 1 && self.merges.pending().next().is_none() {
             let name =
                 format!("{}/checkpoints/{}-{}-all", scope.job.submission.folder, last.run, last.number);
-            let bytes = checkpoint::encode(&(&self.known.1, layout));
+            let bytes = postcard::to_extend(layout, checkpoint::encode_manifest(&self.known.1));
+            let bytes = bytes::Bytes::from(bytes.expect("a vector has room"));
             let merged = Checkpoint { manifests: vec![Extent::whole(name.clone(), &bytes)], ..last.clone() };
             self.merges.ask(scope.io, Request::Put { name, chunks: vec![bytes] }, merged);
         }
@@ -123,7 +124,7 @@ impl Manifests {
             }
         } else if let Some(read) = self.reads.take_answer(scope.io, ticket, result) {
             let (extent, bytes) = read?;
-            let (mut entries, layout) = checkpoint::decode::<Vec<PieceEntry>>(&bytes)?;
+            let (mut entries, layout) = checkpoint::decode_manifest(&bytes)?;
             checkpoint::locate(&mut entries, &extent);
             self.known.1.extend(entries);
             if !layout.is_empty() {
