@@ -168,8 +168,9 @@ impl Budget {
     /// Records how much more the worker could make resident, which sets how far it may overdraw.
     pub fn note_unused(&self, bytes: u64) {
         let unstaged = self.staging_limit().saturating_sub(self.staged());
+        let margin = (self.limit / 10).min(8 * MIB);
         // Twice, so that firings in progress don't make it look exhausted.
-        self.allowance.store(bytes.saturating_sub(2 * self.transient() + unstaged + 8 * MIB), SeqCst);
+        self.allowance.store(bytes.saturating_sub(2 * self.transient() + unstaged + margin), SeqCst);
     }
 
     /// Records whether one more firing could take the worker past its cap.
