@@ -97,7 +97,7 @@ impl Cluster {
         let (etcd, peers) = (format!("http://{}", address(ETCD)), format!("http://{}", address(ETCD_PEERS)));
         let line = format!(
             "--data-dir=. --listen-client-urls={etcd} --advertise-client-urls={etcd} --listen-peer-urls=unix://{PEERS_SOCKET} \
-             --initial-advertise-peer-urls={peers} --initial-cluster=default={peers} --logger=zap"
+             --initial-advertise-peer-urls={peers} --initial-cluster=default={peers} --snapshot-count=10000 --logger=zap"
         );
         site.clear_unfinished_etcd()?;
         let private = site.directory.join("etcd");
