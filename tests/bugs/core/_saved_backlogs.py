@@ -39,3 +39,26 @@ def outcome(c, net):
     if status["state"] == "finished":
         return None if is_same(status, net) else "wrong bytes"
     return f"{status['state']} ({status.get('cause')})"
+
+
+def outlasts_a_kill(net):
+    """Judges a job whose five branches share 1,100 blocks on a worker of 256 MiB."""
+    with Cluster() as c:
+        first = c.worker("256MiB")
+        c.submit(
+            {**net.d, "processes": net.d["processes"] | {"clock": {"kind": "live", "size": 8}}},
+            "--workers",
+            1,
+        )
+        await_checkpoint(c, 5 * 1100, 60)
+        first.kill()
+        first.wait()
+        second = c.worker("256MiB")
+        result = outcome(c, net)
+        with open(f"/proc/{second.pid}/io") as counters:
+            read = int(counters.readline().split()[1])
+        peak = c.peaks()[-1]
+        verdict(
+            not result and read > 5 * 1100 * 60000 and peak <= 256 << 20,
+            f"the job is {result or 'finished'}; its second worker read {read >> 20} MiB, and came to {peak >> 20} MiB",
+        )

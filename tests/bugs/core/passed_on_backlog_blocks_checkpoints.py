@@ -1,5 +1,5 @@
-"""Five branches share a standing backlog of 69 MiB on a worker of 256 MiB with no disk, each behind a stage that passes it on. The leader
-cannot tell that a restore would hold it only once, so no checkpoint is committed while it stands. Right: one is."""
+"""Five branches share a standing backlog of 69 MiB on a worker of 256 MiB with no disk, each behind a stage that passes it on. A restore
+would hold it only once. Right: checkpoints go on while it stands."""
 
 from _standing import *
 

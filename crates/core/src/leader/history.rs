@@ -29,3 +29,21 @@ impl History {
         due
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::leader::log::tests::ledger_of;
+
+    #[test]
+    fn many_jobs_are_paid_for_as_there_is_room_and_until_they_are_removed() {
+        let budget = Arc::new(Budget::new(40 << 20, 0));
+        let (mut history, mut queues, ledger) =
+            (History::new(&budget), Account::new(&budget), ledger_of(1600));
+        assert!(queues.try_reserve(30 << 20));
+        assert_eq!((history.review(&ledger), budget.room()), (24 << 20, 0));
+        drop(queues);
+        assert_eq!((history.review(&ledger), budget.room()), (24 << 20, 16 << 20));
+        assert_eq!((history.review(&ledger_of(64)), budget.room()), (0, budget.limit()));
+    }
+}

@@ -371,13 +371,38 @@ fn is_closing(change: &Change) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
-    use kahn_protocol::ledger::{EventKind, Stall};
+pub(super) mod tests {
+    use kahn_network::{Format, Network};
+    use kahn_protocol::ledger::{EventKind, Stall, Submission};
+    use kahn_protocol::time::Moment;
 
     use super::*;
 
     fn commits() -> Commits {
         Commits::new(1)
+    }
+
+    /// A ledger of so many small jobs.
+    pub fn ledger_of(jobs: usize) -> Ledger {
+        let (registry, mut ledger) = (kahn_kinds::registry(), Ledger::default());
+        let text = "name = 'j'\nprocesses = { a.kind = 'count', b.kind = 'sink' }\nchannels = [{ from = 'a', to = 'b' }]";
+        let (network, graph) = Network::parse(text, Format::Toml, &registry).unwrap();
+        let submission = Submission::new(String::new(), &network, b"", &graph, &registry);
+        let submit = |job: usize| Change::Submit(job.to_string(), submission.clone(), Default::default());
+        ledger.apply(&Record { author: 0, time: 0.0, changes: (0..jobs).map(submit).collect() });
+        ledger
+    }
+
+    #[test]
+    fn many_jobs_close_their_chapters_sooner_than_one() {
+        let closed = |jobs: usize| {
+            let (mut ledger, mut io) = (ledger_of(jobs), Io::new(Moment { now: 0, unix: 0.0 }));
+            let event = Event { time: 0.0, kind: EventKind::Spill { channel: String::new(), cycle: vec![] } };
+            ledger.jobs.values_mut().for_each(|job| job.recent.events = vec![event.clone(); 100]);
+            Log::new(Contact { id: 0, address: ([127, 0, 0, 1], 1).into() }, ledger, &io).tidy(&mut io);
+            io.actions.len()
+        };
+        assert_eq!((closed(2), closed(100)), (0, 100));
     }
 
     /// Whether the record that takes the first of a finding's changes takes its number too.

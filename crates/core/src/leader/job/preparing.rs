@@ -160,7 +160,9 @@ impl Job {
         match (&wait, largest) {
             (&Wait::LeaderTooSmall(needed), Some(largest)) if largest.memory < needed => {
                 if attendance::awaited(scope, since).is_none() {
-                    let cause = format!("{wait}; try --memory {}MiB", largest.memory_for(2 * needed) >> 20);
+                    let remedy = if scope.members.history > 0 { ", or remove old jobs" } else { "" };
+                    let cause =
+                        format!("{wait}; try --memory {}MiB{remedy}", largest.memory_for(2 * needed) >> 20);
                     self.stop(scope, JobState::OutOfMemory, Some(cause));
                 }
             }
