@@ -173,7 +173,7 @@ pub struct TokenSpan {
     /// Their weight in a queue.
     pub weight: u64,
     /// Those that are known to be shared.
-    pub shared: Vec<Shared>,
+    pub shared: Box<[Shared]>,
 }
 
 /// Long tokens of one length in a piece, whose memory other queues shared. Within a checkpoint, tokens with the same
@@ -281,8 +281,8 @@ mod tests {
     #[test]
     fn a_manifest_keeps_what_is_shared_and_is_as_of_old_without_that() {
         let extent = Extent { object: "o".into(), range: 1..2, crc: 3 };
-        let with = |shared| {
-            let span = TokenSpan { channel: 5, indexes: 6..7, weight: 8, shared };
+        let with = |shared: Vec<_>| {
+            let span = TokenSpan { channel: 5, indexes: 6..7, weight: 8, shared: shared.into() };
             [None, Some(span)].map(|tokens| PieceEntry { process: 4, tokens, extent: extent.clone() })
         };
         let old = b"\x01\x02\x04\x00\x01o\x01\x02\x03\x04\x01\x05\x06\x07\x08\x01o\x01\x02\x03";

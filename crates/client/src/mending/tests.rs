@@ -63,7 +63,7 @@ async fn mend(old: &str, read: &[(&str, u64)], new: &str) -> Result<String> {
         for &channel in process.inputs.iter().filter(|&&channel| read(channel) < 100) {
             let (first, mut batch) = (read(channel), Batch::default());
             (first..100).for_each(|index| batch.push_bytes(&index.to_le_bytes()));
-            let span = TokenSpan { channel, indexes: first..100, weight: 8 * batch.len(), shared: vec![] };
+            let span = TokenSpan { channel, indexes: first..100, weight: 8 * batch.len(), shared: [].into() };
             packer.add(id, Some(span), &Piece::Tokens { channel, first, batch });
         }
     }

@@ -143,8 +143,12 @@ mod tests {
                 for first in (until..end).step_by(largest_piece as usize) {
                     let weight = largest_piece.min(end - first);
                     let extent = Extent { object: object.clone(), range: bytes..bytes + weight, crc: 0 };
-                    let tokens =
-                        Some(TokenSpan { channel, indexes: first..first + weight, weight, shared: vec![] });
+                    let tokens = Some(TokenSpan {
+                        channel,
+                        indexes: first..first + weight,
+                        weight,
+                        shared: [].into(),
+                    });
                     entries.push(PieceEntry { process: 0, tokens, extent });
                     bytes += weight;
                 }

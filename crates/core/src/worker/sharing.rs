@@ -20,7 +20,7 @@ impl Numbers {
         Self { known: BTreeMap::new(), next: u64::from(worker) << 40 }
     }
 
-    pub fn of(&mut self, batch: &Batch) -> Vec<Shared> {
+    pub fn of(&mut self, batch: &Batch) -> Box<[Shared]> {
         let mut shared = Vec::<Shared>::new();
         for token in batch.long_tokens().iter().filter(|token| token.owners() > OWNERS_OF_ITS_OWN) {
             let number = *self.known.entry(blake3::hash(token).into()).or_insert(self.next);
@@ -32,7 +32,7 @@ impl Numbers {
                 _ => shared.push(Shared { numbers: number..number + 1, length: token.len() as u32 }),
             }
         }
-        shared
+        shared.into()
     }
 
     /// Forgets the tokens that a checkpoint cannot keep from the last. Their numbers are never used again.

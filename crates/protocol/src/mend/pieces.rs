@@ -75,7 +75,7 @@ impl Difference<'_> {
             new.initial.iter().for_each(|value| batch.push_bytes(&value.to_le_bytes()));
             writer.position += batch.len();
             let weight = batch.len() * new.sizes.lightest().max(8);
-            let span = TokenSpan { channel, indexes: first..writer.position, weight, shared: vec![] };
+            let span = TokenSpan { channel, indexes: first..writer.position, weight, shared: [].into() };
             carried.push(Carried::New(new.reader, Some(span), Piece::Tokens { channel, first, batch }));
         }
         let successors = self.successors();

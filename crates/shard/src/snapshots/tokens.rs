@@ -187,7 +187,7 @@ impl Snapshots {
         if let Pending::Saving { next, .. } = &mut state.pending {
             *next = indexes.end;
         }
-        let span = TokenSpan { channel: end.channel, indexes, weight, shared: vec![] };
+        let span = TokenSpan { channel: end.channel, indexes, weight, shared: [].into() };
         let piece = Piece::Tokens { channel: end.channel, first, batch };
         self.report_piece(cx, end.owner(), Some(span), piece, (end.footprint.staged(weight), None));
     }

@@ -174,9 +174,9 @@ fn fits_with_disks(planner: &Planner, disks: impl Iterator<Item = u64>) -> bool 
 fn alone(scope: &Scope, chosen: &Chosen, planner: &Planner, wish: Option<&[Slot]>) -> Result<Planned, Unfit> {
     let shared_disk = scope.members.shared_disks(true);
     let whole = |(&(link, member), host): (&(Link, &Member), &Host)| {
-        let leading = scope.members.leading.get(scope.name).filter(|_| link == Link::Own);
+        let leading = scope.members.leading.get(scope.name).unwrap_or(&0) + scope.members.history;
         Host {
-            memory: member.profile.memory.saturating_sub(leading.copied().unwrap_or(0)),
+            memory: member.profile.memory.saturating_sub(if link == Link::Own { leading } else { 0 }),
             disk: member.disk,
             shared_disk: shared_disk(member),
             ..host.clone()
