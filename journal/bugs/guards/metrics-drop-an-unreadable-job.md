@@ -6,3 +6,4 @@
 - **Fix:** Its verdict is `unchecked`, on which the shipped alert fires.
 - **Test:** `guards/metrics_drop_a_job_whose_network_cannot_be_read`.
 - **What is left:** By reading, a network that takes over 3 s to fetch stays `unchecked`.
+- **Cost** (by reading, not timed): Nothing in speed or formats. Such a job now raises the alert.

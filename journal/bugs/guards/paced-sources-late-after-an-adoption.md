@@ -5,3 +5,4 @@
 - **Cause:** The new leader took the job's age from reports that had waited 3 s for a missing one.
 - **Fix:** `Adoption` notes when each age came, and adds the time since.
 - **Test:** `spares/paced_sources_stay_late_after_the_leaders_rack_dies`.
+- **Cost** (by reading, not timed): The new leader keeps one more time for each job that it adopts.

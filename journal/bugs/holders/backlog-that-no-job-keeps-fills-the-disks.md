@@ -10,3 +10,4 @@ Found by `antennas/full_index_never_frees_the_open_segment` on starved cores: si
 - **Tests:** That script, and the drill `a_backlog_that_no_job_keeps_costs_a_later_job_nothing`.
 - **On starved cores the script still fails, but only by its 45 s.** In three runs at once beside other load, the night finished after the antennas had stopped, with every frame. Calls between the holders ran out of time, so epochs kept changing. Why they do is not traced.
 - **Left:** A job that keeps the backlog still loses samples once the disks are full: `a_night_that_stays_behind_loses_no_sample` is expected to fail.
+- **Cost** (by reading, not timed): A backlog that no job keeps can be overwritten before it is released. One that was passed over is in doubt until it is sealed, so a later job that starts there waits.

@@ -12,3 +12,5 @@ With an entry from the start, the same edit failed the job.
 **Test.** `inputs/command_reads_an_edited_file_that_was_empty`.
 
 **Fix.** Empty files are pinned too. The system's own are told by their paths.
+
+**Cost** (by reading, not timed). A job fails if an empty file that its command names is written to, even by that command.

@@ -13,3 +13,5 @@ By reading, `/dev/stdin`, `/dev/stderr` and `/dev/fd/N` do the same. It came wit
 **Test.** `inputs/command_that_names_dev_stdout_fails_if_submit_is_logged`.
 
 **Fix.** Paths under `/dev` (but not `/dev/shm`), `/proc` and `/sys` are not pinned.
+
+**Cost** (by reading, not timed). Nothing in speed or formats. A change to a file under those paths goes unnoticed.

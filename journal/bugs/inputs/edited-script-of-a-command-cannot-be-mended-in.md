@@ -14,3 +14,5 @@ So the remedy works only if a checkpoint already covers all saved output. The re
 **Test.** `inputs/edited_script_of_a_command_cannot_be_mended_in`.
 
 Open. The message and the manual now give the remedy that works, a new name. Going on without the old script needs a checkpoint at the failing firing that takes no replay, which was not tried.
+
+**Cost** (by reading, not timed). Nothing: only a message and the manual have changed.

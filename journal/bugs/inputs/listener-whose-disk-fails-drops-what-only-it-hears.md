@@ -15,3 +15,5 @@ The listener still answers, so no gap waits for it. It stays in the map, and giv
 **Fix.** The newest drafts of a failed batch stay in memory, where owners can fetch them, and go into the next batch. They may take half of the room for drafts that wait for the disk.
 
 **Left.** They die with that worker, and older ones are dropped if the owner is held up for longer than they last.
+
+**Cost** (by reading, not timed). While the disk fails, those drafts take up to half of the memory for drafts that wait.

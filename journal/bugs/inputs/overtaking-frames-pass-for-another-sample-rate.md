@@ -14,4 +14,6 @@ Captures run the same code, and by reading it also judges frames that state the 
 
 **Test.** `inputs/overtaking_frames_pass_for_another_sample_rate`.
 
-Open.
+**Fix.** Since ee9a7aad, [overtaken frames count for their own second](../clocks/overtaking-passed-for-a-slower-rate.md), and its verdict waits for them.
+
+**Cost** (by reading, not timed). Nothing in speed or formats. A sender whose rate is really wrong is refused a moment later.

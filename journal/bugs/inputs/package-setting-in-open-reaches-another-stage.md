@@ -25,3 +25,5 @@ A Python takes 39 MiB, or 66 with `astropy.coordinates`. By reading, a fork save
 - Each look took a second and 59 MiB.
 
 **Left to try.** A Python for each stage that has an `open` while its worker has room, and for new jobs a reservation to match. That needs a change to placement.
+
+**Cost** (by reading, not timed). A few values are swapped at each call. A stage that relied on a neighbour's `open` for them must set them in its own.

@@ -14,4 +14,8 @@ But the run fills that hole exactly, no other frame claims its time, and the sen
 
 **Test.** `inputs/route_that_is_quicker_for_a_moment_loses_its_frames`.
 
-Open.
+**Fix.** Since 0bdbf4dc, [early frames are kept](../clocks/frames-that-overtook-together.md) unless there is a hole as long as they are, where a clock that was ahead would have left one.
+
+**Left.** They are still doubted if as many frames were lost just before them.
+
+**Cost** (by reading, not timed). Nothing in speed, availability, formats or protocol.

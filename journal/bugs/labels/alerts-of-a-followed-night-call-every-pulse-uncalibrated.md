@@ -11,3 +11,5 @@
 **Test:** `labels/alerts_of_a_followed_night_call_every_pulse_uncalibrated`.
 
 **Fix:** Only weights and visibilities that have ended tell where the night does. Otherwise the alert has `null`.
+
+**Cost** (by reading, not timed). Nothing in speed. Whoever reads alerts must allow for `null`.

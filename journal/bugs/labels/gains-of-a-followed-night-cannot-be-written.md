@@ -11,3 +11,5 @@
 **Test:** `labels/gains_of_a_followed_night_cannot_be_written`.
 
 **Fix:** Where there are no weights, the verdicts tell each integration's length, and a held gain's quality is its bound.
+
+**Cost** (by reading, not timed). With held gains and no weights, `gains` also reads `gain_bounds`.

@@ -11,3 +11,5 @@
 **Test:** `labels/listed_source_that_has_faded_is_fitted_into_the_gains`.
 
 **Fix:** The rule that left antennas out of a fit is [undone](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md#what-failed).
+
+**Cost** (by reading, not timed). After a lasting swap, 11 to 50% of the sound antennas keep their weight, where the undone rule kept 93% or more, as its decision records.

@@ -12,3 +12,5 @@ A faint pulse after a jump of half the array has 1 for the same reason, from its
 **Test:** `labels/pulse_is_called_calibrated_after_most_gains_have_jumped`.
 
 **Fix:** Both need three quarters of the inputs that were in the beams. In a channel that nothing checked, an absent input counts as one of those, so a pulse there may have 0 needlessly.
+
+**Cost** (by reading, not timed). Fewer pulses are called calibrated, sound ones among them. The products also read the beams' weights.

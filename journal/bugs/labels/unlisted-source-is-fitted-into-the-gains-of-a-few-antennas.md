@@ -12,3 +12,5 @@ Of 36 random arrays of six to eight, 12 had such gains on a quarter or more of t
 **Test:** `labels/unlisted_source_is_fitted_into_the_gains_of_a_few_antennas`.
 
 **Fix:** The rule that left antennas out of a fit is [undone](../../decisions/fluxes-are-fitted-before-antennas-are-blamed.md#what-failed).
+
+**Cost** (by reading, not timed). After a lasting swap, 11 to 50% of the sound antennas keep their weight, where the undone rule kept 93% or more, as its decision records.

@@ -6,3 +6,4 @@
 - **Cause:** `caller` (python/src/kahn/stages/settings.py) takes all that a call changes for that stage's own, and gives the others the defaults. Python imports a package once, so only the first stage to import it gets its choice.
 - **Test:** `tests/bugs/readers/cosmology_that_a_package_sets_reaches_only_one_stage.py`.
 - **Fix:** A stage has to itself only the states that its script sent or its own calls changed. A change in a call that also imported a package may be that package's, so it also stays for the stages that have no value of their own.
+- **Cost** (by reading, not timed): Each call of a stage counts the imported modules, and looks through any new ones.

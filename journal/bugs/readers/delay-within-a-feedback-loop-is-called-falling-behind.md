@@ -6,3 +6,4 @@
 - **Cause:** `awaited` (crates/watch/src/lateness.rs) leaves out every wait on a link within a loop, even while the loop's entry waits for the clock. So the join seems to wait for nothing, and its standing backlog counts whole.
 - **Test:** `tests/bugs/readers/delay_within_a_feedback_loop_is_called_falling_behind.py`.
 - **Fix:** Waits within a loop are left out only while none of its stages waits for a stream from outside.
+- **Cost** (by reading, not timed): One more pass over a job's links for each verdict. No format changes.

@@ -6,3 +6,4 @@
 - **Cause:** Both channels are one link, from `copy` to `pair`. `awaits_no_other` (crates/watch/src/lateness.rs) takes a reader that waits for the same stage to wait for nothing else, so the link's longest backlog counts whole.
 - **Test:** `tests/bugs/readers/job_with_a_delay_line_is_called_falling_behind.py`.
 - **Fix:** Shards report whether a waiting reader has another input on the same link, which then counts as another stream. It came with [the new rule](../guards/backlog-that-was-not-counted.md).
+- **Cost** (by reading, not timed): Each link's counters gain a number, which made the protocol 12.

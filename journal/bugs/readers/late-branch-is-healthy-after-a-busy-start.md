@@ -7,3 +7,4 @@
 - **Test:** `tests/bugs/readers/late_branch_is_healthy_after_a_busy_start.py`.
 - **Fix:** A third measure bounds the wait from below: the oldest token's age, from a few marks of how far the writer had got when.
 - **What failed:** The writer's pace over the reader's last lap or two. A lap that began among the quick tokens lasted until the job was far behind.
+- **Cost** (by reading, not timed): A few marks for each queue that has a backlog, looked at once a second. Workers' reports gain a number for each backlog, within protocol 12.

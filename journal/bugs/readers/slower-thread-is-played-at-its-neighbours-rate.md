@@ -6,3 +6,4 @@
 - **Cause:** `objection` (crates/recordings/src/vdif/rate.rs) now takes the highest number of all threads together, so one thread vouches for another over any number of seconds.
 - **Test:** `tests/bugs/readers/slower_thread_is_played_at_its_neighbours_rate.py`.
 - **Fix:** Threads vouch for each other only over one turn of a second.
+- **Cost** (by reading, not timed): Nothing in speed or formats. A sound file in which one thread lacks the end of every second is refused.

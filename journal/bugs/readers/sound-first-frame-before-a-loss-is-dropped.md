@@ -6,3 +6,4 @@
 - **Cause:** `is_loss` (crates/recordings/src/vdif/damaged.rs) asks whether the gap is a power of two, and not whether the claimed and the expected number differ in one bit.
 - **Test:** `tests/bugs/readers/sound_first_frame_before_a_loss_is_dropped.py`.
 - **Fix:** The claimed and the expected number must differ in one bit.
+- **Cost** (by reading, not timed): Nothing in speed or formats. A lone first or last header with several damaged bits can pass for a frame beside a loss.

@@ -6,3 +6,4 @@
 - **Cause:** `later_files` (crates/recordings/src/dada/sequels.rs) now finds more parts, and their checksums go into the one that `open_reader` compares with the pinned one. The job's `file_sums` say how many files it began with, and are not asked.
 - **Test:** `tests/bugs/readers/upgrade_fails_a_job_that_plays_a_numbered_dada_part.py`.
 - **Fix:** A job that began with fewer parts keeps to those with its own number. It came with [the fix of numbered parts](../files/dada-numbered-parts.md).
+- **Cost** (by reading, not timed): Nothing in speed or formats. Such a job still leaves the later parts out.

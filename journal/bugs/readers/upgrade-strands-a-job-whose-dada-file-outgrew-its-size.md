@@ -6,3 +6,4 @@
 - **Cause:** `add_segment` (crates/recordings/src/dada/stream.rs) also refuses a file that a job has already pinned, and either remedy changes the pinned checksum.
 - **Test:** `tests/bugs/readers/upgrade_strands_a_job_whose_dada_file_outgrew_its_size.py`.
 - **Fix:** Only a file that no job has pinned is refused.
+- **Cost** (by reading, not timed): Nothing in speed or formats. Such a job still plays whatever follows `FILE_SIZE`.

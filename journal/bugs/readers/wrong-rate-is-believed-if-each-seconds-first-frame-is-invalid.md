@@ -6,3 +6,4 @@
 - **Cause:** `objection` (crates/recordings/src/vdif/rate.rs) counts only the seconds that begin with a valid frame 0, and has none to make without one, however many seconds end at the same number.
 - **Test:** `tests/bugs/readers/wrong_rate_is_believed_if_each_seconds_first_frame_is_invalid.py`.
 - **Fix:** A missing first frame excuses only a file's one turn of a second. Such a file has the bytes of a dropout.
+- **Cost** (by reading, not timed): Nothing in speed or formats. A sound file that lacks the end of each of several seconds is refused.

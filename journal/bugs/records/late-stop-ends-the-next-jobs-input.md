@@ -7,3 +7,4 @@
 - **Suggested fix:** Have `change_job` and `has_leader` fail if the job has been replaced, as `poll` does. End streams only of a job that has `stopping`.
 - **Test:** `tests/bugs/records/late_stop_ends_the_next_jobs_input.py`.
 - **Fix:** Every command that names a job keeps to the one that it found first (`Client::keep_to_its_job`). Looking it up fails once another has its name.
+- **Cost** (by reading, not timed): Nothing in speed or formats. A command whose job has been replaced now fails.

@@ -8,3 +8,4 @@
 - **Test:** `tests/bugs/records/stop_gives_up_on_a_join_behind_an_integration.py`.
 - **Fix:** The wait is followed upstream through a `zip`, a `slice` or a `deal`.
 - **What is left:** A stage of the user's that integrates for over 5 s still passes for a filter. Nothing tells the two apart.
+- **Cost** (by reading, not timed): `stop` waits for as long as such a stage takes to write, where it gave up after 5 s.

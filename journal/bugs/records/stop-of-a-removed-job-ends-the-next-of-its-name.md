@@ -8,3 +8,4 @@
 - **Suggested fix:** Withdraw every change of that name but `CloseChapter` and `Archive`, which name their folder.
 - **Test:** `tests/bugs/records/stop_of_a_removed_job_ends_the_next_of_its_name.py`.
 - **Fix:** As suggested.
+- **Cost** (by reading, not timed): Nothing in speed, availability, formats or protocol.

@@ -7,3 +7,4 @@
 - **Suggested fix:** While the job `awaits_fed`, wait, or measure the journal and log the second record.
 - **Test:** `tests/bugs/records/stop_with_no_leader_ends_a_feeder_that_must_catch_up.py`.
 - **Fix:** The feeder waits for the second record, by the same rule as for [a generator](recorded-stop-refuses-input-that-it-then-waits-for.md).
+- **Cost** (by reading, not timed): Such a feeder waits until the second record is logged, which may be as long as no worker is up.

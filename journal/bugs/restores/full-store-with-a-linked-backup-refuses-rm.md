@@ -7,3 +7,4 @@
 - **Fix:** A writer that opens the store, or compacts its log, makes anew the reserve's files that a copy shares.
 - **Left:** If the disk fills before either has happened, `rm` exits 1 until 4 KiB are freed by other means.
 - **Test:** `tests/bugs/restores/full_store_with_a_linked_backup_refuses_rm.py`.
+- **Cost** (by reading, not timed): After each backup of hard links, the reserve is written once more, and so takes its room twice.

@@ -7,3 +7,4 @@
 - **Cause:** `Switches::record` (crates/kahn/src/commands/run.rs) calls `Client::submit` after the mend. That makes a job if the name has none, and pins the file that is there by then.
 - **Fix:** After its mend the command only resumes that very job, and submits nothing.
 - **Test:** `tests/bugs/restores/late_mend_submits_a_removed_job_anew.py`.
+- **Cost** (by reading, not timed): Nothing in speed, availability, formats or protocol.

@@ -7,3 +7,4 @@
 - **Cause:** `direction` (crates/store/src/log/backups.rs) takes `OldMark::Back` for proof of a backup, even with `OldCopy::Gone`. A put that lands after its key's delete brings the mark back too, until the next mark is made.
 - **Fix:** A mark is no proof by itself. Going back unasked also takes the backup's copy of the log: see [a restore in doubt](../../decisions/a-restore-in-doubt-asks.md).
 - **Test:** `tests/bugs/restores/late_put_of_a_mark_makes_a_restore_give_up_input.py`.
+- **Cost** (by reading, not timed): Where the two signs disagree, a restore stops and asks for `--catch-up` or `--go-back`.

@@ -7,3 +7,4 @@
 - **Cause:** `Feed::run` (crates/kahn/src/commands/live/feed.rs) returns the error of `left_open` before it comes to `confirm_input`.
 - **Test:** `tests/bugs/restores/restore_loses_what_a_failed_feed_has_called_durable.py`.
 - **Fix:** A producer's failure is reported only after the input is confirmed.
+- **Cost** (by reading, not timed): With etcd, `feed` reports a producer's failure only once the store has taken a copy of the log.

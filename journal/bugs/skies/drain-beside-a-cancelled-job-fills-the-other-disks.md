@@ -13,3 +13,5 @@ Copying goes on until only two reserves are free. So on a large disk with enough
 **Test.** `skies/drain_beside_a_cancelled_job_fills_the_other_disks`.
 
 **Fix.** A segment knows which windows of 8 blocks it has entries of, and only a claim near one of those keeps it.
+
+**Cost** (by reading, not timed). Memory for each segment's windows, which are looked through when a holder chooses what to overwrite.

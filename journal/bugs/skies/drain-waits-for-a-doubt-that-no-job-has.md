@@ -13,3 +13,5 @@
 **Fix.** Undecided drafts that no job keeps hold a drain up only if no worker that stays has heard that stretch. The refusal says how to go on: `give-up` on a job that reads them, or SIGTERM.
 
 **Left.** Such drafts are not handed on. So the last listener that has them cannot be drained until they are overwritten, and frames that only an earlier one had leave with it.
+
+**Cost** (by reading, not timed). The drain also asks the workers that stay for their drafts. Frames that only the drained one had in such a stretch leave with it.

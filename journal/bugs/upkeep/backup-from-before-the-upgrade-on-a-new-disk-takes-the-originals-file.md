@@ -9,3 +9,4 @@
 - **Fix:** With no `born`, `marks/origin` itself decides: a file that was born after it was last written is a copy's (`files::is_copy`).
 - **Left:** A copy of such a store that keeps no times, as with `cp -r`, and that also gets the original's inode.
 - **Test:** `tests/bugs/upkeep/backup_from_before_the_upgrade_on_a_new_disk_takes_the_originals_file.py`.
+- **Cost** (by reading, not timed): One look at a file's times. An original that was itself once moved with `cp -a` can pass for a copy, and its jobs then wait for `--take-over`.

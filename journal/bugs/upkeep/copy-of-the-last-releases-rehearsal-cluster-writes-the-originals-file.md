@@ -9,3 +9,4 @@
 - **Fix:** With no `birth`, the file `port` decides: a file that was born after it was last written is a copy's (`files::is_copy`). Taking every such folder for a copy would have held up the original's jobs after the upgrade.
 - **Left:** A copy that keeps no times, as with `cp -r`, of a folder that only 36bdd967 has started.
 - **Test:** `tests/bugs/upkeep/copy_of_the_last_releases_rehearsal_cluster_writes_the_originals_file.py`.
+- **Cost** (by reading, not timed): One look at a file's times. An original that was itself once moved with `cp -a` can pass for a copy, and its jobs then wait for `--take-over`.

@@ -8,3 +8,4 @@
   It looks neither at the original's descriptor, which is in sight and names this etcd, nor at whether marks are being made elsewhere.
 - **Fix:** etcd records the URLs that its store has for it, with the store's place. An etcd that answers at those is the original's too. An earlier release's store gets that record from its next writer.
 - **Test:** `tests/bugs/upkeep/old_backup_takes_the_originals_log_at_its_new_address.py`.
+- **Cost** (by reading, not timed): etcd gains the key `urls` for each store, and a restore tries those addresses too.

@@ -9,3 +9,4 @@
   A network with no `start` would then be bound to a later one, and a lost `--expendable` lets a side job fill the disks (both read only).
 - **Fix:** [The same rule](../tools/restore-moves-the-position-that-set-has-printed.md) as for `set`. A `submit` that is killed before it binds has acknowledged nothing, and must be run again.
 - **Test:** `tests/bugs/upkeep/restore_leaves_a_submitted_night_without_its_antennas.py`.
+- **Cost** (by reading, not timed): With etcd, one more read of the logs and one small put for each `submit`, which does not exit 0 until the store has taken that.

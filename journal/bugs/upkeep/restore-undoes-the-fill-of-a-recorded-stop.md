@@ -7,3 +7,4 @@
 - **Cause:** `Stop::run` (crates/kahn/src/commands/stop.rs) confirms only its request. It then ends and fills the streams in the journal's logs, and exits with no `confirm_changes`.
 - **Fix:** [The same rule](../tools/restore-moves-the-position-that-set-has-printed.md) as for `set`.
 - **Test:** `tests/bugs/upkeep/restore_undoes_the_fill_of_a_recorded_stop.py`.
+- **Cost** (by reading, not timed): With etcd, one more read of the logs and one small put for each `stop`, which does not exit 0 until the store has taken that.

@@ -10,3 +10,4 @@
   A running job changes that log often. A stopped one whose span is over does not. A `Seal` of an unconfirmed tail comes before `Drafts`, and hides the bug.
 - **Fix:** Whatever makes a shelf notifies.
 - **Test:** `upkeep/stand_in_never_copies_a_stopped_nights_samples`.
+- **Cost** (by reading, not timed): Nothing beyond the copying that a stand-in always owed.

@@ -9,3 +9,4 @@
   Copying a backup's missing files back with `cp -an`, as to repair damage, leaves the same mark. A later restore of etcd then left 800 of 61,600 bytes.
 - **Fix:** Going back unasked also takes the backup's copy of the log, which the next whole copy deletes: see [a restore in doubt](../../decisions/a-restore-in-doubt-asks.md). `--moved` makes such a copy itself.
 - **Test:** `tests/bugs/upkeep/store_moved_onto_its_backup_goes_back_at_a_restore.py`.
+- **Cost** (by reading, not timed): `--moved` writes a whole copy of the log. A restore whose two signs disagree stops and asks.

@@ -10,5 +10,5 @@
   One paced run was level, and had its whole length.
 - **Suggested fix:** Refuse a new input of a process that `KEEPS_TIME` unless its writer is at the same step, or leave an earlier job's baselines as they are wired.
 - **Test:** `tests/bugs/upkeep/upgrades_mend_pairs_a_beam_with_other_blocks_stokes.py`.
-
-Open.
+- **Fix:** Since 8faa4134, [an earlier night keeps its wiring](../products/upgraded-night-does-not-resume.md), so it resumes with no mend, and a mend adds no such channel.
+- **Cost** (by reading, not timed): Such a night keeps its release's search, without Q, U and V, until it ends.
