@@ -486,6 +486,32 @@ def test_a_restored_table_has_its_groups_and_masks_new_columns(kind, is_indexed)
     assert isinstance(instance.state.masked["new"], table.MaskedColumn)
 
 
+@pytest.mark.parametrize("unit", [1, "m"])
+def test_a_slice_of_astropys_masked_array_goes_on_sharing_its_mask(unit):
+    from astropy import units
+    from astropy.utils.masked import Masked
+
+    instance = Instance(pack(stage_of(list))[0])
+    values = np.arange(4.0) if unit == 1 else units.Quantity(np.arange(4.0), unit)
+    instance.state.whole = Masked(values, mask=[0, 1, 0, 0])
+    instance.state.part = instance.state.whole[1:3]
+    instance.restore(instance.save())
+    instance.state.whole[2] = np.ma.masked
+    assert instance.state.part.mask.tolist() == [True, True]
+    assert (instance.state.whole.unmasked == values).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own pickle is a header of 14 digits")
+def test_a_restored_wcs_has_all_its_digits():
+    from astropy.wcs import WCS
+
+    instance = Instance(pack(stage_of(list))[0])
+    instance.state.sky = WCS(naxis=2)
+    instance.state.sky.wcs.crval = [100 / 3, np.pi]
+    instance.restore(instance.save())
+    assert instance.state.sky.wcs.crval.tolist() == [100 / 3, np.pi]
+
+
 def test_a_record_array_is_numpys_own():
     script = (
         "import kahn, numpy as np\n"

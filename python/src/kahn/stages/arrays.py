@@ -60,9 +60,8 @@ class Arrays:
         # A masked array's own pickle has only a soft copy of its mask.
         if isinstance(value, np.ma.MaskedArray) and value.hardmask:
             return np.ma.MaskedArray.harden_mask, (value.view().soften_mask(),)  # type: ignore[no-untyped-call]
-        if isinstance(mask := getattr(value, "_mask", None), np.ndarray) and isinstance(
-            value, np.ma.MaskedArray
-        ):
+        # NumPy's masked arrays have one, and astropy's.
+        if isinstance(mask := getattr(value, "_mask", None), np.ndarray):
             if id(owner_of(mask)[0]) in self._shared:
                 return self._as_view(value, owner, buffer)
             self.reduce(mask)
