@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use kahn_network::{ChannelId, Graph, ProcessId, stage_of};
+use kahn_network::{ChannelId, Graph, GraphProcess, ProcessId, stage_of};
 use kahn_process::Role;
 use kahn_process::engine::guarded;
 
@@ -96,44 +96,65 @@ impl Difference<'_> {
         }
     }
 
-    /// Users' stages on a fork may each pick their own keys, or just as well read everything. A key can move only if two of them
-    /// change, come or go. These are the processes that only some of those stages feed.
+    /// Users' stages anywhere behind a fork may each pick their own keys, or just as well read everything. A key can move only
+    /// if two of them change, come or go, in the old network or in the new. These are the processes that they feed, and that some
+    /// branch passes by.
     fn repicked(&self) -> BTreeSet<ProcessId> {
-        let (graph, mut repicked) = (self.new.graph, BTreeSet::new());
-        for (id, fork) in (0..).zip(&graph.processes).filter(|(_, process)| process.kind == "fork") {
-            let has_other_input = self.affected.contains(&graph.channel(fork.inputs[0]).writer);
-            let is_changed =
-                |line: &Vec<_>| has_other_input || line.iter().any(|id| self.changed.contains(id));
-            let changed =
-                self.picking_lines(self.new, id).filter(is_changed).filter_map(|mut line| line.pop());
-            let old_lines =
-                self.before[id as usize].into_iter().flat_map(|old| self.picking_lines(self.old, old));
-            let gone = old_lines.filter(|line| line.iter().any(|&old| self.after[old as usize].is_none()));
-            let changed = Vec::from_iter(changed);
-            if changed.len() + gone.count() > 1 {
-                let fed = |&output: &ChannelId| reached(graph, output);
-                let joined = fork.outputs.iter().map(fed).reduce(|all, one| &all & &one);
-                let joined = joined.filter(|_| fork.outputs.len() > 1).unwrap_or_default();
-                repicked.extend(graph.downstream_of(changed).difference(&joined));
+        let old = self.repicked_in(self.old, |id| self.after[id as usize]);
+        let old = old.into_iter().filter_map(|id| self.after[id as usize]);
+        old.chain(self.repicked_in(self.new, Some)).collect()
+    }
+
+    /// The same in one network, given what each of its processes is in the new one.
+    fn repicked_in(
+        &self,
+        version: Version,
+        new_id: impl Fn(ProcessId) -> Option<ProcessId>,
+    ) -> BTreeSet<ProcessId> {
+        let (graph, mut repicked) = (version.graph, BTreeSet::new());
+        let is_among = |ids: &BTreeSet<ProcessId>, id| new_id(id).is_none_or(|id| ids.contains(&id));
+        let all = 0..graph.processes.len() as ProcessId;
+        let users = BTreeSet::from_iter(
+            all.filter(|&id| is_among(&self.affected, id) && self.is_users_code(version, id)),
+        );
+        let way = graph.upstream_of(users.iter().copied());
+        for (id, fork) in way.iter().map(|&id| (id, graph.process(id))).filter(|(_, it)| it.kind == "fork") {
+            let branches = Vec::from_iter(fork.outputs.iter().map(|&output| reached(graph, output)));
+            let behind = BTreeSet::from_iter(branches.iter().flatten().copied().chain([id]));
+            let has_other_input = |process: &GraphProcess| {
+                let mut writers = process.inputs.iter().map(|&input| graph.channel(input).writer);
+                writers.any(|id| is_among(&self.affected, id) && !behind.contains(&id))
+            };
+            // The first user's code that comes at or after a change.
+            let pickers = |&output: &ChannelId| {
+                let (mut found, mut seen) = (BTreeSet::new(), BTreeSet::new());
+                let mut pending =
+                    vec![(output, is_among(&self.affected, graph.channel(fork.inputs[0]).writer))];
+                while let Some((channel, is_behind_change)) = pending.pop() {
+                    let (id, process) =
+                        (graph.channel(channel).reader, graph.process(graph.channel(channel).reader));
+                    if !way.contains(&id) || !seen.insert((id, is_behind_change)) {
+                        continue;
+                    }
+                    let is_changed =
+                        is_behind_change || is_among(&self.changed, id) || has_other_input(process);
+                    if is_changed && users.contains(&id) {
+                        found.insert(id);
+                    } else {
+                        pending.extend(process.outputs.iter().map(|&output| (output, is_changed)));
+                    }
+                }
+                found
+            };
+            let by_branch =
+                Vec::from_iter(fork.outputs.iter().map(pickers).filter(|found| !found.is_empty()));
+            let pickers = BTreeSet::from_iter(by_branch.iter().flatten().copied());
+            if by_branch.len() > 1 && pickers.len() > 1 {
+                let is_passed_by = |id: &ProcessId| !branches.iter().all(|branch| branch.contains(id));
+                repicked.extend(graph.downstream_of(pickers).into_iter().filter(is_passed_by));
             }
         }
         repicked
-    }
-
-    /// Each branch of a fork up to its first user's code, if it is neither joined nor forked before that.
-    fn picking_lines(&self, version: Version, fork: ProcessId) -> impl Iterator<Item = Vec<ProcessId>> {
-        let graph = version.graph;
-        graph.process(fork).outputs.iter().filter_map(move |&(mut channel)| {
-            let mut line = vec![];
-            loop {
-                let &mut id = line.push_mut(graph.channel(channel).reader);
-                match (&graph.process(id).inputs[..], &graph.process(id).outputs[..]) {
-                    _ if self.is_users_code(version, id) => return Some(line),
-                    (&[_], &[output]) => channel = output,
-                    _ => return None,
-                }
-            }
-        })
     }
 
     /// By process, in no order of routers, so that one may be renamed.
