@@ -20,6 +20,8 @@ A mend's own stand keeps its 60 s, since that bounds how long a night stands sti
 A live job failed once both were missing, and then needed a person. It now waits as after a temporary error, and tries both again. The first try looked with no pause, since that wait came only after the manifests were read.
 A leader that has had to wait after finding a checkpoint missing also reads it again before it falls back.
 
+A mended job with no live input [waits too](../bugs/operator/mended-job-fails-while-its-checkpoints-are-denied.md).
+
 **Cost.** A job whose checkpoints are truly lost waits until it is cancelled, and logs three events every 8 s.
 
 ## A worker that cannot download

@@ -57,11 +57,8 @@ impl Job {
         self.restart(scope, Interruption::Failure(format!("{cause}; it replays from its beginning").into()));
     }
 
-    /// It has nothing to start from. A live job keeps looking, since a store may only be denying what it has.
+    /// It has nothing to start from. It keeps looking, since a store may only be denying what it has.
     fn miss_every_checkpoint(&mut self, scope: &mut Scope, cause: String) {
-        if scope.job.submission.live_sources.is_empty() {
-            return self.fail(scope, cause);
-        }
         self.manifests.forget(scope.io);
         self.loss.cancel(scope.io);
         self.retries.note_error(scope.io.now, cause.clone());
