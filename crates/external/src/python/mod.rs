@@ -38,13 +38,19 @@ static OFFERS: LazyLock<Vec<String>> = LazyLock::new(|| {
 });
 
 /// A pickle also tells what its script had imported, and the default `state_bytes` is measured on one. A declared
-/// `state_bytes` is part of the code. What is logged changes no output.
+/// `state_bytes` is part of the code, and so is an output's layout, which earlier releases left out. What is logged changes no
+/// output.
 pub fn is_alike(old: &Params, new: &Params) -> bool {
     fn parted(params: &Params) -> Option<(String, Params)> {
         let mut rest = params.clone();
         let program = rest.get_mut("program")?.as_object_mut()?;
         program.remove("state_bytes");
         program.remove("log_levels");
+        for output in program.get_mut("outputs")?.as_array_mut()? {
+            if output["element"].as_str()?.starts_with("u8:") {
+                output["element"] = "u8".into();
+            }
+        }
         Some((program.remove("code")?.as_str()?.into(), rest))
     }
     let Some(((old, old_rest), (new, new_rest))) = parted(old).zip(parted(new)) else { return false };

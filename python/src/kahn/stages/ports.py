@@ -3,6 +3,7 @@
 import cmath
 import math
 import operator
+import zlib
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -49,6 +50,11 @@ class Port:
         self.step_bytes = abs(math.prod(self.shape)) * self.dtype.itemsize
         """The size of a token, or of one step along its free axis."""
         self.name = ""
+
+    def written_element(self) -> str:
+        """Any port may read a type that has no name, but a mend must tell one such from another."""
+        is_unnamed = self.element == ANY_ELEMENT and self.dtype != np.uint8
+        return f"{ANY_ELEMENT}:{zlib.crc32(str(self.dtype).encode()):08x}" if is_unnamed else self.element
 
     def view(self, token: Bytes) -> NDArray[Any]:
         if len(token) % self.step_bytes or (self.is_fixed and len(token) != self.step_bytes):

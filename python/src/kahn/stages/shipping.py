@@ -66,7 +66,7 @@ def process_of(stage: Stage) -> dict[str, Any]:
             for port in instance.inputs
         ],
         "outputs": [
-            {"name": port.name, "element": port.element, "tokens": port.tokens}
+            {"name": port.name, "element": port.written_element(), "tokens": port.tokens}
             | {"most_bytes": port.most_bytes, "is_fixed": port.is_fixed}
             for port in instance.outputs
         ],
