@@ -71,6 +71,15 @@ impl Client {
         .await
     }
 
+    /// Lets the stop of a job drop live input that a join with a generator has not used for 5 s.
+    pub async fn drop_unused_input(&mut self, name: &str) -> Result<()> {
+        self.change_job(name, |job| {
+            let is_news = job.stopping.as_ref().is_some_and(|it| !it.drops_input) && !job.state.is_final();
+            Ok(is_news.then(|| Change::Job(name.into(), JobChange::DropInput)))
+        })
+        .await
+    }
+
     /// Ends the live streams of a job that has been asked to stop. One with a position ends once it is there;
     /// those that no feeder brings there stay open, and are returned.
     ///
@@ -98,6 +107,19 @@ impl Client {
             stopping.fed.iter().map(|(&id, bytes)| bytes.div_ceil(token_bytes(id))).fold(1, u64::max);
         let length = |(id, source): &(_, String)| (source.clone(), tokens.saturating_mul(token_bytes(*id)));
         Ok(Some(job.submission.live_sources.iter().map(length).collect()))
+    }
+
+    /// The open live sources of a job in lockstep that are short of its stop's position, as far as that is known with no run.
+    pub async fn short_sources(&self, name: &str) -> Result<Vec<String>> {
+        let job = self.job(name)?;
+        let mut lengths =
+            self.level_lengths(name).await?.filter(|_| job.submission.lockstep).unwrap_or_default();
+        let progress = Journal::new(self.store.clone()).progress(&job.submission.folder).await?;
+        lengths.retain(|source, &mut length| {
+            let length = job.stop_positions().and_then(|all| all[source].bytes).unwrap_or(length);
+            progress.get(source).is_none_or(|it| !it.ended && it.durable < length)
+        });
+        Ok(lengths.into_keys().collect())
     }
 
     async fn end_streams(&mut self, name: &str, is_at_once: bool) -> Result<Shortfalls> {

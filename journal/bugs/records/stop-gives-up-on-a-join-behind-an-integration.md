@@ -7,5 +7,5 @@
 - **Suggested fix:** At such a kind, follow the wait further upstream. Count time only at a `filter`, a `switch` or a stage of the user's.
 - **Test:** `tests/bugs/records/stop_gives_up_on_a_join_behind_an_integration.py`.
 - **Fix:** The wait is followed upstream through a `zip`, a `slice` or a `deal`.
-- **What is left:** A stage of the user's that integrates for over 5 s still passes for a filter. Nothing tells the two apart.
 - **Cost** (by reading, not timed): `stop` waits for as long as such a stage takes to write, where it gave up after 5 s.
+- **What is left:** Nothing tells a user's stage that integrates from a filter. So after 5 s `stop` exits 1, and [the job goes on](../../decisions/stop-drops-input-only-on-the-users-word.md) until its input is used.

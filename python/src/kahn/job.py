@@ -83,10 +83,10 @@ class Job:
         places = " ".join(f"{beam}={float(ra)},{float(dec)}" for beam, (ra, dec) in (point or {}).items())
         self._call("set", point=places or None, flag=flagged, unflag=unflagged, threshold=threshold)
 
-    def stop(self, *, fill_gaps: bool = False, end_short: bool = False) -> None:
+    def stop(self, *, fill_gaps: bool = False, end_short: bool = False, drop_input: bool = False) -> None:
         """Ends the job's sources, so that it saves what it has and finishes. The flags are `kahn stop`'s."""
         with self.explaining_stop():
-            self._call("stop", fill_gaps=fill_gaps, end_short=end_short)
+            self._call("stop", fill_gaps=fill_gaps, end_short=end_short, drop_input=drop_input)
 
     def cancel(self) -> None:
         """Stops the job where it is. It keeps its output, and resumes if submitted again."""

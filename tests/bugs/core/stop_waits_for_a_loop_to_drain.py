@@ -29,7 +29,7 @@ def run(name, shape, stops):
     assert cluster.submit(n).returncode == 0
     subprocess.run([KAHN, "feed", name, "input", "--store", cluster.store], input=FED.tobytes(), check=True)
     if stops:
-        cluster.kahn("stop", name, timeout=80)
+        cluster.kahn("stop", name, *["--drop-input"] * (shape == "endless"), timeout=80)
     code = cluster.kahn("wait", name, timeout=80).returncode
     stalls = [event["cause"] for event in cluster.events(name) if event["event"] == "stall"]
     saved = cluster.kahn("cat", name, "out", text=False).stdout

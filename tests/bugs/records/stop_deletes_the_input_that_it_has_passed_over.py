@@ -1,8 +1,9 @@
-"""Live input passes one stage, and then waits before a `zip` whose generator is filtered out. `stop` gives that join up, and logs that the
-live input in its channel is passed over. No sink has any of it.
+"""Live input passes one stage, and then waits before a `zip` whose generator is filtered out. `stop` once gave that join up, and the input
+was lost. The filter passes its first token after 1,000 s.
 
 docs/promises.md: "Live input that is not known to be used is kept until `rm`", and a stop "takes back no saved output and no
-acknowledged input". Right: `export --input` still gives what no sink has. With --control the input goes straight to the `zip`."""
+acknowledged input". Right: `stop` exits 1 and names `--drop-input`, and the job keeps all of the input through a cancel, so that a
+mend of the filter saves it. With --control the input goes straight to the `zip`."""
 
 import sys
 from pathlib import Path
@@ -34,13 +35,25 @@ with Site() as site:
     site.call("submit", site.network_file(network("night", processes, channels)))
     site.call("feed", "night", "input", "--keep-open", input=FED)
     until(lambda: site.status("night")["state"] == "running", 30, "the job runs")
-    site.call("stop", "night")
-    print(*(event["cause"] for event in site.events("night") if event["event"] == "stall"), sep="\n")
+    stop = site.call("stop", "night", check=False)
+    print(
+        stop.said, *(event["cause"] for event in site.events("night") if event["event"] == "stall"), sep="\n"
+    )
     assert site.saved("night") == 0
-    print(site.call("export", "night", "kept", "--input").stdout.decode().strip())
-    kept = Path(site.dir, "kept/input.bin").read_bytes()
+    if stop.returncode == 0:
+        site.call("export", "night", "kept", "--input")
+        kept = Path(site.dir, "kept/input.bin").read_bytes()
+        verdict(
+            kept != FED
+            and f"no sink has any of {len(FED)} acknowledged bytes, and the journal keeps {len(kept)}",
+            "the unused input is kept",
+        )
+    assert stop.returncode == 1 and "--drop-input" in stop.said
+    site.call("cancel", "night")
+    processes["trigger"]["low"] = 0
+    site.call("submit", site.network_file(network("night", processes, channels)), "--mend")
+    site.call("wait", "night")
+    saved = site.saved("night")
     verdict(
-        kept != FED
-        and f"no sink has any of {len(FED)} acknowledged bytes, and the journal keeps {len(kept)}",
-        "the unused input is kept",
+        saved != len(FED) and f"{saved} of {len(FED)} bytes are used", "the input was kept, and then used"
     )

@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::{Args, Parser};
-use kahn_client::{Client, bad_input};
+use kahn_client::{Client, Status, bad_input};
 use kahn_network::{Graph, Network, ProcessSpec};
 use kahn_process::Registry;
 use tokio::signal::unix::SignalKind;
@@ -250,21 +250,39 @@ impl JobArgument {
 
     async fn wait(&self) -> Result<Exit> {
         let mut client = self.open().await?;
-        let (mut held, mut told) = ((None, Instant::now()), None);
+        let mut delay = Delay::new();
         while !client.job(&self.name)?.state.has_stopped() {
-            let cause = client.status(&self.name)?.cause.map(String::from);
-            if cause != held.0 {
-                held = (cause, Instant::now());
-            } else if let Some(why) =
-                cause.as_ref().filter(|_| cause != told && held.1.elapsed() > QUIET_HOLD)
-            {
-                note(format!("still waiting for job `{}`: {why}", self.name));
-                told = cause;
-            }
+            delay.tell(&client.status(&self.name)?);
             client.poll(&self.name).await?;
         }
         client.store().mark_sight().await;
         exit::of_job(&client, &self.name, &Default::default()).await
+    }
+}
+
+/// What holds up a job that a command waits for.
+struct Delay {
+    cause: Option<String>,
+    since: Instant,
+    told: Option<String>,
+}
+
+impl Delay {
+    fn new() -> Self {
+        Self { cause: None, since: Instant::now(), told: None }
+    }
+
+    /// Says so once, if it lasts.
+    fn tell(&mut self, status: &Status) {
+        let cause = status.cause.map(String::from);
+        if cause != self.cause {
+            (self.cause, self.since) = (cause, Instant::now());
+        } else if let Some(why) =
+            status.cause.filter(|_| cause != self.told && self.since.elapsed() > QUIET_HOLD)
+        {
+            note(format!("still waiting for job `{}`: {why}", status.name));
+            self.told = cause;
+        }
     }
 }
 

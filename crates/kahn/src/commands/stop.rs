@@ -7,11 +7,10 @@ use clap::Args;
 use kahn_client::ledger::{Job, JobState};
 use kahn_client::{Client, NO_WORKER, Shortfall, Shortfalls};
 use kahn_ingest::Journal;
-use kahn_network::{ByteSize, stage_of};
+use kahn_network::{ByteSize, Graph, stage_of};
 use kahn_process::Registry;
 
-use super::JobArgument;
-use super::instrument_of;
+use super::{Delay, JobArgument, instrument_of};
 use crate::exit::{self, Exit};
 use crate::journal_events::{NO_PACKETS, report_gaps};
 use crate::terminal::{confirm, counted, note, print, state_name};
@@ -26,6 +25,9 @@ pub struct Stop {
     /// In lockstep, end such a source where it is, before the others
     #[arg(long, conflicts_with = "fill_gaps")]
     end_short: bool,
+    /// Outside lockstep, give up for good the live input that a join with a generator has not used for 5 s
+    #[arg(long)]
+    drop_input: bool,
 }
 
 /// How far a stop has come.
@@ -64,6 +66,9 @@ impl Stop {
             return Ok(Outcome::Needless);
         }
         client.ask_to_stop(name).await?;
+        if self.drop_input {
+            client.drop_unused_input(name).await?;
+        }
         if client.leader().is_some() && matches!(state, JobState::Waiting | JobState::Paused) {
             note(format!("job `{name}` is {}, and stops once it runs", state_name(state)));
         }
@@ -74,11 +79,14 @@ impl Stop {
                  If this lasts, `kahn events {name}` names them: bring them back, or run `kahn give-up {name}`"
             ));
         }
-        let shortfalls = match self.fill_gaps || self.end_short {
+        // Only a run can tell how far generators have got, and a stream that has ended can be filled no further.
+        let awaits_generators = has_generator_in_step(client, name).await?;
+        let shortfalls = match self.fill_gaps && !awaits_generators || self.end_short {
             true => client.end_live_streams_at_once(name).await?,
             false => client.end_live_streams(name).await?,
         };
         self.end_silent_streams(client, &shortfalls).await?;
+        let mut delay = Delay::new();
         loop {
             let job = client.job(name)?;
             // No worker of this release has an earlier version of a kind.
@@ -88,21 +96,37 @@ impl Stop {
                     .kinds
                     .iter()
                     .any(|(kind, &old)| registry.get(kind).is_some_and(|it| it.version > old));
-            let can_run = !job.state.has_stopped() && !is_outdated && client.has_leader().await?;
+            // The user may never want that.
+            let awaits_take_over = job.cause.as_ref().is_some_and(|it| it.ends_with("--take-over`"));
+            let can_run =
+                !job.state.has_stopped() && !is_outdated && !awaits_take_over && client.has_leader().await?;
             let status = client.status(name)?;
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {
                 return Ok(Outcome::Stopped);
             } else if !can_run {
+                let is_unsettled =
+                    awaits_generators && !self.end_short && client.job(name)?.stop_positions().is_none();
+                if is_unsettled || !client.short_sources(name).await?.is_empty() {
+                    note(format!(
+                        "its live sources must first be fed as far as its furthest source. If nothing will feed them, run \
+                         `kahn stop {name}` with --fill-gaps or --end-short once the job runs"
+                    ));
+                }
                 return Ok(Outcome::Recorded(status.cause.unwrap_or(NO_WORKER).into()));
-            } else if let Some(channel) =
-                client.job(name)?.stopping.as_ref().and_then(|it| it.looping.as_ref())
-                && status.state == JobState::Running
-            {
+            }
+            let stopping = client.job(name)?.stopping.as_ref().filter(|_| status.state == JobState::Running);
+            if let Some(channel) = stopping.filter(|it| !it.drops_input).and_then(|it| it.unread.as_ref()) {
+                bail!(
+                    "job `{name}` goes on until it has used the live input in the channel {channel}, and has used none for 5 s\n\
+                     if it will, use `kahn wait {name}`; if not, `kahn stop {name} --drop-input` gives that input up for good"
+                );
+            } else if let Some(channel) = stopping.and_then(|it| it.looping.as_ref()) {
                 bail!(
                     "the sources of job `{name}` have ended, but it goes on, since tokens still go round the loop through {channel}\n\
                      if that will end, use `kahn wait {name}`; if not, `kahn cancel {name}`"
                 );
             }
+            delay.tell(&status);
             client.poll(name).await?;
         }
     }
@@ -140,6 +164,17 @@ impl Stop {
         .await;
         Ok(())
     }
+}
+
+/// Whether a generator is in lockstep with live sources. An observation's only writes a header.
+async fn has_generator_in_step(client: &Client, name: &str) -> Result<bool> {
+    let job = client.job(name)?;
+    let live = job.submission.live_sources.len();
+    if !job.submission.lockstep || live == 0 || instrument_of(&client.network(job).await?).is_some() {
+        return Ok(false);
+    }
+    let sources = |graph: Graph| graph.processes.iter().filter(|it| it.inputs.is_empty()).count();
+    Ok(client.stored_graph(job).await?.is_some_and(|graph| sources(graph) > live))
 }
 
 /// A line for each stage of sources.

@@ -393,12 +393,12 @@ impl Job {
             JobChange::AntennasBegun(token_bytes) => self.antenna_token_bytes = Some(*token_bytes),
             JobChange::JournalTrouble(trouble) => self.journal_trouble = trouble.clone(),
             JobChange::AskToStop { fed } if !self.state.is_final() => {
-                let blank = Stopping { asked_at: time, fed: BTreeMap::new(), positions: None, looping: None };
-                let stopping = self.stopping.get_or_insert(blank);
+                let stopping = self.stopping.get_or_insert(Stopping { asked_at: time, ..Default::default() });
                 for (&source, &bytes) in fed.iter().filter(|_| stopping.positions.is_none()) {
                     stopping.fed.entry(source).or_insert(bytes);
                 }
             }
+            JobChange::DropInput => self.stopping.iter_mut().for_each(|stopping| stopping.drops_input = true),
             JobChange::AskToSet(changes) if !self.state.is_final() => {
                 self.settings.extend_from_slice(changes)
             }
@@ -433,7 +433,7 @@ impl Job {
                 self.lives = Lives::default();
                 self.heard.clear();
                 self.taken_in_run.clear();
-                self.stopping.iter_mut().for_each(|stopping| stopping.looping = None);
+                self.stopping.iter_mut().for_each(|it| (it.looping, it.unread) = (None, None));
                 self.pause(time);
             }
             JobChange::Died(worker) if is_live => {
@@ -607,6 +607,9 @@ impl Job {
             }
             RunChange::Looping(channel) => {
                 self.stopping.iter_mut().for_each(|stopping| stopping.looping.clone_from(channel))
+            }
+            RunChange::Unread(channel) => {
+                self.stopping.iter_mut().for_each(|stopping| stopping.unread.clone_from(channel))
             }
             RunChange::Event(event) => self.recent.events.push(event.clone()),
             RunChange::Stop { state, cause, usage } => {

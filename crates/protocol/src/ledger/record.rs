@@ -81,6 +81,8 @@ pub enum JobChange {
         /// As in [`Stopping`].
         fed: BTreeMap<ProcessId, u64>,
     },
+    /// As in [`Stopping::drops_input`].
+    DropInput,
     /// A user asks for these changes of settings.
     AskToSet(Vec<SettingChange>),
     /// A user asks it to stand still, so that these processes can be changed.
@@ -188,6 +190,8 @@ pub enum RunChange {
     EndSourcesAt(BTreeMap<String, StopPosition>),
     /// As in [`Stopping::looping`].
     Looping(Option<String>),
+    /// As in [`Stopping::unread`].
+    Unread(Option<String>),
     /// Something happened.
     Event(Event),
     /// The job stops.
@@ -364,7 +368,7 @@ pub struct JournalTrouble {
 }
 
 /// A user's request that a job's sources end.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stopping {
     /// When, in Unix seconds.
     pub asked_at: f64,
@@ -375,6 +379,12 @@ pub struct Stopping {
     /// A channel of a loop that goes on in this run with no more from the sources, so that the job may never end.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub looping: Option<String>,
+    /// A channel whose live input is not being used in this run, and would be lost if the generators ended.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unread: Option<String>,
+    /// The user lets the generators end all the same.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub drops_input: bool,
 }
 
 /// Where a source ends.

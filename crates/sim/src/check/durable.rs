@@ -158,6 +158,9 @@ impl Checker<'_> {
                 );
             }
             RunChange::Looping(_) => self.tally.add("loops that go on after a stop", 1),
+            RunChange::Unread(channel) => {
+                self.tally.add("stops that wait for unused input", channel.is_some().into())
+            }
             RunChange::Swept(_) => self.tally.add("runs swept", 1),
             RunChange::DropCheckpoint => {
                 assert!(self.checkpoint_lost_until > 0, "a checkpoint that can be read is dropped");

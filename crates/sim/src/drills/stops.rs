@@ -54,9 +54,21 @@ fn a_stop_ends_though_its_leader_is_replaced_while_the_sources_are_held() {
     }
 }
 
-/// A known issue: each loop that never drains is given up on only after the one before it.
 #[test]
-#[should_panic(expected = "the stop takes over a minute")]
+fn a_stop_waits_for_a_rare_trigger_and_says_so() {
+    let mut draft = Draft::new(vec![]);
+    let live = draft.add("live", json!({ "size": 8 }), &[]);
+    draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 16], arrivals: vec![(MILLISECOND, 16)] });
+    let clock = draft.add("count", json!({ "tokens": 1000, "rate": 10 }), &[]);
+    let trigger = draft.add("filter", json!({ "modulus": 150, "low": 149 }), &[clock]);
+    let pair = draft.add("zip", json!({}), &[trigger, live]);
+    let workload = draft.finish(&[pair], 1, MICROSECOND, 1);
+    let tally = run(1, 1, AMPLE_MEMORY, vec![workload], &[after(2, Fault::Stop, 1)]);
+    assert!(tally.count("virtual seconds") >= 29, "the stop ends before the second trigger:\n{tally}");
+    assert_eq!(tally.count("stops that wait for unused input"), 2, "{tally}");
+}
+
+#[test]
 fn a_stop_is_quick_behind_many_loops_that_never_drain() {
     let mut draft = Draft::new(vec![]);
     let live = draft.add("live", json!({ "size": 8 }), &[]);

@@ -4,24 +4,26 @@
 //! followed downstream, survey by survey. A process has passed it once it is over, or has read all that its writers had
 //! written when they passed it, and holds none of it. Lockstep has a rule of its own.
 //!
-//! Nothing can tell whether a join that ignores its input will ever use it, so that one join is given up on in the end. Only
-//! tokens that the generators have really made and lost count towards that, and never a wait for a clock, a link or a stage.
-//! Only joins are waited for, since the rest lose nothing.
+//! Nothing can tell whether a join that ignores its input will ever use it. So the end is followed twice. The *exact* trail
+//! gives nothing up, and only it can show that the generators may end with no loss. The *hasty* one gives up on a join after
+//! 5 s, and shows what would be left. That is logged for `stop` to tell, and is dropped only on the user's word. No word is
+//! needed if only a `merge` or a `gather` is short, since these go on without their generators.
 //!
-//! A chain of waits that stands still proves nothing, since a cut link or an outage of the store looks the same. So a join that
-//! is stuck is given up on in just two cases: the detector has proven a cycle on its chain that no memory can break, or all
-//! that it writes goes to joins that are given up on.
+//! Only tokens that the generators have really made and lost count towards the 5 s, and never a wait for a clock, a link or a
+//! stage. A chain of waits that stands still proves nothing, since a cut link or an outage of the store looks the same. So time
+//! counts for a join that is stuck in just two cases: the detector has proven a cycle on its chain that no memory can break, or
+//! all that it writes goes to joins that are given up on.
 //!
 //! A loop's entry has passed the end only once the loop has drained. It is given up on likewise, unless its backlog shrinks.
 //!
-//! Each of these must last 5 s, and is told in a `stall` event.
+//! The design is explained in `journal/decisions/stop-drops-input-only-on-the-users-word.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::Standing;
-use kahn_protocol::ledger::Job;
+use kahn_protocol::ledger::{Job, RunChange};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::laps::{Laps, Standings, holds_none};
@@ -35,23 +37,40 @@ const LONGEST_GAP: Time = SECOND / 2;
 pub(super) struct Joins {
     /// The joins of live input with a generator.
     joins: BTreeSet<ProcessId>,
+    /// Those of them that may drop input when a generator ends.
+    droppers: BTreeSet<ProcessId>,
     /// The processes on the way from a live source to such a join, upstream first.
     order: Vec<ProcessId>,
     /// All that are upstream of such a join, since it may be waiting for any.
     watched: Vec<ProcessId>,
-    /// The loops on that way, by their entries.
+    /// The loops on the way to one that may drop input, by their entries.
     loops: BTreeMap<ProcessId, Laps>,
     last: Standings,
-    /// By place in that order: how it was first seen at its marks, and what it had written when it had passed them.
+    exact: Trail,
+    hasty: Trail,
+    surveyed_at: Time,
+    /// When the wait is to be logged, unless it has been.
+    tell_at: Option<Time>,
+    /// An event has asked for the user's word.
+    has_asked: bool,
+}
+
+/// How far the end of the input has been followed.
+#[derive(Clone, Default)]
+struct Trail {
+    /// By place in the order: how it was first seen at its marks, and what it had written when it had passed them.
     arrived: BTreeMap<usize, Standing>,
     marks: BTreeMap<usize, Vec<u64>>,
     /// By place of a loop's entry: the least backlog since its input has all come in.
     least: BTreeMap<usize, Option<u64>>,
-    surveyed_at: Time,
     /// For how long each has passed its input over.
     passed_over: BTreeMap<ProcessId, Time>,
-    /// When the wait is to be logged, unless it has been.
-    tell_at: Option<Time>,
+}
+
+impl Trail {
+    fn is_given_up(&self, id: ProcessId) -> bool {
+        self.passed_over.get(&id) >= Some(&PATIENCE)
+    }
 }
 
 /// What one survey shows.
@@ -116,6 +135,11 @@ fn is_sure_to_write(graph: &Graph, id: ProcessId) -> bool {
     ["zip", "slice", "deal"].contains(&&*graph.process(id).kind)
 }
 
+/// Whether a join reads each input to its end, whenever the others end.
+fn reads_all(graph: &Graph, id: ProcessId) -> bool {
+    ["gather", "merge"].contains(&&*graph.process(id).kind)
+}
+
 /// The channel on which a process waits for a token that is not on its way.
 fn unwritten_input(graph: &Graph, found: &Standings, id: ProcessId) -> Option<ChannelId> {
     let port = found[&id].awaited_input?;
@@ -145,19 +169,23 @@ impl Joins {
         let joins = if job.submission.lockstep { BTreeSet::new() } else { joins_with_generators(graph) };
         let way = graph.upstream_of(joins.iter().copied());
         let order = on_the_way(graph, &way);
-        let (last, arrived, marks, least, passed_over) = Default::default();
+        let droppers = BTreeSet::from_iter(joins.iter().copied().filter(|&id| !reads_all(graph, id)));
+        let (before_droppers, mut loops) =
+            (graph.upstream_of(droppers.iter().copied()), Laps::find(graph, &order));
+        loops.retain(|entry, _| before_droppers.contains(entry));
+        let (last, exact, hasty) = Default::default();
         Self {
             joins,
-            loops: Laps::find(graph, &order),
+            droppers,
+            loops,
             order,
             watched: way.into_iter().collect(),
             last,
-            arrived,
-            marks,
-            least,
+            exact,
+            hasty,
             surveyed_at: now,
-            passed_over,
             tell_at: Some(now + PATIENCE),
+            has_asked: false,
         }
     }
 
@@ -183,7 +211,9 @@ impl Joins {
         if is_first {
             self.last = found.clone();
         }
-        let course = self.follow(graph, &found, is_first);
+        let mut trails = [&mut self.exact, &mut self.hasty].map(std::mem::take);
+        let [exact, course] = trails.each_mut().map(|trail| self.follow(trail, graph, &found, is_first));
+        [self.exact, self.hasty] = trails;
         let gap = LONGEST_GAP.min(now - std::mem::replace(&mut self.surveyed_at, now));
         let stuck = course.short.iter().filter_map(|&id| Some((id, self.stuck_at(graph, &found, id)?)));
         let stuck = BTreeMap::from_iter(stuck);
@@ -197,12 +227,26 @@ impl Joins {
                 || (course.unused.contains_key(&id) || is_join && behind_stuck.contains(&id))
                     && self.passes_over(graph, &found, &course, id)
             {
-                *self.passed_over.entry(id).or_default() += gap;
+                *self.hasty.passed_over.entry(id).or_default() += gap;
             }
         }
         self.last = found;
 
-        let is_through = course.short.is_disjoint(&self.joins);
+        let at_risk = graph.upstream_of(exact.short.intersection(&self.droppers).copied());
+        let left = course.forgone.iter().find(|(id, _)| at_risk.contains(id));
+        let mut is_through = course.short.is_disjoint(&self.joins);
+        if is_through && !at_risk.is_empty() && left.is_none() {
+            // A join has gone on after all, and written more than this trail has followed.
+            (self.hasty, is_through) = (self.exact.clone(), false);
+        }
+        let stopping = scope.job.stopping.as_ref().expect("a stop is never taken back");
+        let unread = left.filter(|_| !stopping.drops_input);
+        let is_through = is_through && unread.is_none();
+        let name = unread.map(|(_, &channel)| graph.channel_name(channel));
+        if stopping.unread != name {
+            scope.commit(RunChange::Unread(name));
+        }
+
         let mut tell =
             |reader: ProcessId, cause| scope.record_stall(vec![graph.process(reader).name.clone()], cause);
         for (&id, &channel) in course.forgone.iter().filter(|_| is_through) {
@@ -211,6 +255,15 @@ impl Joins {
                 id,
                 format!(
                     "the stop ends the generators, since the live input in the channel {name} is passed over"
+                ),
+            );
+        }
+        if let Some((&id, &channel)) = unread.filter(|_| !std::mem::replace(&mut self.has_asked, true)) {
+            let name = graph.channel_name(channel);
+            tell(
+                id,
+                format!(
+                    "the stop waits until the live input in the channel {name} is used, or `kahn stop --drop-input` gives it up"
                 ),
             );
         }
@@ -226,10 +279,6 @@ impl Joins {
             );
         }
         !is_through
-    }
-
-    fn is_given_up(&self, id: ProcessId) -> bool {
-        self.passed_over.get(&id) >= Some(&PATIENCE)
     }
 
     /// Whether a process has read other tokens since the last survey, or waits for some that a stage before it has dropped.
@@ -263,7 +312,10 @@ impl Joins {
     fn wanted(&self, job: &Job, graph: &Graph, found: &Standings) -> BTreeSet<ProcessId> {
         let (mut pending, mut wanted) = (Vec::from_iter(job.running_sinks()), BTreeSet::new());
         while let Some(id) = pending.pop() {
-            if !self.is_given_up(id) && !found.get(&id).is_some_and(|own| own.is_over) && wanted.insert(id) {
+            if !self.hasty.is_given_up(id)
+                && !found.get(&id).is_some_and(|own| own.is_over)
+                && wanted.insert(id)
+            {
                 pending.extend(graph.process(id).inputs.iter().map(|&input| graph.channel(input).writer));
             }
         }
@@ -279,7 +331,7 @@ impl Joins {
                 return None;
             } else if let Some(&output) = own.full_output.and_then(|port| process.outputs.get(port)) {
                 id = graph.channel(output).reader;
-                if self.is_given_up(id) {
+                if self.hasty.is_given_up(id) {
                     break;
                 }
             } else {
@@ -289,7 +341,7 @@ impl Joins {
         Some(id)
     }
 
-    fn follow(&mut self, graph: &Graph, found: &Standings, is_first: bool) -> Course {
+    fn follow(&self, trail: &mut Trail, graph: &Graph, found: &Standings, is_first: bool) -> Course {
         let (mut before, mut passed, mut course) = (BTreeMap::new(), BTreeSet::new(), Course::default());
         let (mut drained, mut read_through) = (BTreeSet::new(), BTreeSet::new());
         for (place, &id) in self.order.iter().enumerate() {
@@ -300,13 +352,13 @@ impl Joins {
                 || process.kind == "zip" && own.read != old.read;
             let (mut first_fed, mut unread, mut to_come) = (None, None, None);
             // Once these have found their input's end, they may fill their queue with a generator's tokens.
-            let mut written_at_end = ["gather", "merge"].contains(&&*process.kind).then_some(0);
+            let mut written_at_end = reads_all(graph, id).then_some(0);
             for (port, &input) in process.inputs.iter().enumerate() {
                 let (writer, from) = (graph.channel(input).writer, graph.channel(input).writer_port as usize);
                 let Some(earlier) = before.get(&writer).filter(|_| !own.is_over) else { continue };
                 let mark = match found[&writer].is_over {
                     true => Some(u64::MAX),
-                    false => passed.contains(earlier).then(|| self.marks[earlier][from]),
+                    false => passed.contains(earlier).then(|| trail.marks[earlier][from]),
                 };
                 let end = mark.unwrap_or(u64::MAX);
                 first_fed.get_or_insert(port);
@@ -327,7 +379,7 @@ impl Joins {
             if let Some(laps) = laps {
                 // One survey cannot show a loop at rest, since its processes answer at different times.
                 let backlog = if is_first { Some(u64::MAX) } else { laps.backlog(graph, &self.last, found) };
-                let least = self.least.entry(place).or_insert(backlog);
+                let least = trail.least.entry(place).or_insert(backlog);
                 is_taking |= backlog < *least;
                 *least = backlog.min(*least);
                 drained.extend(backlog.is_none().then_some(id));
@@ -335,16 +387,16 @@ impl Joins {
                 // What it has written since its input's end is live too.
                 written_at_end = written_at_end.map(|most| if least.is_none() { u64::MAX } else { most });
             } else {
-                self.least.remove(&place);
+                trail.least.remove(&place);
             }
-            if is_next && is_taking && self.passed_over.remove(&id) >= Some(PATIENCE) {
-                self.marks.remove(&place);
-                self.arrived.remove(&place);
+            if is_next && is_taking && trail.passed_over.remove(&id) >= Some(PATIENCE) {
+                trail.marks.remove(&place);
+                trail.arrived.remove(&place);
             }
             // Any other join may hold the last token in its state, until its other inputs have theirs.
             let holds_none = holds_none(graph, id);
             let has_gone_on = has_arrived && (holds_none || process.kind == "zip" || has_come_back) && {
-                let then = self.arrived.entry(place).or_insert_with(|| own.clone());
+                let then = trail.arrived.entry(place).or_insert_with(|| own.clone());
                 // An input is read to its end as soon as its writer ends, with no firing.
                 let has_read_on =
                     own.read.iter().zip(&then.read).any(|(&now, &then)| now != then && now < u64::MAX);
@@ -359,10 +411,11 @@ impl Joins {
                 }
             };
             let has_gone_on = has_gone_on && going_round.is_none();
-            let is_given_up = self.passed_over.get(&id) >= Some(&PATIENCE);
-            if own.is_over || has_gone_on || is_given_up || has_arrived && self.marks.contains_key(&place) {
+            let is_given_up = trail.is_given_up(id);
+            if own.is_over || has_gone_on || is_given_up || has_arrived && trail.marks.contains_key(&place) {
                 let most = written_at_end.filter(|_| first_fed.is_some()).unwrap_or(u64::MAX);
-                self.marks
+                trail
+                    .marks
                     .entry(place)
                     .or_insert_with(|| own.written.iter().map(|&all| all.min(most)).collect());
                 passed.insert(place);
@@ -370,14 +423,15 @@ impl Joins {
             } else {
                 course.short.insert(id);
                 if !has_arrived {
-                    self.arrived.remove(&place);
-                    self.marks.remove(&place);
+                    trail.arrived.remove(&place);
+                    trail.marks.remove(&place);
                 }
             }
             let held = first_fed.filter(|_| has_arrived && !holds_none).map(|port| process.inputs[port]);
             let held = going_round.or(held);
             if !has_gone_on && is_given_up {
-                course.forgone.extend(unread.or(held).or(to_come).map(|channel| (id, channel)));
+                let channel = unread.or(held).or(to_come).or(first_fed.map(|port| process.inputs[port]));
+                course.forgone.extend(channel.map(|channel| (id, channel)));
             } else if !passed.contains(&place) {
                 course.unused.extend(unread.or(held).map(|channel| (id, channel)));
             }

@@ -135,7 +135,7 @@ mod tests {
         job.state = JobState::Finished;
         assert_eq!(own(&job), Some(25));
         let positions = Some([("a".into(), StopPosition { tokens: 4, bytes: Some(40) })].into());
-        job.stopping = Some(Stopping { asked_at: 0.0, fed: BTreeMap::new(), positions, looping: None });
+        job.stopping = Some(Stopping { positions, ..Default::default() });
         assert_eq!(own(&job), Some(15));
         assert_eq!([2, 1].map(|tokens| own(&Job { read_to: Some(tokens), ..job.clone() })), [Some(5), None]);
     }
