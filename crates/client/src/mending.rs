@@ -219,8 +219,12 @@ impl Client {
                     *has_asked = self.try_to_change_job(name, resume).await?;
                 }
                 Some(Err(why)) if !can_run && (*has_asked || !self.offers_workers) => {
+                    let failure =
+                        job.cause.as_deref().filter(|_| *has_asked && job.state == JobState::Failed);
+                    let failure =
+                        failure.map(|cause| format!("\nthat has just failed: {cause}")).unwrap_or_default();
                     return Err(refuse(anyhow::anyhow!(
-                        "{why:#}\nit must replay what it has saved to be mended, so start workers with its old build, and try again"
+                        "{why:#}\nit must replay what it has saved to be mended, so start workers with its old build, and try again{failure}"
                     )));
                 }
                 _ if job.pause.is_none() && !std::mem::replace(has_asked, true) => {

@@ -64,6 +64,9 @@ pub struct PortSnapshot {
     /// For an input that is closed, whose position is `u64::MAX`: the tokens that it had read, or `u64::MAX` if that is unknown.
     #[serde(skip)]
     pub closed_at: u64,
+    /// For an input whose end it has found: the most that it had then written to its first output. A stop needs that.
+    #[serde(skip)]
+    pub written_at_end: Option<u64>,
 }
 
 /// A part of a checkpoint that belongs to one process.
@@ -98,6 +101,8 @@ enum Stored<C, B> {
     FirstSnapshot(C, Vec<Option<u64>>),
     /// The same, for one that has closed an input, with [where each was closed](PortSnapshot::closed_at).
     ClosedSnapshot(C, Vec<Option<u64>>, Vec<u64>),
+    /// The same, for one that goes on after an input's end, with [what it had then written](PortSnapshot::written_at_end).
+    OutlastingSnapshot(C, Vec<Option<u64>>, Vec<u64>, Vec<Option<u64>>),
 }
 
 impl Piece {
@@ -107,11 +112,14 @@ impl Piece {
             Piece::Snapshot(snapshot) => {
                 let checksums =
                     snapshot.inputs.iter().chain(&snapshot.outputs).map(|port| port.checksum).collect();
+                let closed_at = || snapshot.inputs.iter().map(|port| port.closed_at).collect();
+                let written_at_end = || snapshot.inputs.iter().map(|port| port.written_at_end);
                 let stored = if snapshot.is_first {
                     Stored::<_, &Batch>::FirstSnapshot(snapshot, checksums)
+                } else if snapshot.ending.is_none() && written_at_end().any(|written| written.is_some()) {
+                    Stored::OutlastingSnapshot(snapshot, checksums, closed_at(), written_at_end().collect())
                 } else if snapshot.inputs.iter().any(|port| port.position == u64::MAX || port.closed_at > 0) {
-                    let closed_at = snapshot.inputs.iter().map(|port| port.closed_at).collect();
-                    Stored::ClosedSnapshot(snapshot, checksums, closed_at)
+                    Stored::ClosedSnapshot(snapshot, checksums, closed_at())
                 } else {
                     Stored::CheckedSnapshot(snapshot, checksums)
                 };
@@ -131,6 +139,13 @@ impl Piece {
             Stored::ClosedSnapshot(snapshot, _, closed_at) => {
                 snapshot.inputs.iter_mut().zip(closed_at).for_each(|(port, at)| port.closed_at = *at)
             }
+            Stored::OutlastingSnapshot(snapshot, _, closed_at, written_at_end) => {
+                for (port, (at, written)) in
+                    snapshot.inputs.iter_mut().zip(closed_at.iter().zip(written_at_end))
+                {
+                    (port.closed_at, port.written_at_end) = (*at, *written);
+                }
+            }
             Stored::Snapshot(snapshot) | Stored::CheckedSnapshot(snapshot, _) => {
                 let closed = snapshot.inputs.iter_mut().filter(|port| port.position == u64::MAX);
                 closed.for_each(|port| port.closed_at = u64::MAX)
@@ -143,6 +158,7 @@ impl Piece {
             Stored::Tokens { channel, first, batch } => Piece::Tokens { channel, first, batch },
             Stored::CheckedSnapshot(mut snapshot, checksums)
             | Stored::ClosedSnapshot(mut snapshot, checksums, _)
+            | Stored::OutlastingSnapshot(mut snapshot, checksums, ..)
             | Stored::FirstSnapshot(mut snapshot, checksums) => {
                 snapshot.is_first = is_first;
                 let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);

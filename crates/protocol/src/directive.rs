@@ -229,8 +229,8 @@ pub struct Standing {
 /// The steps of a change of settings. Any may be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SettingOrder {
-    /// Say whether anything is still being replayed.
-    AskAboutReplay,
+    /// Say whether anything is still being replayed. That includes writing these channels up to these positions.
+    AskAboutReplay(Vec<(ChannelId, u64)>),
     /// Hold some processes a firing ahead, and say where.
     Hold {
         /// Tells this order from others.
@@ -253,14 +253,24 @@ pub enum SettingOrder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SettingAnswer {
     /// How its replay stands.
-    Replaying {
-        /// How much is left, in no particular unit.
-        left: u64,
-        /// The most that is left to a process which is kept from a firing that fails or hangs, if any is.
-        left_at_doom: Option<u64>,
-    },
+    Replaying(Replaying),
     /// To the hold of this round.
     Held(u64, Held),
+}
+
+/// How a shard's replay stands.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Replaying {
+    /// How much is left, in no particular unit.
+    pub left: u64,
+    /// How many channels the question named.
+    pub owed: usize,
+    /// How far the readers here that have ended had read their channels.
+    pub closed: Vec<(ChannelId, u64)>,
+    /// The processes that are kept for good from a firing that fails or hangs.
+    pub stopped: Vec<ProcessId>,
+    /// Those of them, and the sinks, that have something left.
+    pub behind: Vec<ProcessId>,
 }
 
 /// How some processes stand, that are held for changes of settings or are downstream of such.

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use kahn_network::ProcessId;
+use kahn_network::{ChannelId, ProcessId};
 use kahn_process::engine::Queue;
 use kahn_protocol::directive::{Doom, Notice};
 use kahn_protocol::time::{NEVER, SECOND, Time};
 
 use crate::Shard;
-use crate::index::ProcessIndex;
+use crate::index::{ProcessIndex, QueueIndex};
 use crate::processes::{Process, Wait};
 use crate::repeating::Repeating;
 use crate::run::QUANTUM;
@@ -26,6 +26,8 @@ pub(crate) struct Pausing {
     doomed: BTreeMap<ProcessIndex, Doom>,
     /// When each process first failed a trial, or [`NEVER`] once it has had another.
     failed_trials: BTreeMap<ProcessIndex, Time>,
+    /// How far channels must be written, since their readers had read that far when they ended.
+    owed: BTreeMap<ChannelId, u64>,
     pub repeating: Option<Repeating>,
 }
 
@@ -54,6 +56,31 @@ impl Shard {
 
     pub(crate) fn is_stopped(&self, index: ProcessIndex) -> bool {
         self.pausing.as_ref().is_some_and(|pausing| pausing.doomed.get(&index) == Some(&STOPPED))
+    }
+
+    /// Whether it will have no other trial either.
+    pub(crate) fn is_stopped_for_good(&self, index: ProcessIndex) -> bool {
+        let failed_at = self.pausing.as_ref().and_then(|pausing| pausing.failed_trials.get(&index));
+        self.is_stopped(index) && failed_at.is_none_or(|&at| at == NEVER)
+    }
+
+    pub(crate) fn note_owed(&mut self, owed: &[(ChannelId, u64)]) {
+        if !owed.is_empty() {
+            self.pausing.get_or_insert_default().owed.extend(owed.iter().copied());
+        }
+    }
+
+    /// The tokens that a process has yet to write again, of those that its ended readers had read.
+    pub(crate) fn left_owed(&self, index: ProcessIndex) -> u64 {
+        let Some(Pausing { owed, .. }) = self.pausing.as_ref().filter(|it| !it.owed.is_empty()) else {
+            return 0;
+        };
+        let left = |queue: QueueIndex| {
+            let (end, queue) = (&self.channels[queue], self.channels.queue(queue));
+            let is_open = end.is_channel() && self.processes[index].ending().is_none();
+            Some(owed.get(&end.channel).filter(|_| is_open)?.saturating_sub(queue.pushed()))
+        };
+        self.processes[index].outputs().filter_map(left).sum()
     }
 
     pub(crate) fn doom(&mut self, id: ProcessId, doom: Doom) {

@@ -64,6 +64,10 @@ impl Restore {
             channels.queue_mut(queue).resume_at(saved.position);
             channels.restore_reader_checksum(queue, saved.checksum);
             channels.restore_closed_at(queue, saved.closed_at);
+            saved
+                .written_at_end
+                .into_iter()
+                .for_each(|written| channels.queue_mut(queue).note_end_seen(written));
             *self.grown_shares.entry(queue).or_default() += saved.grown_share;
         }
         for (queue, saved) in process.outputs().zip(&snapshot.outputs) {

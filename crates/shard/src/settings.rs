@@ -2,8 +2,9 @@
 //! the change takes effect.
 
 use kahn_network::ProcessId;
-use kahn_protocol::directive::{Held, Notice, SettingAnswer, SettingOrder};
+use kahn_protocol::directive::{Held, Notice, Replaying, SettingAnswer, SettingOrder};
 
+use crate::channels::End;
 use crate::index::ProcessIndex;
 use crate::processes::Wait;
 use crate::{Phase, Shard};
@@ -14,7 +15,8 @@ impl Shard {
             return;
         }
         let answer = match order {
-            SettingOrder::AskAboutReplay => {
+            SettingOrder::AskAboutReplay(owed) => {
+                self.note_owed(&owed);
                 self.repeat_trials();
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
@@ -26,15 +28,21 @@ impl Shard {
                 let unsent = self.channels.indexes().map(|queue| {
                     self.channels.weigh_sent_again(queue) + u64::from(self.channels.awaits_reader(queue))
                 });
-                SettingAnswer::Replaying {
+                let is_closed_early =
+                    |end: &&End| end.reader.is_some() && (1..u64::MAX).contains(&end.closed_at);
+                let closed = self.channels.iter().map(|(end, _)| end).filter(|end| end.is_channel());
+                let stopped = self.processes.indexes().filter(|&index| self.is_stopped_for_good(index));
+                let behind = self.processes.indexes().filter(|&index| {
+                    (self.is_stopped_for_good(index) || self.processes[index].is_sink)
+                        && self.left_to_stand(index) > 0
+                });
+                SettingAnswer::Replaying(Replaying {
                     left: left.chain(unsent).fold(awaited, u64::saturating_add),
-                    left_at_doom: self
-                        .processes
-                        .indexes()
-                        .filter(|&index| self.is_stopped(index))
-                        .map(|index| self.left_to_stand(index))
-                        .max(),
-                }
+                    owed: owed.len(),
+                    closed: closed.filter(is_closed_early).map(|end| (end.channel, end.closed_at)).collect(),
+                    stopped: stopped.map(|index| self.processes[index].id).collect(),
+                    behind: behind.map(|index| self.processes[index].id).collect(),
+                })
             }
             // An audit only repeats, and must get as far as the last run.
             SettingOrder::Hold { .. } if self.is_auditing => return,
@@ -88,7 +96,10 @@ impl Shard {
 
     /// The part of that which a stand waits for. The permit of a sink that is kept from a firing may cover that firing.
     pub(crate) fn left_to_stand(&self, index: ProcessIndex) -> u64 {
-        if self.is_stopped(index) { self.written_to_replay(index) } else { self.left_to_replay(index) }
+        match self.is_stopped(index) {
+            true => self.written_to_replay(index),
+            false => self.left_to_replay(index).saturating_add(self.left_owed(index)),
+        }
     }
 
     /// The part of it which an earlier run is known to have done, and was not only permitted to.

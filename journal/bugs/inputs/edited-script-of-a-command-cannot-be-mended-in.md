@@ -13,6 +13,7 @@ So the remedy works only if a checkpoint already covers all saved output. The re
 
 **Test.** `inputs/edited_script_of_a_command_cannot_be_mended_in`.
 
-Open. The message and the manual now give the remedy that works, a new name. Going on without the old script needs a checkpoint at the failing firing that takes no replay, which was not tried.
+Open. The message and the manual now give the remedy that works, a new name. The refusal also quotes why the replay has failed.
+Going on without the old script needs a checkpoint at the failing firing that takes no replay. A `command` could wait for the old script and not fail, but a job that is cancelled or loses a worker meanwhile would be just as stuck. Only a copy of the script in the store would do. Neither was built.
 
-**Cost** (by reading, not timed). Nothing: only a message and the manual have changed.
+**Cost** (by reading, not timed). Nothing: only messages and the manual have changed.

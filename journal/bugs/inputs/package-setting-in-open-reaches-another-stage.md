@@ -14,7 +14,7 @@ One worker was killed, and both stages then ran on the other. From there on one 
 
 **Fix.** Every stage has astropy's cosmology and ephemeris to itself, whoever set them: they are swapped in for each call.
 
-**Still open** for any other package: `inputs/other_packages_setting_in_open_reaches_another_stage`. There the check of first firings fails the sound job by name. In 7 of 30 runs the job then stood still for the script's 60 s, short of what the other stage had saved, with that failure as its cause. The script first crashed on that, and now calls it wrong. A Python for each stage that has an `open` would close it.
+**Still open** for any other package: `inputs/other_packages_setting_in_open_reaches_another_stage`. There the check of first firings fails the sound job by name. In 7 of 30 runs the job then stood still for the script's 60 s, short of what the other stage had saved, with that failure as its cause. That is [traced and fixed](failure-that-the-replay-needs-holds-a-live-job-up.md). A Python for each stage that has an `open` would close it.
 That was not built, since `memory` is reserved once for each thread, and a job of a hundred such stages that fits today would need a hundred times as much.
 A Python takes 39 MiB, or 66 with `astropy.coordinates`. By reading, a fork saves nothing, since a worker adds up its children's resident pages.
 

@@ -10,4 +10,5 @@ A tester (a model) found them by reading those fixes, and showed each on the rea
 | A `set` failed a stage whose `reads` ends it for the new value | `start` and `reads` got the new value on the first state, even before a restore | Only a process that goes on from its first state has that made again | `test_a_new_value_may_have_reads_end_the_stage` |
 | A renamed `deal` mixed totals unasked | Only one of the same name was compared | A new one, or one that starts afresh, chooses anew | `whatever_picks_a_part_needs_a_word_on_their_states` |
 
-**What is left.** Once a stage's first input has ended, a setting that was set before can be changed neither by `set` nor by a mend of its value. A mend of the code that uses it can.
+**A dead end.** Once a stage's first input had ended, a setting that was set before could be changed neither by `set` nor by a mend. After a `set` that came too late, a mend of that value is now taken, and the process goes by its file.
+The cost is that the file must give every value that was set. The test is `changes/setting_cannot_be_changed_once_the_first_input_has_ended`.

@@ -1,6 +1,7 @@
 """A live job's Python sink writes to a database. The job is cancelled, the database is moved, and the job is mended with the new path.
 
-It must go on, and end with every row once. In the control the old path still leads to the database.
+It must go on, at least with the word that a refusal names, and end with every row once.
+In the control the old path still leads to the database.
 """
 
 import contextlib
@@ -67,7 +68,12 @@ with Site() as site:
     if is_control():
         old.symlink_to(new)
     try:
-        site.cluster.mend(network(new))
+        try:
+            site.cluster.mend(network(new))
+        except kahn.BadInput as refusal:
+            if "--keep-state rows" not in str(refusal):
+                raise
+            site.cluster.mend(network(new), keep_state="rows")
     except kahn.BadInput as refusal:
         verdict(f"the mend is refused, with workers of its build up: {' '.join(str(refusal).split())}", "")
     comes_true(lambda: job.status().state == "finished", 30)

@@ -103,7 +103,7 @@ impl<'a> Difference<'a> {
         }
         let settings = this.settings(job);
         for (id, process) in (0..).zip(&new.graph.processes) {
-            let checked = this.check(job, id).and_then(|()| this.check_last_settings(id, &settings));
+            let checked = this.check(job, id).and_then(|()| this.check_last_settings(job, id, &settings));
             checked.with_context(|| format!("process `{}`", process.name))?;
         }
         this.changed =

@@ -38,7 +38,8 @@ pub enum Carried {
     New(ProcessId, Option<TokenSpan>, Piece),
 }
 
-const UNUSED: PortSnapshot = PortSnapshot { position: 0, grown_share: 0, checksum: None, closed_at: 0 };
+const UNUSED: PortSnapshot =
+    PortSnapshot { position: 0, grown_share: 0, checksum: None, closed_at: 0, written_at_end: None };
 
 /// By old process.
 pub(super) type Snapshots = BTreeMap<ProcessId, Snapshot>;
@@ -127,7 +128,12 @@ impl Difference<'_> {
                     && !self.is_at_its_limit(job, new)
                 || self.is_ahead_outside(job, new, snapshot)
             {
-                bail!(Unaligned(format!("sink `{}` has saved more since", sink.name)));
+                let name = &sink.name;
+                let advice = format!(
+                    ", and now fails; add `--keep-state {name}` if the new one may write that again from the checkpoint"
+                );
+                let advice = if self.is_failed_sink(job, new) { &advice } else { "" };
+                bail!(Unaligned(format!("sink `{name}` has saved more since{advice}")));
             }
             let is_changed = |(port, &position): (usize, &u64)| {
                 position > read(port)
@@ -143,12 +149,23 @@ impl Difference<'_> {
         Ok(())
     }
 
-    /// Whether a user's sink has been taken as far as its old code can get.
+    /// Whether a user's sink is what the job has failed for.
+    fn is_failed_sink(&self, job: &Job, id: ProcessId) -> bool {
+        let sink = self.new.graph.process(id);
+        let blame = format!("process `{}` failed", sink.name);
+        self.is_own_sink(sink)
+            && job.state == JobState::Failed
+            && job.cause.as_ref().is_some_and(|cause| cause.starts_with(&blame))
+    }
+
+    /// Whether a user's sink has been taken as far as its old code can get. If that gives no checkpoint, as when its destination has
+    /// moved, the new code writes again what the old has written. Only the user can tell whether that comes to the same.
     fn is_at_its_limit(&self, job: &Job, id: ProcessId) -> bool {
         let is_rescued = job.state == JobState::Failed
             && job.checkpoint.as_ref().is_some_and(|last| last.run == job.last_run());
         self.registry.is_own(&self.new.graph.process(id).kind)
             && (is_rescued || job.pause.as_ref().is_some_and(|pause| pause.is_ready))
+            || self.kept.contains(&id) && self.is_failed_sink(job, id)
     }
 
     /// Whether a user's sink reads on in the same channels, so that the log's record of what it may have read still holds.
@@ -256,7 +273,9 @@ impl Difference<'_> {
     ) -> Result<Option<Snapshot>> {
         let (new, old) =
             (self.new.graph.process(id), self.before[id as usize].and_then(|id| snapshots.get(&id)));
-        let mut inputs = Vec::from_iter(new.inputs.iter().map(|&input| ends[input as usize][1]));
+        // Its inputs may now end elsewhere, and its first output be another.
+        let input = |&input: &ChannelId| PortSnapshot { written_at_end: None, ..ends[input as usize][1] };
+        let mut inputs = Vec::from_iter(new.inputs.iter().map(input));
         let mut outputs = Vec::from_iter(new.outputs.iter().map(|&output| ends[output as usize][0]));
         match (new.role, old) {
             (Role::Sink, Some(old)) if self.keeps_its_record(id) => outputs.push(old.outputs[0]),

@@ -2,6 +2,8 @@
 //!
 //! A process is only ever opened with the values at its position, so those that it has left behind need not fit.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, ensure};
 use kahn_network::changes::{SettingChange, schedule};
 use kahn_network::{GraphProcess, ProcessId};
@@ -10,8 +12,16 @@ use super::Difference;
 use super::pieces::Snapshots;
 use crate::ledger::Job;
 
+/// A dot in the key goes into a table.
+fn value_of<'a>(process: &'a GraphProcess, key: &str) -> Option<&'a serde_json::Value> {
+    let mut parts = key.split('.');
+    let first = parts.next().and_then(|part| process.params.get(part));
+    parts.fold(first, |value, part| value?.get(part))
+}
+
 impl Difference<'_> {
-    /// The job's changes, none of which is for a process that is added now, or that starts afresh and cannot take them.
+    /// The job's changes, none of which is for a process that is added now, that starts afresh and cannot take them,
+    /// or that goes by its file.
     pub(super) fn settings(&self, job: &Job) -> Vec<SettingChange> {
         let mut settings = job.settings.clone();
         for change in &mut settings {
@@ -24,8 +34,10 @@ impl Difference<'_> {
             let added = Vec::from_iter(added.map(|(_, process)| process.name.clone()));
             change.except.extend(added);
         }
-        for process in self.afresh.iter().map(|&id| self.new.graph.process(id)) {
-            if self.check_values(process, &settings, u64::MAX).is_err() {
+        for (id, process) in (0..).zip(&self.new.graph.processes) {
+            if self.afresh.contains(&id) && self.check_values(process, &settings, u64::MAX).is_err()
+                || self.goes_by_its_file(job, id)
+            {
                 let own = settings.iter_mut().filter(|change| change.is_for(&process.name));
                 own.for_each(|change| _ = change.except.insert(process.name.clone()));
             }
@@ -33,8 +45,23 @@ impl Difference<'_> {
         settings
     }
 
+    /// Whether the mend gives a process another value for a key that was set, after a `set` has come too late for it.
+    fn goes_by_its_file(&self, job: &Job, id: ProcessId) -> bool {
+        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
+        let mut own =
+            job.settings.iter().filter(|change| old.params != new.params && change.is_for(&new.name));
+        let mut keys = own.clone().filter(|it| it.applies_to(&new.name)).flat_map(|it| it.values.keys());
+        own.any(|change| !change.applies_to(&new.name))
+            && keys.any(|key| value_of(old, key) != value_of(new, key))
+    }
+
     /// That a process can take the last values of these changes, and that the network gives it no others.
-    pub(super) fn check_last_settings(&self, id: ProcessId, settings: &[SettingChange]) -> Result<()> {
+    pub(super) fn check_last_settings(
+        &self,
+        job: &Job,
+        id: ProcessId,
+        settings: &[SettingChange],
+    ) -> Result<()> {
         let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return Ok(()) };
         self.check_values(new, settings, u64::MAX).with_context(|| {
             format!(
@@ -44,12 +71,19 @@ impl Difference<'_> {
         })?;
         let changes = settings.iter().filter(|change| change.applies_to(&new.name));
         for key in changes.flat_map(|change| change.values.keys()) {
-            let [old, new] = [old, new].map(|process| {
-                let mut parts = key.split('.');
-                let first = parts.next().and_then(|part| process.params.get(part));
-                parts.fold(first, |value, part| value?.get(part))
-            });
-            ensure!(old == new, "`kahn set` has changed its `{key}`, and overrides the file; use that again");
+            ensure!(
+                value_of(old, key) == value_of(new, key),
+                "`kahn set` has changed its `{key}`, and overrides the file; use that again"
+            );
+        }
+        // A key that the file has left alone must not go back unasked.
+        let dropped =
+            job.settings.iter().filter(|it| it.applies_to(&new.name) && self.goes_by_its_file(job, id));
+        for (key, value) in BTreeMap::from_iter(dropped.flat_map(|change| &change.values)) {
+            ensure!(
+                value_of(old, key) != value_of(new, key) || value_of(new, key) == Some(value),
+                "its file now takes the place of every `kahn set`, so give `{key}` there too, which is {value}"
+            );
         }
         Ok(())
     }

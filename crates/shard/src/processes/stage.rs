@@ -140,7 +140,7 @@ impl Processes {
         self.call(index, |instance, _| instance.restore(state))
     }
 
-    /// Tells a restored process's inputs whose ends it had found. What it had then written is not known.
+    /// Tells a restored process's inputs whose ends it had found, in case its snapshot doesn't say what it had then written.
     pub fn note_ended_inputs(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<()> {
         for port in self.call(index, |instance, _| Ok(instance.ended_inputs()))? {
             if let Some(input) = self.all[index].ports.inputs.get(port) {

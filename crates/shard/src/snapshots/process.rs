@@ -53,11 +53,13 @@ pub(crate) fn describe(process: &Process, channels: &Channels, capacity: &Capaci
         grown_share: capacity.grown_share(channels, queue),
         checksum: channels.reader_checksum(queue),
         closed_at: channels[queue].closed_at,
+        written_at_end: channels.queue(queue).written_at_end(),
     };
     let output = |queue: QueueIndex| PortSnapshot {
         position: channels.queue(queue).pushed(),
         checksum: channels.writer_checksum(queue),
         closed_at: 0,
+        written_at_end: None,
         grown_share: if channels[queue].reader.is_none() { capacity.grown_share(channels, queue) } else { 0 },
     };
     let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
