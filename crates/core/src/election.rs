@@ -4,6 +4,9 @@
 //! clock. The rules here only keep the lead from flapping. A worker takes over at once if the leader's
 //! process is surely dead. If the leader is merely out of reach, it waits until the log is silent too.
 //!
+//! A leader that was replaced before it was ever heard may only have been slow to take over. The next then gets longer
+//! for its first word, or the lead would pass for as long as the machines are that slow.
+//!
 //! The leader names one standby, which looks first. Every other worker keeps a link to it, so that joining it
 //! opens no connection. Until a worker has won, it reads only the end of the log.
 
@@ -90,6 +93,9 @@ pub(crate) struct Election {
     /// Since when it has asked to be replaced.
     unable_since: Option<Time>,
     has_joined: bool,
+    /// Whether the leader has yet to be heard, and whether the one before it never was.
+    is_unheard: bool,
+    follows_unheard: bool,
     /// A refusal proves the leader dead only to a worker that it has just dropped, or that has just
     /// started. To any other it may be a firewall, and taking over would start a tug of war.
     trusts_refusal: bool,
@@ -111,6 +117,8 @@ impl Election {
             heard_at: now,
             unable_since: None,
             has_joined: false,
+            is_unheard: false,
+            follows_unheard: false,
             trusts_refusal: true,
             was_refused: false,
             log_latency: Latency::default(),
@@ -118,8 +126,14 @@ impl Election {
         }
     }
 
-    pub fn deposed(contact: Contact, now: Time) -> Self {
-        Self { trusts_refusal: false, has_joined: true, ..Self::new(contact, now) }
+    /// It had led for this long.
+    pub fn deposed(contact: Contact, now: Time, tenure: Time) -> Self {
+        Self {
+            trusts_refusal: false,
+            has_joined: true,
+            is_unheard: tenure < LONGEST_SILENCE,
+            ..Self::new(contact, now)
+        }
     }
 
     /// The link to the leader, which may still be opening.
@@ -160,6 +174,7 @@ impl Election {
         }
         (self.connection, self.heard_at) = (Connection::Joined(link), io.now);
         (self.has_joined, self.was_refused) = (true, false);
+        (self.is_unheard, self.follows_unheard) = (false, false);
         if self.unable_since.is_none() {
             self.end_search(io);
         }
@@ -194,6 +209,8 @@ impl Election {
     }
 
     fn turn_to_leader(&mut self, io: &mut Io) {
+        self.follows_unheard =
+            std::mem::replace(&mut self.is_unheard, true) && self.has_joined && !self.was_refused;
         self.hang_up(io, false);
         (self.heard_at, self.unable_since, self.trusts_refusal) = (io.now, None, !self.has_joined);
         self.dial(io);
@@ -330,9 +347,10 @@ impl Election {
     }
 
     fn judge(&mut self, io: &mut Io, leader: Contact, log_silence: Time) {
+        let patience = if self.follows_unheard { LONGEST_SILENCE } else { SILENCE };
         if self.was_refused && (self.trusts_refusal || log_silence >= LOG_SILENCE_IF_REFUSED) {
             self.claim(io, Some((leader, Loss::Died)));
-        } else if log_silence >= LOG_SILENCE && io.now >= self.heard_at + SILENCE {
+        } else if log_silence >= LOG_SILENCE && io.now >= self.heard_at + patience {
             self.claim(io, Some((leader, Loss::Silent)));
         } else if log_silence >= LOG_SILENCE && self.unable_since.is_some() {
             self.claim(io, None);

@@ -193,8 +193,9 @@ impl Node {
                 }
                 if leader.is_deposed() {
                     tracing::info!("this worker no longer leads");
-                    leader.step_down(&mut self.io);
-                    self.role = Role::Follower(Election::deposed(self.profile.contact, self.io.now).into());
+                    let tenure = leader.step_down(&mut self.io);
+                    self.role =
+                        Role::Follower(Election::deposed(self.profile.contact, self.io.now, tenure).into());
                     self.greeted = None;
                     continue;
                 }

@@ -1,13 +1,16 @@
 # Two faults of an overloaded night, in the simulator
 
 Both were seen in [one full-size night](../../measurements/beside-the-release.md#the-long-night-on-zen-3), which left no trace of their causes.
-So each drill shows a way to the same symptom, which may not be that night's. Both bugs are open.
+So each drill shows a way to the same symptom, which may not be that night's. The second is open.
 
 ## The lead keeps passing
 
 In `the_lead_settles_among_workers_that_are_slow_to_take_it`, each winner stands still for 6 s. The lead passed 20 times in a minute, since a follower
-gives every leader the same 3 s, however many have just been replaced. More patience after each takeover should end that. It was not built, since it also
-delays the recovery from two real deaths in a row, and that needs timing on real workers.
+gives every leader the same 3 s, however many have just been replaced. 
+On real workers, [planning](../leading/planning-deposes-every-leader.md) was one cause. For any other, a leader that follows one who was never heard now gets 9 s for its first word.
+So does the successor of a leader that wakes to find itself deposed within 9 s of winning. More patience after every takeover would have delayed the recovery from two silent leaders in a row.
+
+**Cost.** If a leader falls silent before its first word, and so does the next, the third comes up to 6 s later. A dead process is still replaced at once.
 
 ## A drain does nothing
 

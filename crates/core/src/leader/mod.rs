@@ -106,10 +106,12 @@ impl Leader {
         std::mem::take(&mut self.own.needs_memory)
     }
 
-    pub fn step_down(&mut self, io: &mut Io) {
+    /// Returns for how long it has led.
+    pub fn step_down(&mut self, io: &mut Io) -> Time {
         self.members.iter().for_each(|(link, _)| io.act(Action::HangUp(link)));
         self.jobs.values_mut().for_each(|job| job.cancel_requests(io));
         self.late_puts.cancel(io);
+        io.now - self.members.arrivals.took_over_at
     }
 
     pub fn forgive(&mut self, pause: Time) {

@@ -1,4 +1,4 @@
-//! Clusters that have more to do than they can. Each drill is an open bug, and a line of `docs/known-issues.md`.
+//! Clusters that have more to do than they can. A drill that should panic is an open bug, and a line of `docs/known-issues.md`.
 
 use fastrand::Rng;
 use kahn_protocol::time::{MILLISECOND, SECOND};
@@ -11,9 +11,8 @@ use crate::networks::Feed;
 use crate::scenario::AMPLE_MEMORY;
 use crate::world::World;
 
-/// For a minute, taking over keeps a worker silent for 6 s. The others should soon learn to wait for that.
+/// For a minute, taking over keeps a worker silent for 6 s. The others soon learn to wait for that.
 #[test]
-#[should_panic(expected = "the lead keeps passing")]
 fn the_lead_settles_among_workers_that_are_slow_to_take_it() {
     for seed in seeds(4) {
         let workloads = vec![Pipelines::light(4, 80).workload(0)];

@@ -207,6 +207,7 @@ impl World<'_> {
         let (spell, length) = self.weather.slow_takeovers.clone();
         if spell.contains(&now) && !was_leader && self.worker(index).node.is_leader() {
             self.worker(index).paused_until = now + length;
+            self.availability.note_delay();
             self.tally.add("slow takeovers", 1);
         }
         self.wake_node(index, due.saturating_add(born).max(now + MICROSECOND));
