@@ -20,6 +20,8 @@ const TWO_BEATS: Duration = Duration::from_nanos(2 * HEARTBEAT);
 /// What it means when there is no [`Client::leader`].
 pub const NO_WORKER: &str = "no worker is up";
 
+const NEW_LEADER: &str = "it has had no leader, and a new one is taking it over";
+
 /// Where a job stands.
 #[derive(Clone, Debug, Serialize)]
 pub struct Status<'a> {
@@ -131,7 +133,10 @@ impl Client {
     /// A job's status, as last read.
     pub fn status<'a>(&'a self, name: &'a str) -> Result<Status<'a>> {
         let job = self.job(name)?;
+        // No leader's word on it has come with the record by which it leads.
+        let is_unled = job.paused_at.is_some_and(|at| self.ledger().beat - at >= LEADER_ABSENCE as f64 / 1e9);
         let (state, cause) = match job.state {
+            JobState::Running if is_unled && self.leader().is_some() => (JobState::Paused, Some(NEW_LEADER)),
             state if state.has_stopped() || self.leader().is_some() => (state, job.cause.as_deref()),
             state => (
                 if state == JobState::Running { JobState::Paused } else { state },

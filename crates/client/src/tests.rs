@@ -301,24 +301,36 @@ async fn export_writes_a_file_for_each_of_many_sinks() -> Result<()> {
     Ok(())
 }
 
-#[tokio::test]
-async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
+/// The status of a job that ran under a leader, once others have taken over. Each wrote only so many seconds ago.
+async fn status_after_leaders(ages: &[f64]) -> Result<(JobState, Option<String>)> {
     let (directory, mut client) = with_job(1).await?;
     let leader = Contact { id: 1, address: "127.0.0.1:1".parse()? };
-    commit(
-        &mut client,
-        JobChange::InRun(0, RunChange::Running { workers: vec![leader], origin: 0.0, memory: 0 }),
-    )
-    .await?;
-    for (age, state, cause) in
-        [(0.0, JobState::Running, None), (60.0, JobState::Paused, Some("no worker is up"))]
-    {
-        let record =
-            Record { author: 1, time: crate::client::unix_time() - age, changes: vec![Change::Lead(leader)] };
+    let running = RunChange::Running { workers: vec![leader], origin: 0.0, memory: 0 };
+    let mut running = Some(Change::Job(JOB.into(), JobChange::InRun(0, running)));
+    for age in ages {
+        let changes = [Change::Lead(leader)].into_iter().chain(running.take()).collect();
+        let record = Record { author: 1, time: crate::client::unix_time() - age, changes };
         client.store().log().append(client.ledger().index + 1, encode(&record)).await?;
         // A client that has just seen a beat arrive believes that, whatever its date.
         client = open(&directory).await?;
-        assert_eq!((client.status(JOB)?.state, client.status(JOB)?.cause), (state, cause));
+    }
+    let status = client.status(JOB)?;
+    Ok((status.state, status.cause.map(String::from)))
+}
+
+#[tokio::test]
+async fn a_running_job_whose_leader_is_silent_is_paused() -> Result<()> {
+    assert_eq!(status_after_leaders(&[0.0]).await?, (JobState::Running, None));
+    assert_eq!(status_after_leaders(&[0.0, 60.0]).await?, (JobState::Paused, Some("no worker is up".into())));
+    Ok(())
+}
+
+#[tokio::test]
+async fn new_leaders_hide_no_outage() -> Result<()> {
+    assert_eq!(status_after_leaders(&[3.0, 0.0]).await?, (JobState::Running, None));
+    for ages in [&[60.0, 0.0][..], &[18.0, 12.0, 6.0, 0.0]] {
+        let (state, cause) = status_after_leaders(ages).await?;
+        assert!(state == JobState::Paused && cause.is_some_and(|it| it.contains("no leader")), "{ages:?}");
     }
     Ok(())
 }

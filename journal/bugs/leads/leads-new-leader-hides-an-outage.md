@@ -6,4 +6,5 @@
 - **Fix:** It logs the wait as soon as the job has been without a leader, or its workers, for the 10 s after which `status` says so.
 - **Test:** `tests/bugs/leads/new_leader_hides_a_long_outage.py`.
 - **Cost:** One more `stall` event after such an outage.
-- **What is left:** The job shows as `running` between the leader's first record and its next. Leaders that each die within 10 s of the last start the count again.
+- **What was left:** The job showed as `running` between the leader's first record and its next, and leaders that each died within 10 s of the last started the count again.
+  Now `status` itself calls a job paused that no leader has taken up for 10 s, by the dates in the log. The test is `new_leaders_hide_no_outage`. A leader whose date is far ahead shows a job as paused until its second record.
