@@ -217,8 +217,13 @@ impl Verdict {
                 let raised = now.alarms.iter().flat_map(|alarms| &alarms.raised);
                 let alarms = raised.map(|alarm| (Health::BadData, alarm.clone()));
                 let doubts = doubts(job, now, trend).into_iter().map(|doubt| (Health::Unchecked, doubt));
-                let (healths, reasons): (Vec<_>, _) =
-                    findings.into_iter().flatten().chain(alarms).chain(doubts).unzip();
+                let (healths, reasons): (Vec<_>, _) = findings
+                    .into_iter()
+                    .flatten()
+                    .chain(alarms)
+                    .chain(doubts)
+                    .chain(crawl(job, status, now))
+                    .unzip();
                 (healths.first().copied().unwrap_or(Health::Healthy), reasons)
             }
             Health::Stopped if is_behind_its_store(job, status) => {
@@ -289,6 +294,16 @@ fn doubts(job: &Job, now: &Sample, trend: Option<Trend>) -> Vec<String> {
     let log = log_trouble.iter().map(|trouble| format!("the log could not be read: {trouble}"));
     let lacking = lacking.into_iter().filter(|(is_so, _)| *is_so).map(|(_, doubt)| doubt.into());
     log.chain(lacking).chain(alarms.iter().flat_map(|alarms| alarms.errors.clone())).collect()
+}
+
+/// A job that follows no clock has no lag, so only its output shows that it is getting anywhere.
+fn crawl(job: &Job, status: &Status, now: &Sample) -> Option<Finding> {
+    let still = now.saving().filter(|_| !job.may_follow_clock() && status.stall.is_none())?.still;
+    let seconds = still as f64 / 1e9;
+    (still > STALL).then(|| {
+        let reason = format!("it has saved nothing for {seconds:.0} s, though its processes are moving: they are slow, or its output is rare");
+        (Health::Unchecked, reason)
+    })
 }
 
 fn awaits_input(job: &Job, status: &Status, now: &Sample) -> bool {

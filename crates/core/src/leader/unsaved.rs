@@ -16,6 +16,8 @@ pub(super) struct Unsaved {
     written: BTreeMap<ProcessId, VecDeque<(u64, Time)>>,
     /// One for each recent second: the time, the wait, and what was saved.
     readings: VecDeque<(Time, Time, Lengths)>,
+    /// The first reading that had what is saved now.
+    saved_at: Time,
 }
 
 impl Unsaved {
@@ -41,6 +43,9 @@ impl Unsaved {
             return;
         }
         let saved = saved();
+        if self.readings.back().is_none_or(|(.., before)| *before != saved) {
+            self.saved_at = now;
+        }
         self.written.retain(|sink, lengths| {
             lengths.retain(|(length, _)| saved.get(sink).is_some_and(|saved| length > saved));
             !lengths.is_empty()
@@ -51,9 +56,16 @@ impl Unsaved {
     }
 
     pub fn saving(&self, now: Time) -> Option<Saving> {
-        let ((then, earlier_wait, saved), (_, wait, _)) = (self.readings.front()?, self.readings.back()?);
+        let ((then, earlier_wait, saved), (latest, wait, _)) =
+            (self.readings.front()?, self.readings.back()?);
         let span = now.saturating_sub(*then);
-        Some(Saving { wait: *wait, span, earlier_wait: *earlier_wait, earlier_saved: saved.clone() })
+        Some(Saving {
+            wait: *wait,
+            still: latest - self.saved_at,
+            span,
+            earlier_wait: *earlier_wait,
+            earlier_saved: saved.clone(),
+        })
     }
 }
 
@@ -69,12 +81,19 @@ mod tests {
             let written = [(0, second), (1, 1000 * second), (2, second / 40)];
             unsaved.add(second * SECOND, written, || [(0, second / 2), (1, 1000 * second), (2, 0)].into());
         }
-        let Saving { wait, span, earlier_wait, earlier_saved } = unsaved.saving(40 * SECOND).unwrap();
+        let Saving { wait, span, earlier_wait, earlier_saved, .. } = unsaved.saving(40 * SECOND).unwrap();
         assert_eq!((wait, span, earlier_wait), (19 * SECOND, 14 * SECOND, 12 * SECOND));
         assert_eq!(earlier_saved[&0], 13);
 
         unsaved.add(41 * SECOND, [], || [(0, 40), (1, 40_000), (2, 1)].into());
         assert_eq!(unsaved.saving(41 * SECOND).unwrap().wait, 0);
         assert!(unsaved.written.is_empty());
+    }
+
+    #[test]
+    fn a_run_is_still_since_any_sink_last_saved() {
+        let mut unsaved = Unsaved::default();
+        (0..=40).for_each(|second| unsaved.add(second * SECOND, [], || [(0, 7), (1, second.min(10))].into()));
+        assert_eq!(unsaved.saving(40 * SECOND).unwrap().still, 30 * SECOND);
     }
 }
