@@ -66,7 +66,7 @@ impl Objects {
                 Ok(name)
             }
         };
-        let winner = self.call(&place, timeouts, attempt).await?;
+        let winner = self.unjamming(payload.content_length(), self.call(&place, timeouts, attempt)).await?;
         let tried = tried.into_inner().expect("no holder panics");
         for (_, loser) in tried.into_iter().filter(|(name, _)| *name != winner) {
             let (objects, place) = (self.clone(), place.clone());
@@ -138,7 +138,7 @@ impl Objects {
         let attempt = |server| {
             put_new_key(server, path, payload.clone(), options.clone(), is_unused.swap(false, Relaxed))
         };
-        self.call(place, timeouts, attempt).await
+        self.unjamming(payload.content_length(), self.call(place, timeouts, attempt)).await
     }
 
     fn unsettled(&self) -> MutexGuard<'_, HashSet<Path>> {

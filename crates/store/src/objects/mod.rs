@@ -4,6 +4,7 @@ mod copies;
 mod descriptor;
 mod errors;
 mod folders;
+mod jams;
 mod spread;
 
 use std::collections::HashSet;
@@ -23,6 +24,7 @@ use tokio::time::timeout;
 pub use self::descriptor::trial_name;
 pub use self::errors::DISBELIEF;
 use self::errors::{Absence, Doubt, convert};
+use self::jams::Jam;
 use crate::anchor::{Anchor, Held};
 use crate::endpoints::{Endpoints, Role, Timeouts};
 use crate::error::optional;
@@ -48,6 +50,7 @@ pub fn timeouts(call: &'static str, bytes: u64) -> Timeouts {
 #[derive(Clone)]
 pub struct Objects {
     servers: Arc<Endpoints<s3::Server>>,
+    jam: Arc<Jam>,
     prefix: Path,
     place: String,
     directory: Option<PathBuf>,
@@ -78,8 +81,8 @@ impl Objects {
             }
         };
         let servers = Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting));
-        let (unsettled, removed) = Default::default();
-        Ok(Self { servers, prefix, place, directory, anchor: None, unsettled, removed, absence: None })
+        let (jam, (unsettled, removed)) = (Jam::new(&prefix).into(), Default::default());
+        Ok(Self { servers, jam, prefix, place, directory, anchor: None, unsettled, removed, absence: None })
     }
 
     /// From now on, calls fail while the directory is not that store's.
@@ -96,6 +99,7 @@ impl Objects {
     pub fn within(&self, folder: &str) -> Self {
         Self {
             servers: self.servers.clone(),
+            jam: self.jam.clone(),
             prefix: self.prefix.clone().join(folder),
             place: self.place(folder),
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),
