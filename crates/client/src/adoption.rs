@@ -56,6 +56,7 @@ impl Client {
             self.read_extent(extent).await
         };
         holdings.need_extent(&job.submission.network)?;
+        job.submission.graph.iter().try_for_each(|graph| holdings.need_extent(&graph.extent))?;
         if let Some(archive) = job.archive.clone() {
             job.fill_from(ledger::decode(&read(&archive).await?)?);
         }

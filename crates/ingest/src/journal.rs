@@ -201,9 +201,10 @@ impl Journal {
         Ok(progress)
     }
 
-    /// The objects that hold a job's input, each with its least length.
+    /// The objects that a copy of the store must have of a job's input, each with its least length.
     pub async fn objects(&self, folder: &str) -> Result<Vec<(String, u64)>> {
-        let mut objects = Vec::new();
+        let mut objects = self.array.accepted_objects(folder).await?;
+        objects.extend(self.array.originals_doubted_objects(folder).await);
         for (lane, _) in self.all_lanes(folder).await? {
             objects.extend(lane.objects().await?);
         }

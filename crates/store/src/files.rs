@@ -39,7 +39,11 @@ pub fn sync_directory(path: &Path) -> Result<()> {
 /// Whether a file was born after it was last written, as one from `cp -a` is. It is all that tells a copy of what an earlier
 /// release made, which noted no time of birth.
 pub fn is_copy(path: &Path) -> bool {
-    fs::metadata(path).and_then(|file| Ok(file.created()? > file.modified()?)).unwrap_or(false)
+    fs::metadata(path).is_ok_and(|file| is_copy_by(&file))
+}
+
+pub(crate) fn is_copy_by(file: &fs::Metadata) -> bool {
+    matches!((file.created(), file.modified()), (Ok(born), Ok(written)) if born > written)
 }
 
 /// Copies a file durably, unless its new name is taken. It is staged as an object's put is.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kahn_transport::Credentials;
 
+use crate::ballast::Ballast;
 use crate::descriptor::Descriptor;
 use crate::error::{At, optional};
 use crate::etcd::{Operation, Transaction};
@@ -21,7 +22,7 @@ use crate::mounts::Mounts;
 use crate::namesakes::forget_original;
 use crate::origin::Lineage;
 use crate::privacy::{Outsiders, close};
-use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site};
+use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site, claim_link};
 use crate::{Error, Log, Patience, Result, Store, http, s3};
 
 const TOO_OLD: &str = "etcd's snapshot is from an earlier release, and these objects have been restored, moved or given a \
@@ -58,6 +59,11 @@ impl Site {
     pub async fn init(&self, options: InitOptions) -> Result<Store> {
         let etcd = self.etcd_addresses(&options)?;
         let root = self.root().await?;
+        if let Root::Directory(path) = root.clone()
+            && (options.takes_over || matches!(options.adoption, Some(Adoption::Moved)))
+        {
+            off_thread(&self.location, move || claim_link(&path)).await?;
+        }
         let mut found = match self.load(&root).await? {
             Some(found) => found,
             None if options.adoption.is_some() => return Err(self.refusal("there is no kahn store here")),
@@ -227,7 +233,9 @@ impl Site {
         if adoption.is_some() {
             found.descriptor.credentials = Credentials::generate();
         }
-        let mut found = self.save(root, found.descriptor, Save::Replace).await?;
+        let ballast = Ballast::new(&objects);
+        let mut found =
+            ballast.make_way_for(|| self.save(root, found.descriptor.clone(), Save::Replace)).await?;
         let marks = self
             .marks(&mut objects.clone(), &mut found, Claim::Replace { may_have_moved: is_elsewhere })
             .await?;
@@ -273,7 +281,7 @@ impl Site {
             if let Err(error) = Copies::new(marks.home.clone(), &objects).begin_anew().await {
                 tracing::warn!("cannot copy the log to the store: {error}");
             }
-            marks.accept().await?;
+            ballast.make_way_for(|| marks.accept()).await?;
         }
         Ok(found)
     }

@@ -34,6 +34,7 @@ mod guard;
 mod home;
 mod http;
 mod init;
+mod link;
 mod location;
 mod log;
 mod marks;

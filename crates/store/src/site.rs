@@ -16,6 +16,7 @@ use crate::error::{At, Kind, optional};
 use crate::files::{self, Staged, off_thread};
 use crate::guard::Guard;
 use crate::home::{Claim, Home};
+use crate::link::Link;
 use crate::location::Location;
 use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, NamedLogs};
 use crate::marks::Marks;
@@ -371,7 +372,8 @@ fn find_in_directory(root: &Path) -> Result<Option<Found>> {
     Ok(Some(Found {
         descriptor,
         place,
-        read_only: foreign_owner(root, fs::metadata(&path).at(&path)?.uid()),
+        read_only: foreign_owner(root, fs::metadata(&path).at(&path)?.uid())
+            .or_else(|| Link::of(root)?.refusal()),
     }))
 }
 
@@ -383,6 +385,13 @@ fn foreign_owner(root: &Path, owner: u32) -> Option<Error> {
     let cause =
         format!("the store belongs to user {owner}, and others may only read it: use `sudo -u '#{owner}'`");
     (!writes_as_owner).then(|| Error::refused(root.display(), cause))
+}
+
+/// Has a store's [linked](Link) objects be its own, if this user may write to it.
+pub fn claim_link(root: &Path) -> Result<()> {
+    let owner = fs::metadata(root.join(descriptor::NAME)).map(|file| file.uid());
+    let is_own = |_: &Link| owner.is_ok_and(|owner| foreign_owner(root, owner).is_none());
+    Link::of(root).filter(is_own).map_or(Ok(()), |link| link.claim())
 }
 
 fn write_descriptor(root: &Path, descriptor: &Descriptor, mode: Save) -> Result<()> {

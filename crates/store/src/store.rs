@@ -24,7 +24,7 @@ use crate::objects::{DISBELIEF, Objects};
 use crate::origin::Origin;
 use crate::place::Place;
 use crate::settings::Settings;
-use crate::site::{MARKS, Root, Site};
+use crate::site::{MARKS, OBJECTS, Root, Site};
 use crate::{Error, InitOptions, Log, Result};
 
 const NO_ROOM_FOR_COPY: &str = "the store has no room for a copy of the log, so take a new snapshot of etcd";
@@ -316,6 +316,17 @@ impl Store {
     /// The length of each whole object in a folder, at any depth.
     pub async fn sizes(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
         self.0.objects.sizes(folder).await
+    }
+
+    /// The same in the original of a [copy](Store::open_copy), if that is a directory in sight or on the same S3 servers.
+    pub async fn sizes_in_original(&self, folder: &str) -> Result<BTreeMap<String, u64>> {
+        let original = self.0.copies.as_ref().and_then(|copies| copies.home.disregarded.as_ref());
+        let Some(original) = original else { return Ok(BTreeMap::new()) };
+        let site = Site::new(&original.location, Settings::from_environment())?;
+        if let (Location::S3 { .. }, Location::Directory(_)) = (&site.location, &self.0.location) {
+            return Ok(BTreeMap::new());
+        }
+        site.objects().await?.within(OBJECTS).sizes(folder).await
     }
 
     /// The full names of the folders right within one.

@@ -4,7 +4,7 @@
 - **How it showed:** A store's `objects` was a symbolic link to another folder, which kahn accepts. The store was backed up with `cp -a`, which copies the link. `kahn rm` in the backup exited 0 and deleted the original's saved output. The original was then refused, as if its log had gone back.
 - **Promise:** "A copy never changes the original" (docs/backups.md). The manual neither offers nor forbids such a link.
 - **Cause:** `Place::in_directory` (crates/store/src/place.rs) knows a store by the inode and birth of `objects`, and follows the link. So the copy passes for the original after a rename, though its log is another.
-- **Suggested fix:** Refuse to write if `objects` is a link and the noted location is another directory that still has a store. Have the manual say `cp -aL`.
 - **Test:** `tests/bugs/chores/copy_of_a_store_with_linked_objects_deletes_the_originals.py`.
-
-Open.
+- **Fix:** The objects note the inode of the link that is theirs, in `objects/link`. A store with another link can only be read, until `init --moved` or `--restored --take-over`. With no note yet, a link from `cp -a` is known by its times.
+- **Cost:** A link that is made anew, as by `mv` between disks, needs that command.
+- **Left:** A copy that keeps no times, and is opened before this release has ever opened the original, takes the note. Links deeper within `objects` are not looked at.

@@ -138,6 +138,12 @@ impl Array {
         Ok(known[folder].clone())
     }
 
+    /// The objects that hold those, each with a least length.
+    pub(crate) async fn accepted_objects(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+        let index = self.accepted(folder).await?;
+        Ok(index.0.values().flat_map(BTreeMap::values).map(|it| (it.name.clone(), it.bytes.end)).collect())
+    }
+
     /// Lays accepted samples over the bytes that were read from a position on.
     pub(super) async fn with_accepted(
         &self,

@@ -93,6 +93,11 @@ impl Array {
         Ok(())
     }
 
+    /// No log names a job's doubted samples, so a copy of the store is compared with its original, unless that is gone.
+    pub(crate) async fn originals_doubted_objects(&self, folder: &str) -> BTreeMap<String, u64> {
+        self.0.links.store.sizes_in_original(&format!("{folder}/doubted")).await.unwrap_or_default()
+    }
+
     /// Copies this worker's doubted samples to the folders of their jobs. It never returns.
     pub(super) async fn keep_copying_doubted(
         self,

@@ -50,7 +50,7 @@ const LOGS_AT_ONCE: usize = 60;
 const BYTES_AT_ONCE: usize = 4 * PIECE_BYTES;
 
 pub struct Copies {
-    home: Arc<Home>,
+    pub home: Arc<Home>,
     objects: Objects,
     pub ballast: Ballast,
     made: Mutex<Made>,
