@@ -11,22 +11,22 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, stream};
+use futures_util::{FutureExt, StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Objects, SILENCE, trial_name};
 use crate::Result;
-use crate::endpoints::SHORTEST_DELAY;
 use crate::motion::Motion;
 
 /// MinIO keeps shards of up to 128 KiB with their metadata, and an object has at least two.
 const SMALL_BYTES: usize = 256 << 10;
-/// MinIO's peers notice a freeze within this, and from then on take small puts.
+/// MinIO's peers take about this long to notice a freeze, and from then on take small puts.
 const PATIENCE: Duration = Duration::from_secs(20);
 /// A shard must have 8 MiB, and there are up to 12. The first flush is for the fewest.
 const FLUSH_MEBIBYTES: [usize; 2] = [32, 128];
+const PROMPT: Duration = Duration::from_secs(1);
 const SERVERS_AT_ONCE: usize = 4;
 
 /// Whether large puts get through.
@@ -59,7 +59,7 @@ impl Jam {
                 let first = Wait { flush_at: Instant::now() + PATIENCE, flushes: 0 };
                 let flush_at = self.state().get_or_insert(first).flush_at;
                 sleep_until(flush_at).await;
-                motion.still_for(start, 4 * SHORTEST_DELAY).await;
+                motion.still_for(start, PROMPT).await;
                 if let Some(wait) = self.state().as_mut().filter(|wait| wait.flush_at == flush_at) {
                     flush(FLUSH_MEBIBYTES[usize::from(wait.flushes > 0)]);
                     wait.flush_at = Instant::now() + PATIENCE * (1 << wait.flushes.min(4));
@@ -84,16 +84,25 @@ impl Objects {
 
     async fn flush(self, mebibytes: usize) {
         let servers = Vec::from_iter(self.servers.all().iter().map(|server| server.plain.clone()));
-        let key = &self.jam.store.clone().join(trial_name());
+        let objects = &self;
         let flush = |server: Arc<dyn ObjectStore>| async move {
-            // A store that is slow at everything is given no more to do.
-            if let Ok(Ok(_)) = timeout(4 * SHORTEST_DELAY, server.put(key, PutPayload::new())).await {
+            let key = objects.jam.store.clone().join(trial_name());
+            let put = |limit, payload| {
+                timeout(limit, server.put(&key, payload)).map(|put| matches!(put, Ok(Ok(_))))
+            };
+            // The first waits until the server takes small puts again. One that is slow at everything is given no more to do.
+            if put(PATIENCE, PutPayload::new()).await && put(PROMPT, PutPayload::new()).await {
                 let zeros = std::iter::repeat_n(Bytes::from(vec![0; 1 << 16]), mebibytes << 4);
-                _ = timeout(2 * SILENCE, server.put(key, zeros.collect())).await;
+                let is_taken = put(2 * SILENCE, zeros.collect()).await;
+                tracing::debug!(
+                    mebibytes,
+                    is_taken,
+                    "large puts stand still, so a server was sent a larger one"
+                );
             }
+            _ = objects.delete_key(&key, &objects.place).await;
         };
         stream::iter(servers).for_each_concurrent(SERVERS_AT_ONCE, flush).await;
-        _ = self.delete_key(key, &self.place).await;
     }
 }
 
