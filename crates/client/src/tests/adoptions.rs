@@ -15,7 +15,7 @@ async fn a_copy_that_lacks_any_needed_object_is_not_whole() -> Result<()> {
     assert!(objects.len() >= 5);
     for object in objects {
         let path = store.path().join("objects").join(&object);
-        let (whole, is_needed) = (fs::read(&path)?, object != freed && !object.ends_with("/graph"));
+        let (whole, is_needed) = (fs::read(&path)?, object != freed);
         fs::write(&path, &whole[1..])?;
         assert_eq!(check().await.is_err_and(|error| error.is::<BadInput>()), is_needed, "{object} is short");
         fs::remove_file(&path)?;
