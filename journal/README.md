@@ -31,6 +31,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 
 - [Placement](decisions/placement.md): cluster by traffic, and give every worker an equal share of every stage.
 - [Balancing](decisions/balancing.md): a move is a restart from a checkpoint, placed by measured costs.
+- [Planning beside the leader's thread](decisions/planning-beside-the-leader.md): a large plan holds up no heartbeat and no other job.
 - [Draining](decisions/draining.md): a drain is a move that leaves one worker out.
 - [Transport](decisions/transport.md): TLS between machines, and plain TCP after a challenge within one.
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
@@ -65,6 +66,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### Stopping and changing a job
 
 - [Stopping](decisions/stop.md): sources end at logged positions that nothing saved has passed.
+- [A stop drops live input only on the user's word](decisions/stop-drops-input-only-on-the-users-word.md), and never because time has passed.
 - [Settings](decisions/settings.md): a change is a record in the log, placed by a count of tokens on one input.
 - [Mending](decisions/mending.md): the same job gets a new network, from a checkpoint at which old and new tokens cannot mix.
 - [Endings](decisions/endings-count-with-a-checkpoint.md): behind a fork, a sink's end counts only with a checkpoint.
@@ -220,7 +222,11 @@ Most folders are named after those of the scripts in [`tests/bugs`](../tests/bug
 | [faults](bugs/faults) | failing disks, spares and replays |
 | [tools](bugs/tools) | drains, maps, copies and mends |
 | [uses](bugs/uses) | captures, feeders and clocks |
-| [guards](bugs/guards) | the page, verdicts and limits |
+| [guards](bugs/guards), [page](bugs/page) | the page, verdicts and limits |
+| [leading](bugs/leading) | planning, drains and stalls |
+| [ledgers](bugs/ledgers) | stopped jobs beside a running night |
+| [feeds](bugs/feeds) | Python stages, stops and recordings |
+| [chores](bugs/chores) | backups, restores and copies |
 | [regression](bugs/regression) | what other fixes broke |
 | [known](bugs/known) | any area, from [the list at df82f81](bugs/known/known-bugs.md) |
 | [leads](bugs/leads) | feeds, restores, mends and mounts |
