@@ -154,7 +154,6 @@ impl Members {
             lost_starting: self.lost_starting.clone(),
             arrivals: self.arrivals.clone(),
             leading: self.leading.clone(),
-            history: self.history,
             ..*self
         }
     }
