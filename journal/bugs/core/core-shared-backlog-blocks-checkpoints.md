@@ -16,4 +16,5 @@
   Equal bytes are just what a restore keeps once, so the count is never too low. A manifest with such runs has version 2, and any other is as before.
 - **Tests:** `core/passed_on_backlog_blocks_checkpoints`, and `core/passed_on_backlog_is_restored`, which also kills the worker.
 - **Cost:** The worker's main thread hashes each shared token that it saves, and keeps about 60 bytes for it while a checkpoint has it.
-- **Left:** A restore that puts any backlog on a disk shares nothing. Floors have no numbers, so behind other stages a restore falls back to the checkpoint.
+- **Left:** A backlog of mixed sizes that fits only by an overdraft is still in no checkpoint: `core/overdrawn_backlog_blocks_checkpoints` is expected to fail.
+  `core/standing_spill_blocks_checkpoints` now uses that one to see `status` name the cause. A restore that puts any backlog on a disk shares nothing. Floors have no numbers, so behind other stages a restore falls back to the checkpoint.

@@ -34,6 +34,14 @@ def passed_on(net):
     return net
 
 
+def of_mixed_sizes(net):
+    """Puts one short token among the blocks. Their queue then reserves 1.4 times what it uses."""
+    next(it for it in net.d["channels"] if it["to"] == "split")["to"] = net.p("mix", "gather")
+    net.c(net.p("short", "count", tokens=1), "mix.1")
+    net.c("mix", "split")
+    return net
+
+
 def until(is_so, seconds, what):
     end = time.time() + seconds
     while not is_so():

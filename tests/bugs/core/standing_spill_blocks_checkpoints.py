@@ -57,9 +57,9 @@ with Cluster() as c:
         verdict(False, f"after a kill: {status}, with peaks of {c.peaks()}")
 
 with Cluster() as c:
-    # Five branches share 69 MiB, which the leader counts once for each.
+    # These 172 MiB fit only by an overdraft, for which a restore has no plan.
     c.worker("256MiB")
-    c.submit(passed_on(standing(1100, 3000, branches=5)), "--workers", 1)
+    c.submit(of_mixed_sizes(standing(2750, 3000)), "--workers", 1)
     is_said = is_within(200, lambda: "restore its backlog" in c.status().get("no_checkpoint", ""))
     verdict(
         is_said,
