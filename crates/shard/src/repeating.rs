@@ -77,6 +77,13 @@ impl Shard {
         }
         self.forget_wants_of_room(index);
         self.block(index, Wait::Timer);
+        // A trial read, as for a permit, makes room for the token that it lacks. No real one will now tell the writer.
+        for port in 0..self.processes[index].ports.inputs.len() {
+            let queue = self.processes[index].input(port);
+            if self.channels[queue].writer.is_some() {
+                self.note_room(queue);
+            }
+        }
         false
     }
 

@@ -25,7 +25,9 @@ impl Reach {
             SeatCrash | KeeperCrash | CrashWithKeeper | Unkept | Estranged | DomainCrash | DomainPowerCut => {
                 Self::Log
             }
-            LogCutOff | FlakyStore | ClockJump | Cancel | Stop | Set | SetFilters | Mend => Self::Log,
+            LogCutOff | FlakyStore | ClockJump | Cancel | Stop | StopDropping | Set | SetFilters | Mend => {
+                Self::Log
+            }
             BadDisk | FullDisk | SlowMachine | SlowPaths | SlowMessages | Pause | Freeze | Panic => {
                 Self::Queues
             }

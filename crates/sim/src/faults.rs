@@ -118,6 +118,9 @@ pub enum Fault {
     Mend,
     /// A user ends the job's sources.
     Stop,
+    /// The same, with `--drop-input`.
+    #[cfg_attr(not(test), expect(dead_code, reason = "only drills have it"))]
+    StopDropping,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -241,6 +244,7 @@ impl Fault {
                 | Self::SlowKeys
                 | Self::ClockJump
                 | Self::Stop
+                | Self::StopDropping
                 | Self::Set
                 | Self::SetFilters
         )
@@ -275,7 +279,7 @@ impl Fault {
             Self::Panic => "faults: a process panics",
             Self::Set | Self::SetFilters => "faults: asked to change a setting",
             Self::Mend => "faults: asked to mend",
-            Self::Stop => "faults: asked to stop",
+            Self::Stop | Self::StopDropping => "faults: asked to stop",
             Self::Cancel => "faults: cancelled and resumed",
         }
     }

@@ -4,5 +4,5 @@
 - **How it showed:** A Python stage read one calibration from its first input, which stayed open, and then scaled samples from its second. `set` exited 0 with "from token 2 on", and the status and an event listed the change. None of the 100 later samples had it.
 - **Promise:** A change takes effect at "about its next firing", or `set` exits 2 (docs/changes.md).
 - **Cause:** A position counts only the first input's tokens, and is one beyond those that were read. A stage that reads that input seldom gets the change late, and one that has done with it never does.
-- **Suggested fix:** Count the tokens of all inputs, or firings. At least have `set` say that the change waits for that input's next token, if the process is reading another.
+- **Open.** The manual now says which input counts. Counting all inputs would change what logged positions mean, and in lockstep a position must be a block. Refusing when the stage is reading another input would refuse sound changes by chance. Neither was built.
 - **Test:** `tests/bugs/feeds/set_never_reaches_a_stage_that_has_read_its_first_input.py`.

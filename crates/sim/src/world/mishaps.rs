@@ -128,7 +128,12 @@ impl World<'_> {
         let (other, coin, sides) = (random.usize(..count), random.bool(), random.u32(..));
         let worker = self.machines[machine].worker.and_then(|worker| self.workers[worker].as_mut());
         let healed_at = match fault {
-            Fault::Reset | Fault::ClockJump | Fault::Stop | Fault::Set | Fault::SetFilters => self.now,
+            Fault::Reset
+            | Fault::ClockJump
+            | Fault::Stop
+            | Fault::StopDropping
+            | Fault::Set
+            | Fault::SetFilters => self.now,
             Fault::SlowPaths => until + SLOWEST_OPENING,
             Fault::SlowMessages => until + SECOND,
             _ => until,
@@ -228,6 +233,10 @@ impl World<'_> {
                 self.schedule(if coin { until } else { self.now }, Event::Resubmit { job });
             }
             Fault::SetFilters => self.ask_to_set_filters(other % self.checkers.len()),
+            Fault::StopDropping => {
+                self.ask_to_stop(0);
+                self.change_job(0, kahn_protocol::ledger::JobChange::DropInput);
+            }
             Fault::Stop | Fault::Set | Fault::Mend => {
                 // Half of the stops come just before another fault, and a quarter just after a crash.
                 let trap = Trap::draw(random);
