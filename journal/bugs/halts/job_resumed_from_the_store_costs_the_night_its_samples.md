@@ -1,0 +1,13 @@
+# A job that is resumed from the store costs the night its samples
+
+**Found by** a tester (a model).
+
+**How it showed.** A cancelled job's backlog moved to the store. The job was resumed before its first hole, and ran a little faster than the sky. The night was on time, and became zeros 17 s later. If the job was resumed after a hole, the night was whole.
+
+**Promise.** `docs/live.md`: a stopped job's samples give way, or move to the store, when another job needs the room.
+
+**Cause.** Read. Only a hole makes a halt outlast a resume. Reading from the store frees no disk either, and the move leaves only about a minute of room, however much it has moved.
+
+**Suggested fix.** Let the halt last until the job has read beyond what has moved, too.
+
+**Test.** `halts/job_resumed_from_the_store_costs_the_night_its_samples`.

@@ -1,0 +1,13 @@
+# `init --moved` accepts a copy without a backlog
+
+**Found by** a tester (a model).
+
+**How it showed.** A store was copied without a job's `backlog` folder, which has the only copy of those samples once the disks have gone round. `init --moved` exited 0.
+
+**Promise.** `init --moved` checks that the copy has what the jobs need.
+
+**Cause.** Read. `Journal::objects` lists only the lanes.
+
+**Suggested fix.** Add the moved blocks that lie in no hole.
+
+**Test.** `halts/moved_accepts_a_copy_without_a_backlog`.
