@@ -17,6 +17,7 @@ use crate::links;
 use crate::wire::{self, Greeting};
 
 const PATIENCE: Duration = Duration::from_secs(5);
+const PROBE_GAP: Duration = Duration::from_millis(500);
 const REDIAL_PATIENCE: Duration = Duration::from_secs(30);
 const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 
@@ -42,9 +43,19 @@ pub async fn why(store: &Store, leader: Contact, job: &str, process: &str) -> Re
 
 /// The worker at this address, or an error if some job could not go on without it.
 pub async fn may_leave(store: &Store, leader: Contact, address: SocketAddr) -> Result<Option<Contact>> {
-    let Answer::MayLeave(worker) = ask(store, leader, Question::MayLeave(address)).await? else {
-        bail!("the wrong answer came")
+    // Large jobs take long to plan, so it waits for as long as the leader answers other questions.
+    let watch = async {
+        loop {
+            tokio::time::sleep(PROBE_GAP).await;
+            going(store, leader).await?;
+        }
     };
+    let answer = tokio::select! {
+        biased;
+        answer = exchange(store, leader, Question::MayLeave(address)) => answer,
+        failure = watch => failure,
+    };
+    let Answer::MayLeave(worker) = answer? else { bail!("the wrong answer came") };
     Ok(worker)
 }
 
@@ -104,16 +115,19 @@ async fn is_there(worker: Contact, credentials: &Credentials) -> io::Result<bool
 }
 
 async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answer> {
-    let exchange = async {
+    tokio::time::timeout(PATIENCE, exchange(store, leader, question))
+        .await
+        .context("no answer came: a worker may be out of reach")
+        .context(LeaderGone(leader.address))?
+}
+
+async fn exchange(store: &Store, leader: Contact, question: Question) -> Result<Answer> {
+    let reply = async {
         let mut stream = wire::connect(leader, &store.credentials(), Greeting::Control).await?;
         links::write(&mut stream, &Control::Ask(question)).await?;
         links::read(&mut stream).await
     };
-    let reply = tokio::time::timeout(PATIENCE, exchange)
-        .await
-        .context("no answer came: a worker may be out of reach")
-        .context(LeaderGone(leader.address))?;
-    match reply.context(LeaderGone(leader.address))? {
+    match reply.await.context(LeaderGone(leader.address))? {
         Control::Answer(answer) => answer.map_err(|error| anyhow!(error)),
         _ => Err(anyhow!("it no longer leads").context(LeaderGone(leader.address))),
     }

@@ -7,5 +7,5 @@
 - **Cause:** `try_on` (crates/core/src/leader/job/room.rs) only places the processes' least memory. For a job that is alone it leaves out the overhead, since that "may overdraw".
   But the planner (`lay_out_for`, crates/core/src/plan/planner.rs) allows an overdraft only from `OVERDRAWING_BUDGET` up, with no restored backlog, and if the overhead and two firings' tokens fit. So the two disagree for jobs near the limit.
 - **Fix:** After that check, the leader also searches for a plan on the other workers, as a launch would.
-- **Cost:** A drain takes a plan of each job that it moves longer.
+- **Cost:** A drain waits for a plan of each job that it moves. That can pass the 5 s of other questions, so it waits while the leader answers those.
 - **Test:** `tests/bugs/tools/drain_stops_a_job_that_only_just_misses_the_others.py`.

@@ -21,7 +21,7 @@ const APPROVAL_TIME: Time = 10 * SECOND;
 
 /// A question that has yet to be answered.
 pub(super) struct Departure {
-    client: Link,
+    pub client: Link,
     address: SocketAddr,
     asked_at: Time,
     /// The last job that was asked, and what it and those before it would take on the other workers.

@@ -109,6 +109,7 @@ impl Leader {
     /// Returns for how long it has led.
     pub fn step_down(&mut self, io: &mut Io) -> Time {
         self.members.iter().for_each(|(link, _)| io.act(Action::HangUp(link)));
+        self.departures.iter().for_each(|departure| io.act(Action::HangUp(departure.client)));
         self.jobs.values_mut().for_each(|job| job.cancel_requests(io));
         self.late_puts.cancel(io);
         io.now - self.members.arrivals.took_over_at
