@@ -95,6 +95,7 @@ impl Job {
                 self.purpose.restrain(scope, &run.roster);
                 run.start(scope, placement, std::mem::take(&mut self.moves));
                 if self.purpose.is_ordinary() {
+                    self.stall.take().into_iter().for_each(|stall| run.findings.inherit(scope, stall));
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
             }

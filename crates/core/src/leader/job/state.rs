@@ -12,6 +12,7 @@ use super::balance::History;
 use super::cleanup::Cleanup;
 use super::deaths::Deaths;
 use super::fed::Fed;
+use super::findings::OpenStall;
 use super::launch::Launch;
 use super::lifecycle::{Interruption, Lifecycle};
 use super::loading::Loader;
@@ -82,6 +83,8 @@ pub(in crate::leader) struct Job {
     pub(super) moves: History,
     /// The true deadlocks already in the log, by all their processes: after a stop, a replay may end in another.
     pub(super) deadlocks: BTreeSet<BTreeSet<ProcessId>>,
+    /// Between runs, a stall that goes on.
+    pub(super) stall: Option<OpenStall>,
     pub(super) last_usage: Usage,
     pub(super) deaths: Deaths,
     /// The backlogs that have been spread since it last lost a worker.
@@ -109,6 +112,7 @@ impl Job {
             moves: History::default(),
             purpose: Purpose::Work,
             deadlocks: BTreeSet::new(),
+            stall: None,
             last_usage: Usage::default(),
             deaths: Deaths::new(scope.io.now),
             spreads: Default::default(),
@@ -189,6 +193,7 @@ impl Job {
         }
         self.placement.iter_mut().for_each(|placement| placement.queued.note_restart());
         self.lifecycle.note_new_run();
+        self.stall = OpenStall::outlasting_its_run(scope.job).or(self.stall.take());
         self.run = scope.commits.new_run();
         scope.run = self.run;
         scope.commits.push(scope.name, JobChange::Begin(self.run));

@@ -24,6 +24,7 @@ pub(super) use self::describe::Describer;
 pub(super) use self::exhaustion::{Exhaustion, memory_to_try};
 use self::predictions::Predictor;
 use self::pruning::Pruning;
+pub(super) use self::stalls::Open as OpenStall;
 use self::stalls::{OpenStalls, Stalls};
 use super::endings::Endings;
 use super::frontier::Proof;
@@ -83,6 +84,11 @@ impl Findings {
         self.pruning.revive(processes);
         self.exhaustion.note_over(now, processes);
         self.open_stalls.note_life(now, processes);
+    }
+
+    /// The run is starting, and an earlier one had this stall.
+    pub fn inherit(&mut self, scope: &Scope, stall: OpenStall) {
+        self.open_stalls.inherit(scope, stall);
     }
 
     /// Some process has yet to do again what its neighbour has seen.

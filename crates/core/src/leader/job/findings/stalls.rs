@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::ProcessId;
-use kahn_protocol::ledger::{EventKind, Job, RunChange, Stall};
+use kahn_protocol::ledger::{EventKind, Job, Reason, RunChange, Stall};
 use kahn_protocol::limits::STALL;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -18,7 +18,7 @@ const FOLD: Time = SECOND;
 /// By this long after a replay, a detector has found again any stall that goes on.
 const FINDING_AGAIN: Time = 2 * STALL;
 
-struct Open {
+pub(in crate::leader::job) struct Open {
     stall: Stall,
     /// What its sink had saved. A process that doesn't return may be no sink.
     saved: Option<u64>,
@@ -26,6 +26,21 @@ struct Open {
     has_outlived: bool,
     /// No detector stands by it any more. It lasts until its sink saves more, or it has not been found again in time.
     is_doubted: bool,
+}
+
+impl Open {
+    /// The stall in the log, if no restart could end it.
+    pub fn outlasting_its_run(job: &Job) -> Option<Self> {
+        let stall = job.stall.clone()?;
+        let is_for_input =
+            matches!(&stall.cause.reason, Reason::SinkWaits(wait) if wait.quiet_source.is_some());
+        is_for_input.then(|| Self {
+            saved: saved(job, stall.sink),
+            stall,
+            has_outlived: true,
+            is_doubted: true,
+        })
+    }
 }
 
 fn saved(job: &Job, sink: ProcessId) -> Option<u64> {
@@ -80,6 +95,14 @@ impl OpenStalls {
             open.saved.is_some() || !is_replaced
         });
         (self.replayed_at, self.has_doubts) = (now, true);
+    }
+
+    /// The run is starting, and an earlier one had this.
+    pub fn inherit(&mut self, scope: &Scope, open: Open) {
+        if scope.job.running_sinks().any(|sink| sink == open.stall.sink) {
+            self.by_sink.insert(open.stall.sink, open);
+            (self.replayed_at, self.has_doubts) = (scope.io.now, true);
+        }
     }
 
     pub fn note_replay(&mut self, now: Time) {
