@@ -486,6 +486,23 @@ def test_a_restored_table_has_its_groups_and_masks_new_columns(kind, is_indexed)
     assert isinstance(instance.state.masked["new"], table.MaskedColumn)
 
 
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize("is_in_table", [False, True])
+def test_a_restored_column_has_its_groups_and_a_table_its_attributes(is_masked, is_in_table):
+    from astropy.table import Table
+
+    instance = Instance(pack(stage_of(list))[0])
+    table = Table({"key": [3, 1, 3], "gain": [0.5, 2.0, 1.0]}, masked=is_masked)
+    instance.state.table = grouped = table.group_by("key")
+    grouped.night = 7
+    assert "gain" in str(grouped)
+    instance.state.gains = grouped["gain"] if is_in_table else table["gain"].group_by(table["key"])
+    instance.restore(saved := instance.save())
+    instance.check_saved(saved)
+    assert instance.state.gains.groups.aggregate(np.sum).tolist() == [2, 1.5]
+    assert instance.state.table.night == 7
+
+
 @pytest.mark.parametrize("unit", [1, "m"])
 def test_a_slice_of_astropys_masked_array_goes_on_sharing_its_mask(unit):
     from astropy import units

@@ -6,3 +6,4 @@
 - **Cause:** `later_files` (crates/recordings/src/dada/sequels.rs) keeps to the number of the pinned files, and not to their names. By reading, a second stream's file with a pinned offset does the same to numbered parts.
 - **Suggested fix:** Pin the parts' names or offsets.
 - **Test:** `tests/bugs/backups/dada_part_that_fills_a_gap_fails_a_job_at_its_recovery.py`.
+- **Open:** A job stores its files' sums and not their names. No fix was tried.

@@ -6,3 +6,5 @@
 - **Cause:** In `settings.caller` (python/src/kahn/stages/settings.py), the import overwrites the stage's value, which is then kept as its own.
 - **Suggested fix:** After an import, put back the values that came from the script.
 - **Test:** `tests/bugs/backups/package_that_a_stage_imports_late_undoes_the_scripts_cosmology.py`.
+- **Fix:** An import no longer replaces a value that the stage has of its own.
+- **Cost:** None.

@@ -6,3 +6,5 @@
 - **Cause:** `environment.requires` (python/src/kahn/stages/environment.py) leaves out every requirement of an extra.
 - **Suggested fix:** Count the extras when deciding whether the settings travel.
 - **Test:** `tests/bugs/backups/scripts_cosmology_misses_a_package_with_astropy_as_an_extra.py`.
+- **Fix:** A package's extras count as requirements here.
+- **Cost:** A script that sets astropy's states, and whose stage uses such a package, describes another job than it did.

@@ -6,3 +6,4 @@
 - **Cause:** `settings._of_astropy` (python/src/kahn/stages/settings.py) sends nothing that equals astropy's default, so the worker keeps what the import has set.
 - **Suggested fix:** Send the default too if it has been set. Astropy holds it as a name until then.
 - **Test:** `tests/bugs/backups/scripts_planck18_gives_way_to_a_packages_cosmology.py`.
+- **Open:** Always sending the default would mend it, but would make every unfinished job with astropy's cosmology another network. Nothing was built.

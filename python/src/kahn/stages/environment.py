@@ -41,7 +41,10 @@ def needed(modules: Iterable[str], avx512: bool) -> tuple[list[str], dict[str, s
 
 def requires(modules: Iterable[str], package: str) -> bool:
     """Whether a stage that uses these modules may use that package."""
-    return package in {*modules, *map(str.lower, _with_requirements(frozenset(modules)))}
+    users = _with_requirements(frozenset(modules))
+    # An extra counts too, since nothing says whether it was asked for.
+    required = (_name_in(text).lower() for name in users for text in metadata.requires(name) or [])
+    return package in {*modules, *required}
 
 
 def lacking(needs: Iterable[str]) -> list[str]:
@@ -99,8 +102,12 @@ def _with_requirements(modules: frozenset[str]) -> set[str]:
             required = [
                 text for text in metadata.requires(name) or [] if "extra" not in text.partition(";")[2]
             ]
-            waiting += [re.split(r"[^\w.-]", text)[0] for text in required]
+            waiting += map(_name_in, required)
     return names
+
+
+def _name_in(requirement: str) -> str:
+    return re.split(r"[^\w.-]", requirement)[0]
 
 
 _owners = functools.cache(metadata.packages_distributions)

@@ -240,7 +240,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             if isinstance(value, enum.Flag) and value and sum(part.value for part in value) == value.value:
                 return functools.reduce, (operator.or_, list(value))
         if isinstance(value, np.ndarray | np.void):
-            return self._arrays.reduce(value)
+            return tables.with_groups(value, self._arrays.reduce(value))
         if isinstance(value, DICT_VIEWS):
             # cloudpickle would part it from its dict.
             return operator.methodcaller(type(value).__name__.partition("_")[2]), (

@@ -134,7 +134,7 @@ def caller(settings: Settings) -> Callable[..., Any]:
             _state(name)._value = value
 
         def load_for_all(*module: object) -> object:
-            """A module is imported once for all the stages, so what it sets as that happens is everybody's."""
+            """A module is imported only once, so what it sets is for every stage that has no value of its own."""
             IMPORTS._find_and_load = load
             before = _values()
             try:
@@ -142,7 +142,7 @@ def caller(settings: Settings) -> Callable[..., Any]:
             finally:
                 for name, value in _values().items():
                     if name not in before or value is not before[name]:
-                        shared[name] = value
+                        shared[name], _state(name)._value = value, before[name] if name in own else value
                 IMPORTS._find_and_load = load_for_all
 
         IMPORTS._find_and_load = load_for_all

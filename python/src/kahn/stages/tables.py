@@ -5,6 +5,9 @@ from typing import Any
 
 import numpy as np
 
+# The public attributes that every table has, and its class does not.
+ASTROPYS_OWN = {"columns", "formatter", "primary_key"}
+
 
 def is_table(value: object) -> bool:
     """One of a subclass that says itself how it is pickled is not."""
@@ -26,11 +29,27 @@ def can_share(table: Any) -> bool:
 
 def reduce(table: Any) -> tuple[Any, ...]:
     *making, parts, _, _, fill = reduced = _reduce_columns(table)
-    groups = vars(table).get("_groups")
-    grouping = (groups._indices, groups._keys) if groups is not None and groups._indices is not None else None
-    if not grouping and not table.masked:
+    names = vars(table).keys() - ASTROPYS_OWN - set(dir(type(table)))
+    own = {name: it for name, it in vars(table).items() if name in names and name[0] != "_"}
+    if not (grouping := _grouping(table)) and not table.masked and not own:
         return reduced
-    return *making, (fill, parts, table.masked, grouping), None, None, _fill_whole
+    return *making, (fill, parts, table.masked, grouping, own), None, None, _fill_whole
+
+
+def with_groups(array: Any, reduced: Any) -> Any:
+    """Adds a column's groups to the way in which it is pickled. Those of its table are its own."""
+    if not _is_column(array):
+        return reduced
+    if not (grouping := _grouping(array if array.parent_table is None else array.parent_table)):
+        return reduced
+    make, arguments, parts, *rest = array.__reduce_ex__(5) if reduced is NotImplemented else reduced
+    fill = rest[2] if len(rest) == 3 else type(array).__setstate__
+    return make, arguments, (fill, parts, grouping), None, None, _fill_column
+
+
+def _grouping(value: object) -> tuple[object, object] | None:
+    groups = vars(value).get("_groups")
+    return None if groups is None or groups._indices is None else (groups._indices, groups._keys)
 
 
 def _reduce_columns(table: Any) -> tuple[Any, ...]:
@@ -72,9 +91,16 @@ def own_attributes(view: Any) -> dict[str, object]:
     return attributes
 
 
-def _fill_whole(table: Any, whole: tuple[Any, object, bool, tuple[object, object] | None]) -> None:
-    fill, parts, is_masked, grouping = whole
+def _fill_column(column: Any, whole: tuple[Any, object, tuple[object, object]]) -> None:
+    fill, parts, grouping = whole
+    fill(column, parts)
+    column._groups = sys.modules["astropy.table"].ColumnGroups(column, *grouping)
+
+
+def _fill_whole(table: Any, whole: tuple[Any, ...]) -> None:
+    fill, parts, is_masked, grouping, own = whole
     fill(table, parts)
+    vars(table).update(own)
     table._set_masked(is_masked)
     if grouping:
         table._groups = sys.modules["astropy.table"].TableGroups(table, *grouping)
