@@ -6,3 +6,4 @@
 - **Cause:** `tables.with_groups` (python/src/kahn/stages/tables.py) expects three parts or more, and `Arrays.reduce` gives two for a hard mask.
 - **Suggested fix:** Allow for a reduction that has no state.
 - **Test:** `tests/bugs/backups/grouped_column_with_a_hard_mask_cannot_be_saved.py`.
+- **Fix:** A pickle of any length is taken. It costs nothing.

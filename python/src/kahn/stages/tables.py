@@ -42,9 +42,9 @@ def with_groups(array: Any, reduced: Any) -> Any:
         return reduced
     if not (grouping := _grouping(array if array.parent_table is None else array.parent_table)):
         return reduced
-    make, arguments, parts, *rest = array.__reduce_ex__(5) if reduced is NotImplemented else reduced
-    fill = rest[2] if len(rest) == 3 else type(array).__setstate__
-    return make, arguments, (fill, parts, grouping), None, None, _fill_column
+    reduced = array.__reduce_ex__(5) if reduced is NotImplemented else reduced
+    make, arguments, parts, _, _, fill = *reduced, *[None] * (6 - len(reduced))
+    return make, arguments, (fill or type(array).__setstate__, parts, grouping), None, None, _fill_column
 
 
 def _grouping(value: object) -> tuple[object, object] | None:
@@ -93,7 +93,8 @@ def own_attributes(view: Any) -> dict[str, object]:
 
 def _fill_column(column: Any, whole: tuple[Any, object, tuple[object, object]]) -> None:
     fill, parts, grouping = whole
-    fill(column, parts)
+    if parts is not None:
+        fill(column, parts)
     column._groups = sys.modules["astropy.table"].ColumnGroups(column, *grouping)
 
 
