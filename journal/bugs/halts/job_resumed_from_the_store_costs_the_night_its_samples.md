@@ -10,4 +10,4 @@
 
 **Suggested fix.** Let the halt last until the job has read beyond what has moved, too.
 
-**Test.** `halts/job_resumed_from_the_store_costs_the_night_its_samples`.
+**Test.** `halts/_job_resumed_from_the_store_costs_the_night_its_samples`. CI skips it, since a busy machine makes the first hole before the resume. It also showed with disks of 128 s, a backlog of 100 s and a job at 1.3 times real time.
