@@ -43,7 +43,7 @@ def with_groups(array: Any, reduced: Any) -> Any:
     if not (grouping := _grouping(array if array.parent_table is None else array.parent_table)):
         return reduced
     reduced = array.__reduce_ex__(5) if reduced is NotImplemented else reduced
-    make, arguments, parts, _, _, fill = *reduced, *[None] * (6 - len(reduced))
+    make, arguments, parts, _, _, fill = [*reduced, *[None] * 4][:6]
     return make, arguments, (fill or type(array).__setstate__, parts, grouping), None, None, _fill_column
 
 
