@@ -12,6 +12,9 @@ So output never waits behind a locked object or a dead holder. The log and live 
 **The same mistake:** Each running job could keep 4,000 items of its open chapter in the leader's ledger, some 400 kB, which 250 jobs reach in 20 minutes. Jobs now share 8,000.
 This was read, and not run. [Finished jobs](core-finished-jobs-stay-in-the-leader.md) were not counted either.
 
-**Tests:** `deadlocks/many_small_jobs_take_a_worker_past_its_memory`, and `many_jobs_close_their_chapters_sooner_than_one`.
+With that fixed, 1,000 jobs still took the worker to between 66 and 99 MiB: 624 ran, each reserving 36 kB and taking about 80 more than one that waits.
+So a run on a worker that has 16 others now reserves 64 KiB for itself.
 
-**Cost:** A worker of 64 MiB has 32 puts under way at most, so hundreds of jobs on it save later behind a slow store. With more than two running jobs, chapters are shorter and more.
+**Tests:** `deadlocks/many_small_jobs_take_a_worker_past_its_memory`, `deadlocks/more_jobs_than_fit_take_a_worker_past_its_memory`, and `many_jobs_close_their_chapters_sooner_than_one`.
+
+**Cost:** A worker of 64 MiB has 32 puts under way at most, so hundreds of jobs on it save later behind a slow store. It runs about 240 of 1,000 jobs at once. With more than two running jobs, chapters are shorter and more.

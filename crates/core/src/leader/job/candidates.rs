@@ -13,6 +13,15 @@ pub(super) type Chosen<'a> = Vec<(Link, &'a Member)>;
 /// By worker: the memory that jobs which are about to move will take beyond what they have there.
 pub(in crate::leader) type Promised = BTreeMap<Link, u64>;
 
+/// What a run takes on a worker besides its processes and queues. The first few fit in the allocator's slack.
+const RUN_BYTES: u64 = 64 << 10;
+const FREE_RUNS: usize = 16;
+
+/// What the job's run must pay for itself on this worker.
+pub(super) fn run_bytes(scope: &Scope, member: &Member) -> u64 {
+    if member.other_runs(scope.run).nth(FREE_RUNS - 1).is_some() { RUN_BYTES } else { 0 }
+}
+
 /// The workers that the job could run on, but for suspects unless those are asked for.
 pub(super) fn candidates<'a>(scope: &'a Scope, with_suspects: bool) -> Chosen<'a> {
     let is_fit = |(_, member): &(Link, &Member)| {

@@ -9,7 +9,7 @@ use kahn_network::placement::{Host, station_of};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::plan::Contact;
 
-use super::candidates::{Chosen, Promised, contacts, last_unseating, memory_of};
+use super::candidates::{Chosen, Promised, contacts, last_unseating, memory_of, run_bytes};
 use super::costs::Costs;
 use super::loading::Loaded;
 use super::order::Order;
@@ -153,13 +153,13 @@ impl Placement {
     pub fn memory_on(&self, scope: &Scope, link: Link, member: &Member) -> u64 {
         let leading = if link == Link::Own { scope.members.leading_bytes() } else { 0 };
         let taken = member.other_runs(scope.run).map(|share| share.reserved).sum::<u64>() + leading;
-        let memory = member.profile.memory.saturating_sub(taken);
+        let mut memory = member.profile.memory.saturating_sub(taken);
         let is_full = matches!(&self.lack, Lack::Room(full) if full.contains(&member.contact()));
         if is_full && member.other_runs(scope.run).next().is_some() {
-            memory.min(member.status.room + member.runs.get(&scope.run).map_or(0, |share| share.reserved))
-        } else {
-            memory
+            let own = member.runs.get(&scope.run).map_or(0, |share| share.reserved);
+            memory = memory.min(member.status.room + own);
         }
+        memory.saturating_sub(run_bytes(scope, member))
     }
 
     pub fn hosts(&self, scope: &Scope, chosen: &Chosen) -> Vec<Host> {

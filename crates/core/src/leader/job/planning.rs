@@ -5,7 +5,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::WorkerPlan;
 
-use super::candidates::{Chosen, contacts, has_had_more};
+use super::candidates::{Chosen, contacts, has_had_more, run_bytes};
 use super::placement::{Lack, Placement};
 use super::roster::{Layout, Roster};
 use super::succession::{same_slots, slots_after};
@@ -83,8 +83,11 @@ pub(super) fn plan(
         return Err(Shortage::Lasting("its processes would have to change places".into()));
     }
     let parts = chosen.iter().zip(layout.reserved).zip(plans);
-    let parts = parts.map(|((&(link, _), reserved), plan)| (link, reserved, plan)).collect();
-    Ok(Plans { layout: Layout { workers, slots }, parts })
+    let parts = parts.map(|((&(link, member), reserved), plan)| {
+        let more = run_bytes(scope, member);
+        (link, reserved + more, WorkerPlan { overhead: plan.overhead + more, ..plan })
+    });
+    Ok(Plans { layout: Layout { workers, slots }, parts: parts.collect() })
 }
 
 fn anywhere(
