@@ -41,7 +41,7 @@ pub use give_up::{Missing, find_lost, find_missing, find_unwitnessed, give_up_ab
 pub use holder::{Holder, Label, Leeway, Plan, held_bytes};
 pub use kept::{Claim, Kept};
 pub use leaving::hand_over;
-pub use listener::{Heard, LINGER, Listener};
+pub use listener::{Heard, LINGER, Leads, Listener};
 pub use message::{Drops, Gaps, HolderStatus, Reply, Request, StationStatus};
 pub use reader::{NoCopy, Reader};
 pub use world::{Cluster, Notice, Place, Sign, World};

@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use crate::assembler::{
-    Assembler, Belief, Choice, Dropped, Frame, Held, Measurement, Moment, Objection, Rate, Ruling, Stage,
+    Assembler, Belief, Choice, Dropped, Frame, Held, JITTER, Measurement, Moment, Objection, Rate, Ruling,
+    Stage,
 };
 use crate::{BLOCK_TIME, Block, Content, Holder, Station, World};
 
@@ -17,6 +20,22 @@ const REORDERING: Duration = Duration::from_millis(30);
 /// at its own moment.
 pub const LINGER: Duration = Duration::from_secs(2);
 
+/// By how many milliseconds an antenna's clock is ahead of the machine's date, and of its monotonic clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Leads([i64; 2]);
+
+impl Leads {
+    fn new(position: u64, rate: Rate, Moment { now, date }: Moment) -> Self {
+        let time = (u128::from(position) * 1000 / u128::from(rate.bytes(Duration::from_secs(1)))) as i64;
+        Self([date, now].map(|it| time - it.as_millis() as i64))
+    }
+
+    /// One of the two outlasts a new date, and the other a new start of the machine.
+    pub(crate) fn is_same_clock(self, other: Self) -> bool {
+        self.0.into_iter().zip(other.0).any(|(one, other)| one.abs_diff(other) <= JITTER.as_millis() as u64)
+    }
+}
+
 /// What a listener tells its holder of a station.
 #[derive(Debug)]
 pub enum Heard {
@@ -24,6 +43,10 @@ pub enum Heard {
     Draft(Block, Content),
     /// What it has of a block that must wait to be drafted, if anything is left of that.
     Undecided(Block, Option<Content>),
+    /// A draft that stands only if the antenna's clock, which had these leads, turns out to be right.
+    Undated(Block, Content, Leads),
+    /// The antenna's clock is believed, and has these leads.
+    Dated(Leads),
     /// It takes no more frames for blocks before the first. The antennas' clocks are in the second, even if they are silent.
     Over(Block, Block),
     /// Whose frames it keeps, and with what delay, as of a block.
@@ -131,10 +154,18 @@ impl Listener {
             return dropped;
         };
         let astray = self.assembler.astray();
-        if astray.is_some() {
+        let running = self.assembler.running(moment.now).unwrap_or(overdue);
+        let leads = Leads::new(running, self.rate, moment);
+        if let Some(lone) = astray {
             let present = self.rate.block(self.assembler.present(moment.now).unwrap_or(overdue));
             self.assembler.stations().for_each(|station| tell(station, Heard::Astray(present)));
             if self.is_date_right.is_none() {
+                let overdue = self.assembler.overdue_of(lone).unwrap_or(overdue);
+                let held = self.assembler.stream_mut(lone);
+                let over = draft_blocks(held, self.rate, overdue, |(block, content)| {
+                    tell(lone, Heard::Undated(block, content, leads))
+                });
+                held.release(self.rate.positions(over).start);
                 self.assembler.stations().for_each(|station| tell(station, Heard::Doubted));
                 return dropped;
             }
@@ -156,7 +187,7 @@ impl Listener {
         for (station, end) in self.assembler.doubted_since(since) {
             tell(station, Heard::Refused(rate.block(end), self.assembler.evidence(station).1));
         }
-        let running = rate.block(self.assembler.running(moment.now).unwrap_or(overdue));
+        let running = rate.block(running);
         let is_new_block = std::mem::replace(&mut self.running, running) != running;
         for station in Vec::from_iter(self.assembler.stations()) {
             let overdue = self.assembler.overdue_of(station).unwrap_or(overdue);
@@ -175,6 +206,9 @@ impl Listener {
             });
             if over > rate.block(held.closed()) {
                 held.release(rate.positions(over).start);
+                if mistimed != Some(station) {
+                    tell(station, Heard::Dated(leads));
+                }
                 tell(station, Heard::Over(over, running.max(over)));
             }
             if mistimed != Some(station) {

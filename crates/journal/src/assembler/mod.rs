@@ -40,7 +40,7 @@ use crate::{BLOCK_TIME, Station};
 /// What holding a frame costs beyond its samples.
 const FRAME_OVERHEAD: u64 = 192;
 /// A frame that comes within this of when it is due has the right time.
-const JITTER: Duration = Duration::from_millis(30);
+pub(crate) const JITTER: Duration = Duration::from_millis(30);
 
 /// An antenna's complex samples a second. A sample is two bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

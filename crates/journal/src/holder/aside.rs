@@ -3,6 +3,7 @@
 //! | they are | on the disk as | after a crash |
 //! | --- | --- | --- |
 //! | believed, but late, or in a block that is not yet whole | a version that no owner is told of | a draft, unless it was withdrawn |
+//! | waiting for answers about the date | an [`Entry::Undated`] | a draft, once the same clock is believed |
 //! | waiting after a break, or doubted | an [`Entry::Aside`] | doubted |
 
 use std::collections::BTreeMap;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use super::shelf::Shelf;
 use super::{Entry, Holder, Label, State};
 use crate::assembler::Frame;
+use crate::listener::Leads;
 use crate::{Block, Content, Place, Reply, Station, World, blocks};
 
 /// A listener that has refused no frame for this long has stopped doubting.
@@ -34,6 +36,7 @@ impl Shelf {
         if self.undecided.remove(&key) == Some(true) {
             self.forget(key);
         }
+        self.undated.remove(&key);
         self.versions.contains_key(&key)
     }
 }
@@ -74,6 +77,26 @@ impl<W: World> Holder<W> {
         }
         state.withdraw(station, block..block + 1, checksum);
         self.wants_sync.notify_one();
+    }
+
+    pub(super) fn keep_undated(
+        &self,
+        state: &mut State,
+        station: Station,
+        block: Block,
+        Content { digest, samples }: Content,
+        leads: Leads,
+    ) {
+        let key = (block, digest.checksum);
+        if self.has_room_aside(state) && !state.shelf(station).versions.contains_key(&key) {
+            state.space.push(
+                Label { station, block, entry: Entry::Undated(digest.clone(), leads) },
+                samples.clone(),
+            );
+            state.shelf(station).add_unwritten(block, digest, samples);
+            state.shelf(station).undated.insert(key, leads);
+            self.wants_sync.notify_one();
+        }
     }
 
     /// Returns whether there was room.

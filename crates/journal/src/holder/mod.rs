@@ -262,6 +262,10 @@ impl<W: World> Holder<W> {
                 state.withdraw(station, 0..over, None);
             }
             Heard::Undecided(block, content) => self.keep_undecided(&mut state, station, block, content),
+            Heard::Undated(block, content, leads) => {
+                self.keep_undated(&mut state, station, block, content, leads)
+            }
+            Heard::Dated(leads) => shelf.undated.retain(|_, it| !it.is_same_clock(leads)),
             Heard::Accepted(positions) => self.note_accepted(&mut state, station, positions),
             Heard::Refused(block, objection) => {
                 shelf.note_refused(block);

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use super::WINDOW;
 use crate::assembler::{Belief, Choice, Measurement, Objection};
 use crate::block::{FAR, common};
+use crate::listener::Leads;
 use crate::message::Origin;
 use crate::planted::{Bug, planted};
 use crate::{Block, Digest, Epoch, Place, Station};
@@ -57,6 +58,8 @@ pub enum Entry {
     Withdrawn(u32),
     /// The operator has vouched for the time of what has so far been set aside at these positions.
     Accepted(Range<u64>),
+    /// A version that no owner is told of, until a clock with these leads is believed.
+    Undated(Digest, Leads),
 }
 
 pub struct Version {
@@ -109,6 +112,8 @@ pub struct Shelf {
     pub accepted_aside: BTreeMap<u64, (u32, Place)>,
     /// The versions that no owner is told of, and whether each is being withdrawn.
     pub undecided: BTreeMap<(Block, u32), bool>,
+    /// The others that no owner is told of: see [`Entry::Undated`].
+    pub undated: BTreeMap<(Block, u32), Leads>,
     /// How the listener last chose between two senders, and when.
     pub choice: Option<(Choice, Instant)>,
     /// The listener's last spell of hearing frames whose time it did not yet believe.
@@ -180,7 +185,8 @@ impl Shelf {
     /// The versions of these blocks that owners are told of.
     fn told(&self, blocks: Range<Block>) -> impl DoubleEndedIterator<Item = (Block, &Digest)> {
         let all = self.versions.range((blocks.start, 0)..(blocks.end, 0));
-        all.filter(|(key, _)| !self.undecided.contains_key(key)).map(|(key, it)| (key.0, &it.digest))
+        all.filter(|(key, _)| !self.undecided.contains_key(key) && !self.undated.contains_key(key))
+            .map(|(key, it)| (key.0, &it.digest))
     }
 
     /// See [`Drafts::heard_before`](crate::message::Drafts::heard_before).
@@ -243,8 +249,14 @@ impl Shelf {
 
     /// Takes in an entry that is on the disk.
     pub fn add_written(&mut self, Label { block, entry, .. }: Label, place: Place) {
+        // Unless it is found at a start, it may have been believed while it was being written.
+        if let Entry::Undated(digest, leads) = &entry
+            && !self.versions.contains_key(&(block, digest.checksum))
+        {
+            self.undated.insert((block, digest.checksum), *leads);
+        }
         match entry {
-            Entry::Version(digest) => {
+            Entry::Version(digest) | Entry::Undated(digest, _) => {
                 let key = (block, digest.checksum);
                 self.versions.insert(key, Version { digest, place: Some(place) });
                 // Memory is set aside only for the antennas that a worker listens to.
@@ -266,6 +278,7 @@ impl Shelf {
                 if !self.has_written(block, checksum) {
                     return;
                 }
+                checksum.into_iter().for_each(|it| _ = self.undated.remove(&(block, it)));
                 self.seals
                     .extract_if((block, 0)..(block + 1, 0), |_, _| planted(Bug::KeepEpochsApart))
                     .count();
@@ -278,6 +291,7 @@ impl Shelf {
         self.versions.remove(&key);
         self.unwritten.remove(&key);
         self.undecided.remove(&key);
+        self.undated.remove(&key);
     }
 
     /// Forgets the entries in a segment, none of which is after `newest`. As a witness, it must still list its last seals.
@@ -290,6 +304,7 @@ impl Shelf {
         self.seals
             .extract_if(..(newest + 1, 0), |key, seal| seal.segment == segment && !is_last(key))
             .count();
+        self.undated.retain(|key, _| self.versions.contains_key(key));
         self.aside.retain(|_, (_, place)| !is_in(*place));
         self.accepted_aside.retain(|_, (_, place)| !is_in(*place));
     }

@@ -237,7 +237,7 @@ impl State {
     fn try_again(&mut self, labels: Vec<Label>, most_bytes: u64) {
         let mut again = Vec::new();
         for label in labels.into_iter().rev() {
-            let Entry::Version(digest) = &label.entry else { continue };
+            let (Entry::Version(digest) | Entry::Undated(digest, _)) = &label.entry else { continue };
             let (key, has_room) = ((label.block, digest.checksum), self.space.unwritten_bytes < most_bytes);
             let shelf = self.shelf(label.station);
             // The withdrawal of an undecided one may have failed with it.

@@ -747,7 +747,6 @@ async fn a_wrong_date_makes_no_gap_while_answers_about_it_are_late() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "they were only in memory")]
 async fn frames_that_wait_for_answers_about_the_date_outlast_a_restart() {
     let drill = with_a_mistimed_lone_antenna();
     drill.sim.lock().ahead[0] = Some(Duration::from_secs(1));
@@ -758,6 +757,20 @@ async fn frames_that_wait_for_answers_about_the_date_outlast_a_restart() {
     drill.at(40).await;
     drill.job.catch_up().await.unwrap();
     assert_eq!(drill.job.flaws(1, 1..19), 0, "they were only in memory");
+}
+
+#[tokio::test(start_paused = true)]
+async fn frames_of_a_wrong_clock_that_wait_for_answers_are_not_believed_after_a_restart() {
+    let drill = with_a_mistimed_lone_antenna();
+    drill.cut(&[3, 4, 5], 30, false);
+    drill.at(20).await;
+    drill.stop(&[3, 4, 5]);
+    drill.start(&[3, 4, 5]);
+    drill.at(35).await;
+    drill.sim.lock().ahead[1] = Some(Duration::ZERO);
+    drill.at(50).await;
+    drill.assert_whole(40..50).await;
+    assert_eq!(drill.job.flaws(1, 0..35), 35 * 50, "saved at a wrong time");
 }
 
 /// The check of gaps must not excuse one by what befalls a disk after it was sealed.
