@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::Complaints;
@@ -45,19 +46,20 @@ fn rank(map: &AntennaMap, me: SocketAddr) -> Option<usize> {
     spare.or_else(|| Some(map.spares.len() + map.machines().iter().position(|&it| it == me)?))
 }
 
-/// Whoever logs gaps has shown that it reaches the holders and the log, so it sees to stopped jobs too.
-pub async fn keep_reviewing_halts(array: Array, me: SocketAddr) {
+/// Whoever takes turns at logging gaps sees to stopped jobs too. So that passes on even while no turn gets anywhere.
+pub async fn keep_reviewing_halts(array: Array, me: SocketAddr, turns: watch::Receiver<()>) {
     let jobs = &Jobs::new(array.0.links.store.clone());
     // A slow store must not keep later samples from giving way.
     tokio::join!(
-        see_to(&array, me, jobs, || array.review_halts(jobs)),
-        see_to(&array, me, jobs, || array.move_backlogs(jobs))
+        see_to(&array, me, turns.clone(), jobs, || array.review_halts(jobs)),
+        see_to(&array, me, turns, jobs, || array.move_backlogs(jobs))
     );
 }
 
 async fn see_to<Work: Future<Output = Result<()>>>(
     array: &Array,
     me: SocketAddr,
+    mut turns: watch::Receiver<()>,
     jobs: &Jobs,
     work: impl Fn() -> Work,
 ) {
@@ -65,7 +67,8 @@ async fn see_to<Work: Future<Output = Result<()>>>(
     loop {
         let period = period(log.view().state.machines());
         sleep(period).await;
-        let is_mine = |job: &Bound| job.needed.is_some() && job.logged.by == Some(me);
+        let has_tried = turns.borrow_and_update().has_changed();
+        let is_mine = |job: &Bound| job.needed.is_some() && (has_tried || job.logged.by == Some(me));
         if !log.view().state.jobs.values().any(is_mine) {
             jobs.forget().await;
         } else if let Err(error) = work().await {
@@ -78,7 +81,7 @@ fn period(machines: usize) -> Duration {
     SHORTEST_PERIOD.max(PERIOD_PER_MACHINE * machines as u32)
 }
 
-pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
+pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr, taken: watch::Sender<()>) {
     let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
     let mut seen = BTreeMap::<String, Seen>::new();
     loop {
@@ -110,6 +113,7 @@ pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
             }
         }
         for (folder, gives_up) in due {
+            taken.send_replace(());
             if let Err(error) = array.log_gaps_as(Some(me), &jobs, &folder, gives_up).await {
                 complaints.make(format_args!("cannot log gaps for now: {error:#}"));
             }
