@@ -77,14 +77,15 @@ impl Site {
             })
             .await?;
         }
-        let came_with = found.descriptor.clone();
+        let (came_with, mut has_caught_up) = (found.descriptor.clone(), false);
         if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
-            found = self.rewrite(&root, found, &came_with, options).await?;
+            found = self.rewrite(&root, found, &came_with, options, &mut has_caught_up).await?;
         }
         if let Root::Directory(path) = root.clone() {
             off_thread(&self.location, move || Ok(Mounts::of_this_user().forget(&path))).await?;
         }
         let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
+        store.0.has_caught_up.get_or_init(|| has_caught_up);
         store.log().read(u64::MAX).await?;
         store.refill_ballast().await;
         if let Root::S3(_) = root {
@@ -178,6 +179,7 @@ impl Site {
         mut found: Found,
         came_with: &Descriptor,
         InitOptions { adoption, takes_over, direction: asked, .. }: InitOptions,
+        has_caught_up: &mut bool,
     ) -> Result<Found> {
         let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
@@ -267,6 +269,7 @@ impl Site {
                 );
             } else {
                 lead.give_to(&marks.home).await?;
+                *has_caught_up = true;
                 tracing::warn!(
                     "the log has caught up with the store's copy of it, so commands since etcd's snapshot still hold"
                 );

@@ -265,6 +265,7 @@ impl Site {
             named_logs,
             copies,
             origin: Default::default(),
+            has_caught_up: Default::default(),
         })))
     }
 

@@ -60,6 +60,7 @@ pub(crate) struct Parts {
     pub copies: Option<Copies>,
     /// It is known if the store was opened to write.
     pub origin: OnceLock<Origin>,
+    pub has_caught_up: OnceLock<bool>,
 }
 
 impl Store {
@@ -438,6 +439,11 @@ impl Store {
     /// Whether it is a copy of another store, and has not been put in that one's place.
     pub fn is_copy(&self) -> bool {
         self.0.origin.get().is_some_and(Origin::is_copy)
+    }
+
+    /// Whether the [`Store::init`] that gave it has brought a restored log up to date.
+    pub fn has_caught_up(&self) -> bool {
+        self.0.has_caught_up.get() == Some(&true)
     }
 
     /// Whether `kahn init --take-over` has put this very store in the original's place.

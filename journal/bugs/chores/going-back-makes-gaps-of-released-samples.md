@@ -7,7 +7,8 @@
 - **Promise:** A released block "never changes", and a gap is what "no listener hears" (docs/live.md). A job "whose start is gone is refused" (docs/promises.md).
 - **Cause:** The restored log of the station lacks the later epochs. `Holder::change` (crates/journal/src/holder/change.rs) ends the backup's last epoch, asks only the backup's listeners for drafts, and passes over the rest as a gap.
   Nothing tells the holders that the log has gone back, and that this stretch may have been released.
-- **Suggested fix:** Have `init --restored` note its time in the array's log. For a stretch before that, ask every worker of the map, and call what nobody has `lost`.
+- **Fix:** `init --restored` notes its date in the map's log, unless the log has caught up. Before a holder passes over a silence from before that date, it reports that as `lost`, as `give-up` does.
+- **Rejected:** Leaving such a silence in doubt. Workers are stopped for a backup, so every night in one would wait for `give-up`. Taking the whole stretch for released would lose what the same disks still have.
+- **Cost:** Time in which the workers were only down is `lost` too. After such a restore, each change of holders reads the station's log once more, and each silence from before it takes an epoch.
+- **Left:** Samples that only listeners of a later map have are not read, though they are now told of.
 - **Tests:** `tests/bugs/chores/going_back_makes_gaps_of_samples_that_other_listeners_hold.py` and `going_back_calls_overwritten_samples_a_gap.py`.
-
-Open.

@@ -156,7 +156,7 @@ impl Bystander {
         };
         match is_lost.await {
             Ok(false) => Held::Gap,
-            Ok(true) => Held::Missing("its disks were given up".into()),
+            Ok(true) => Held::Missing("its disks were given up, or the store went back to a backup".into()),
             Err(error) => Held::Missing(format!("{error:#}")),
         }
     }

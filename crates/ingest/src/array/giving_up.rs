@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kahn_journal::{Doubt, Epoch, Station, find_lost, find_unwitnessed, give_up_absent, give_up_lost};
+use kahn_journal::{
+    Cluster, Doubt, Epoch, Station, find_lost, find_unwitnessed, give_up_absent, give_up_lost,
+};
 use kahn_protocol::ledger::{Stretches, length};
 
 use super::Array;
@@ -50,6 +52,38 @@ impl Array {
         Ok(length(stretches(&job, &lost).values().flatten()))
     }
 
+    /// Notes that the logs may have forgotten what was released until now.
+    pub async fn note_restore(&self) -> Result<()> {
+        let date = self.0.links.date();
+        self.log().await?.change(|array| Ok(array.map.is_some().then_some(Change::RestoredAt(date)))).await
+    }
+
+    /// Comes before a `change` of a station's epochs. A silence from before a restore may hide released samples, and so is
+    /// lost, and no mere gap.
+    pub(super) async fn report_forgotten(
+        &self,
+        station: Station,
+        change: impl Fn(&mut Vec<Epoch>),
+    ) -> Result<()> {
+        let restored_at = self.log().await?.view().state.restored_at;
+        if restored_at == 0 {
+            return Ok(());
+        }
+        let silences = |history: &[Epoch]| {
+            let decided = history.iter().filter(|it| it.doubt.is_none());
+            Vec::from_iter(
+                decided.map(|it| it.start..it.first_sealed.min(restored_at)).filter(|it| !it.is_empty()),
+            )
+        };
+        let mut history = self.0.links.history(station).await?;
+        let known = silences(&history);
+        change(&mut history);
+        // A station's first epoch begins at no time.
+        let new =
+            Vec::from_iter(silences(&history).into_iter().filter(|it| it.start > 0 && !known.contains(it)));
+        if new.is_empty() { Ok(()) } else { self.report_lost(&[(station, new)].into()).await }
+    }
+
     /// The array's log has them first, so a job that is bound meanwhile is told there or here.
     async fn report_lost(&self, lost: &Runs) -> Result<()> {
         let (log, reports) = (self.log().await?, Jobs::new(self.0.links.store.clone()));
@@ -77,7 +111,10 @@ impl Jobs {
         if length(stretches.values().flatten()) == 0 {
             return Ok(());
         }
-        self.report(folder, &job.binding, |job| job.newly_lost(&stretches, "its disks were given up")).await
+        self.report(folder, &job.binding, |job| {
+            job.newly_lost(&stretches, "its disks were given up, or the store went back to a backup")
+        })
+        .await
     }
 }
 

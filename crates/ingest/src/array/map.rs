@@ -255,6 +255,9 @@ pub struct Array {
     /// By the job's folder: see [`Bound::moved`]. A snapshot of format 3 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     moved: BTreeMap<String, Moved>,
+    /// The date at which the logs last went back to a backup. A snapshot of format 3 ends before it.
+    #[serde(deserialize_with = "unless_absent")]
+    pub restored_at: Block,
 }
 
 pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
@@ -311,6 +314,7 @@ pub enum Change {
     /// They are added.
     Lost(Runs),
     Moved(String, Moved),
+    RestoredAt(Block),
 }
 
 impl State for Array {
@@ -379,6 +383,7 @@ impl State for Array {
                 self.jobs.entry(folder.clone()).and_modify(|job| job.moved = moved.clone());
                 self.moved.insert(folder, moved);
             }
+            Change::RestoredAt(date) => self.restored_at = date,
             Change::Forget(folder) => {
                 self.moved.remove(&folder);
                 self.halts.remove(&folder);
@@ -447,6 +452,7 @@ impl Array {
             domains: self.domains.clone(),
             kept: self.kept(),
             lease: lease(self) + MARGIN,
+            restored_at: self.restored_at,
         }
     }
 }

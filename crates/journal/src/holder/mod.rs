@@ -116,6 +116,8 @@ pub struct Plan {
     pub kept: Kept,
     /// How long after a new map a job may still be given samples by the old one.
     pub lease: Duration,
+    /// The logs may have forgotten the release of blocks before this one. Only an epoch passes over a silence there.
+    pub restored_at: Block,
 }
 
 struct State {

@@ -220,7 +220,11 @@ impl<W: World> Owner<'_, W> {
             return Err(Ending::Change(None));
         }
         let silent_until = hearing.silent_until().min(self.until.unwrap_or(Block::MAX));
-        let is_long_silence = silent_until > from + LONGEST_SEALED_SILENCE;
+        let restored_at = self.holder.lock().plan.restored_at;
+        let is_long_silence =
+            silent_until > from + if from < restored_at { 0 } else { LONGEST_SEALED_SILENCE };
+        let is_forgotten = |&block: &Block| block < restored_at && hearing.drafted().all(|it| it != block);
+        let until = (from + 1..until).find(is_forgotten).unwrap_or(until);
         let full = || hearing.voices[..3].iter().filter(|holder| holder.drafts.room == Room::None);
         // Even records of gaps would fill such a disk, so a silence is left to grow until an epoch can record it.
         if let Some(holder) = full().next()

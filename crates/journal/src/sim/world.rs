@@ -216,6 +216,7 @@ impl State {
                 .chain([Claim { blocks: self.keep..Block::MAX, is_expendable: false }])
                 .collect(),
             lease: LEASE,
+            restored_at: 0,
         }
     }
 }

@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::{Args, value_parser};
 use kahn_client::ledger::{self, Change, Record};
 use kahn_client::{Client, bad_input, opening_error};
-use kahn_ingest::{DiskSettings, Service};
+use kahn_ingest::{DiskSettings, Journal, Service};
 use kahn_network::ByteSize;
 use kahn_process::Registry;
 use kahn_runtime::{WorkerConfig, run_worker};
@@ -88,6 +88,9 @@ impl Init {
         let store = Store::init(location, options).await.map_err(opening_error)?;
         if self.restored {
             Client::open_for(location, "").await?.find_forgotten().await?;
+            if !store.has_caught_up() {
+                Journal::new(store.clone()).array().note_restore().await?;
+            }
         }
         let as_copy = ", as a copy: jobs that write the original's files wait for --take-over";
         confirm(format!("{store} is ready{}", if store.is_copy() { as_copy } else { "" }));

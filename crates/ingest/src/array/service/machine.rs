@@ -93,6 +93,7 @@ impl Cluster for Machine {
         station: Station,
         change: impl Fn(&mut Vec<Epoch>) + Send + Sync,
     ) -> Result<Vec<Epoch>> {
+        self.joined.wait().await.0.report_forgotten(station, &change).await?;
         self.links().await.amend(station, change).await
     }
 
