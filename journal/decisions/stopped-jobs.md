@@ -20,15 +20,16 @@ And holes were made only at the deadline itself, so a paused listener could be g
 
 ## Its backlog moves to the store
 
-What it had heard when it stopped is copied once the room is down to twice that margin, so before any hole is due (`ingest/src/array/backlog.rs`).
+What it had heard when it stopped is copied once a hole would be due even with all of its later samples gone (`ingest/src/array/backlog.rs`).
 
 | question | chosen | others (argued) |
 | --- | --- | --- |
 | in what form? | an object for each block, named by it, and one range in the map's log | the index of accepted samples would have 60 bytes for each block of each antenna, in every reader's memory |
 | when are the disks free? | after the range is logged, and the store has a copy of that log | a restored etcd would otherwise send the job to disks that have overwritten it |
 | need the job be held still? | no. A released block never changes, and a reader that misses it looks at the log again | |
-| before or after later samples give way? | side by side | a slow store must not hold holes up |
+| before or after later samples give way? | only if those are too few | the first form moved it first, to keep more of them. A tester (a model) filled a small store that way, which stopped a night that holes alone would have saved |
+| how much of the store? | a directory keeps at least as much free as the backlog takes | a bucket does not tell its room |
 
 **Cost.** That holder keeps the cluster's ledger in memory, and reads its news every second or few.
 
-**Left.** One worker copies, so the backlog of a large array moves more slowly than the sky.
+**Left.** One worker copies, so the backlog of a large array moves more slowly than the sky. A backlog can fill a bucket.

@@ -205,6 +205,7 @@ impl Journal {
     pub async fn objects(&self, folder: &str) -> Result<Vec<(String, u64)>> {
         let mut objects = self.array.accepted_objects(folder).await?;
         objects.extend(self.array.originals_doubted_objects(folder).await);
+        objects.extend(self.array.moved_objects(folder).await?);
         for (lane, _) in self.all_lanes(folder).await? {
             objects.extend(lane.objects().await?);
         }

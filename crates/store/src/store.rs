@@ -175,6 +175,13 @@ impl Store {
         matches!(self.0.location, Location::S3 { .. })
     }
 
+    /// How much more a store in a directory can take. A bucket does not say.
+    pub async fn free_bytes(&self) -> Option<u64> {
+        let Location::Directory(path) = self.0.location.clone() else { return None };
+        let disk = tokio::task::spawn_blocking(move || rustix::fs::statvfs(path)).await.ok()?.ok()?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+    }
+
     /// Reads a whole object.
     pub async fn get(&self, name: &str) -> Result<Bytes> {
         self.0.objects.get(name, None).await

@@ -14,7 +14,10 @@ With the job removed, or with three small disks, the night was whole.
 **Cause.** Read. `Array::review_halts` makes a hole only when `Plan::leeway` is short. That goes by each antenna's *roomiest* listener, which suits giving a listener up.
 But the other listeners drop frames, and a full holder holds the night up, long before then. Stand-ins are not counted at all.
 
-**Fix.** It goes by the fullest listener of the antennas that running jobs read, or by the third roomiest disk of all (`Plan::least_leeway`). So a small stand-in that can be replaced costs nothing.
+**Fix.** It goes by the fullest listener of the antennas that running jobs read, or by the third roomiest disk of all (`Plan::leeways`). So a small stand-in that can be replaced costs nothing.
+
+**A regression.** The first form also took the size of its holes from the fullest disk, so one with no room at all made none. They now go by the largest disk that is due, and one that is too small for the running jobs themselves has no say.
+A tester (a model) found that, with `halts/listener_without_room_keeps_a_cancelled_job_from_giving_way`.
 
 **Cost.** A stopped job keeps only as much as the smallest of those listeners can.
 

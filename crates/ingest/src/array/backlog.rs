@@ -40,16 +40,28 @@ fn name_of(folder: &str, station: Station, block: Block) -> String {
 }
 
 impl Array {
-    /// Moves backlogs for as long as they are in the way. Anybody may call it at any time.
+    /// Moves backlogs for as long as holes would not free enough. Anybody may call it at any time.
     pub(super) async fn move_backlogs(&self, jobs: &Jobs) -> Result<()> {
-        // It begins before any later samples have to give way.
-        while let Some(Pressure { stopped, limit, .. }) =
-            self.pressure(jobs).await?.filter(|it| it.leeway.spare <= it.leeway.margin)
-        {
+        let log = self.log().await?;
+        while let Some(pressure) = self.pressure(jobs).await? {
+            let Pressure { stopped, limit, .. } = &pressure;
+            let later = |folder: &String| {
+                let array = &log.view().state;
+                let end = array.jobs.get(folder)?.binding.blocks(u64::MAX).end.min(*limit);
+                array.halt(folder).next_to_give(end, end).map(|it| it.end - it.start)
+            };
+            let is_half_done = |folder: &String| {
+                log.view().state.jobs.get(folder).is_some_and(|job| job.moved.freed_to < job.moved.blocks.end)
+            };
+            if pressure.step(stopped.iter().filter_map(later).max().unwrap_or(0)).is_none()
+                && !stopped.iter().any(is_half_done)
+            {
+                break;
+            }
             // One that cannot be read must not hold the others up.
             let mut outcomes = Vec::new();
             for folder in stopped {
-                outcomes.push(self.move_some(jobs, &folder, limit).await);
+                outcomes.push(self.move_some(jobs, folder, *limit).await);
             }
             if !outcomes.iter().any(|it| matches!(it, Ok(true))) {
                 return outcomes.into_iter().try_for_each(|it| it.map(drop));
@@ -84,6 +96,15 @@ impl Array {
         };
         let step = start..end.min(start + MOST_BLOCKS_IN_STEP);
 
+        // The running jobs need the store too.
+        let first = if old.blocks.end > block(needed) { old.blocks.start } else { step.start };
+        let bytes =
+            (step.end - first) * job.binding.rate().positions(0).end * job.binding.stations.len() as u64;
+        ensure!(
+            store.free_bytes().await.is_none_or(|free| free >= 2 * bytes),
+            "the store has too little room for the backlog in {folder}"
+        );
+
         let (cluster, stations) =
             (&Unnoticed(self.clone()), BTreeSet::from_iter(job.binding.stations.values()));
         let readers = Vec::from_iter(stations.into_iter().map(|&it| (it, Reader::new(it, None))));
@@ -102,7 +123,6 @@ impl Array {
             return Ok(false);
         }
         copied?;
-        let first = if old.blocks.end > block(needed) { old.blocks.start } else { step.start };
         self.replace_moved(folder, &old, Moved { blocks: first..step.end, ..old.clone() }).await?;
         Ok(true)
     }
@@ -114,6 +134,23 @@ impl Array {
             Ok(is_next.then(|| Change::Moved(folder.into(), new.clone())))
         };
         self.log().await?.change(decide).await
+    }
+
+    /// The objects that a job still needs of what was moved, each with its least length.
+    pub(crate) async fn moved_objects(&self, folder: &str) -> Result<Vec<(String, u64)>> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        let array = &log.view().state;
+        let Some((job, needed)) = array.jobs.get(folder).and_then(|job| Some((job, job.needed?))) else {
+            return Ok(Vec::new());
+        };
+        let (Range { start, end }, binding) = (job.moved.blocks.clone(), &job.binding);
+        let blocks =
+            array.halt(folder).outside_holes(start.max(binding.rate().block(binding.origin() + needed))..end);
+        let of = |block| {
+            binding.stations.values().map(move |&it| (name_of(folder, it, block), size_of::<u32>() as u64))
+        };
+        Ok(blocks.into_iter().flatten().flat_map(of).collect())
     }
 
     /// A block that has been moved. It is empty if it is all gap.

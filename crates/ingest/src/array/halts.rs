@@ -85,7 +85,7 @@ impl Halt {
     }
 
     /// The oldest `count` blocks that may give way, and that lie before `limit`.
-    fn next_to_give(&self, count: u64, limit: Block) -> Option<Range<Block>> {
+    pub fn next_to_give(&self, count: u64, limit: Block) -> Option<Range<Block>> {
         let start = self.place.filter(|_| self.stage == Stage::Placed)?.1;
         let start = start.max(self.holes.last().map_or(0, |last| last.end));
         Some(start..limit.min(start + count)).filter(|hole| !hole.is_empty())
@@ -111,8 +111,16 @@ pub(super) struct Pressure {
     pub stopped: Vec<String>,
     /// Running jobs keep the blocks from here on too, so those would free no room.
     pub limit: Block,
-    /// That of the running jobs' antennas.
-    pub leeway: Leeway,
+    /// Those of the running jobs' antennas.
+    leeways: Vec<Leeway>,
+}
+
+impl Pressure {
+    /// How many blocks to free at a time, if that is due even after so many.
+    pub fn step(&self, freed: u64) -> Option<u64> {
+        // With nothing to spare, the holders would give a listener up that a running job waits for.
+        self.leeways.iter().filter(|it| it.spare + freed <= it.margin / 2).map(|it| it.margin).max()
+    }
 }
 
 impl Array {
@@ -144,7 +152,7 @@ impl Array {
         let mut plan = self.log().await?.view().state.plan();
         plan.listeners.retain(|station, _| read.contains(station));
         let holders = self.ask_holders(plan.machines.iter().copied(), 0..0).await;
-        Ok(plan.least_leeway(&holders).map(|leeway| Pressure { stopped, limit, leeway }))
+        Ok(Some(Pressure { stopped, limit, leeways: plan.leeways(&holders, date - limit) }))
     }
 
     /// Notes which jobs have stopped, and has them give way if that is due. Anybody may call it at any time.
@@ -163,13 +171,14 @@ impl Array {
                 self.end_halt(folder).await?;
             }
         }
-        // With nothing to spare, the holders would give a listener up that a running job waits for.
-        let is_due = |it: &Pressure| it.leeway.spare <= it.leeway.margin / 2;
         let pressure = if has_stopped { self.pressure(jobs).await? } else { None };
-        let Some(Pressure { stopped, limit, leeway }) = pressure.filter(is_due) else { return Ok(()) };
+        let Some((step, Pressure { stopped, limit, .. })) = pressure.and_then(|it| Some((it.step(0)?, it)))
+        else {
+            return Ok(());
+        };
         for (folder, job) in bound.iter().filter(|(folder, _)| stopped.contains(folder)) {
             let (halt, end) = (log.view().state.halt(folder), job.binding.blocks(u64::MAX).end);
-            if let next_hole @ Some(_) = halt.next_to_give(leeway.margin, limit.min(end))
+            if let next_hole @ Some(_) = halt.next_to_give(step, limit.min(end))
                 && halt.next_hole.is_none()
             {
                 self.replace_halt(folder, &halt, Halt { next_hole, ..halt.clone() }).await?;

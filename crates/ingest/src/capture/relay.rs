@@ -123,8 +123,9 @@ impl Relay<'_> {
     async fn await_answers(&self, log: &Replica<Letters>, me: u64) -> Result<Vec<Answer>> {
         let (store, mut seen) = (&self.journal.store, 0);
         // Since when the other could have signed, and could have stored its answer.
-        let [mut looked_at, mut silent_since, mut stuck_since] = [Instant::now(); 3];
+        let (mut silent_since, mut stuck_since) = (Instant::now(), None::<Instant>);
         loop {
+            let began = Instant::now();
             sleep(LOOK_EVERY).await;
             log.refresh().await?;
             let letter = log.view().state.0.get(&me).cloned();
@@ -142,17 +143,15 @@ impl Relay<'_> {
                 }
                 None => return Ok(Vec::new()),
             };
+            if std::mem::replace(&mut seen, signs) != signs || began.elapsed() > LONGEST_LOOK {
+                silent_since = Instant::now();
+            }
+            let is_silent = silent_since.elapsed() >= GIVE_UP_AFTER;
             let could_go_on =
-                silent_since.elapsed() < GIVE_UP_AFTER && self.is_half_full() && self.can_put().await;
-            let now = Instant::now();
-            let was_away = now - std::mem::replace(&mut looked_at, now) > LONGEST_LOOK;
-            if std::mem::replace(&mut seen, signs) != signs || was_away {
-                silent_since = now;
-            }
-            if !could_go_on || was_away {
-                stuck_since = now;
-            }
-            self.reach.note_absent((now - silent_since.min(stuck_since) >= GIVE_UP_AFTER).then_some(now));
+                !is_silent && began.elapsed() < GIVE_UP_AFTER && self.is_half_full() && self.can_put().await;
+            stuck_since = could_go_on.then(|| stuck_since.unwrap_or_else(Instant::now));
+            let is_stuck = stuck_since.is_some_and(|since| since.elapsed() >= GIVE_UP_AFTER);
+            self.reach.note_absent((is_silent || is_stuck).then(Instant::now));
         }
     }
 
@@ -163,7 +162,7 @@ impl Relay<'_> {
 
     async fn can_put(&self) -> bool {
         let put = async { anyhow::Ok(self.journal.store.discard(&self.put(encode(&())).await?).await?) };
-        timeout(LONGEST_LOOK, put).await.is_ok_and(|outcome| outcome.is_ok())
+        timeout(2 * GIVE_UP_AFTER, put).await.is_ok_and(|outcome| outcome.is_ok())
     }
 
     async fn answer_all(&self, log: &Replica<Letters>, me: u64) -> Result<()> {

@@ -84,11 +84,18 @@ impl Plan {
         self.listeners.values().filter_map(|listeners| listeners.iter().filter_map(of).max()).min()
     }
 
-    /// Until the first listener drops what it alone may hear, or under three disks have room.
-    pub fn least_leeway(&self, holders: &BTreeMap<SocketAddr, HolderStatus>) -> Option<Leeway> {
-        let listeners = self.listeners.values().flatten().filter_map(|it| holders.get(it)?.leeway());
-        let mut all = Vec::from_iter(holders.values().map(HolderStatus::leeway));
-        all.sort_by_key(|it| it.map(Reverse));
-        listeners.chain(all.get(2).copied().flatten()).min()
+    /// That, and the same until any listener drops what it alone may hear, or under three disks have room. Those two
+    /// leave out a disk that is too small even for the last so many blocks, since freeing older ones cannot help it.
+    pub fn leeways(&self, holders: &BTreeMap<SocketAddr, HolderStatus>, blocks: u64) -> Vec<Leeway> {
+        let mut all = Vec::from_iter(holders.values());
+        all.sort_by_key(|it| it.leeway().map(Reverse));
+        let disks =
+            self.listeners.values().flatten().filter_map(|it| holders.get(it)).chain(all.get(2).copied());
+        let can_be_helped = |it: &&HolderStatus| {
+            HolderStatus { kept_bytes: 0, stations: BTreeMap::new(), ..**it }
+                .leeway()
+                .is_some_and(|it| it.spare > blocks)
+        };
+        disks.filter(can_be_helped).filter_map(HolderStatus::leeway).chain(self.leeway(holders)).collect()
     }
 }
