@@ -11,7 +11,7 @@ The oldest 30 s of them, or a third of a small disk, then become a hole in that 
 | where did it stop? | what the holders have, one lease after the halt is announced | the stop's date may be wrong, and a hole must never cover what was read |
 | what if it is resumed meanwhile? | a reader ends the halt in the same log, so no hole can follow | a look at the job's state can be stale by the time that the hole is written |
 | which jobs? | those that have stopped, or for which no worker is fit | any job that stands still: the night itself would give way to a side job during a short fault |
-| who sees to it? | the holder that logs gaps, since that duty passes on by progress | the leader has no part in the array's log but trims |
+| who sees to it? | the holder that logs gaps, and one other in each period | the leader has no part in the array's log but trims |
 
 **A wrong guess.** The first form placed a halt again at once after an export had ended it. A stale look at a job that had just been resumed could then have made a hole in what it had read.
 
@@ -27,7 +27,7 @@ What it had heard when it stopped is copied once a hole would be due even with a
 | in what form? | an object for each block, named by it, and one range in the map's log | the index of accepted samples would have 60 bytes for each block of each antenna, in every reader's memory |
 | when are the disks free? | after the range is logged, and the store has a copy of that log | a restored etcd would otherwise send the job to disks that have overwritten it |
 | need the job be held still? | no. A released block never changes, and a reader that misses it looks at the log again | |
-| before or after later samples give way? | only if those are too few | the first form moved it first, to keep more of them. A tester (a model) filled a small store that way, which stopped a night that holes alone would have saved |
+| before or after later samples give way? | only if those are too few, or it is no longer than a hole | the first form moved it first, to keep more of them. A tester (a model) filled a small store that way, which stopped a night that holes alone would have saved |
 | how much of the store? | a directory keeps at least as much free as the backlog takes | a bucket does not tell its room |
 
 **Cost.** That holder keeps the cluster's ledger in memory, and reads its news every second or few.

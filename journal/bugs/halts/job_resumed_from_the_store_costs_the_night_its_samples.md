@@ -8,6 +8,8 @@
 
 **Cause.** Read. Only a hole makes a halt outlast a resume. Reading from the store frees no disk either, and the move leaves only about a minute of room, however much it has moved.
 
-**Suggested fix.** Let the halt last until the job has read beyond what has moved, too.
+**Fix.** The halt lasts until the job has read beyond what has moved, too. With no other job at work, it counts as running, so stopped ones give way to it.
+
+**Cost.** Its later samples can give way meanwhile.
 
 **Test.** `halts/_job_resumed_from_the_store_costs_the_night_its_samples`. CI skips it, since a busy machine makes the first hole before the resume. It also showed with disks of 128 s, a backlog of 100 s and a job at 1.3 times real time.

@@ -8,6 +8,8 @@
 
 **Cause.** Read. Since d74777bb, `least_leeway` gives the least leeway with its own margin, which is 0 for a disk of no capacity. `review_halts` makes holes of `margin` blocks, so they are empty. With a tiny disk they are slower than the sky.
 
-**Suggested fix.** Take the step from the disks that are due and have room to gain. Leave out a listener that no hole can help, or it will erase samples for nothing.
+**Fix.** Holes go by the largest disk that is due, and a disk that is too small for the running jobs themselves has no say.
+
+**Cost.** None.
 
 **Test.** `halts/listener_without_room_keeps_a_cancelled_job_from_giving_way`.

@@ -8,6 +8,8 @@
 
 **Cause.** Read. Since 3a5609cd, `await_answers` calls `can_put` once memory is half full. If that takes over 1.3 s, the look counts as an absence of its own, and resets `silent_since`. So it does at every look.
 
-**Suggested fix.** Do not count the time of `can_put` as an absence, or run it beside the looks.
+**Fix.** The time of its own put no longer counts as an absence, and that put may take 6 s.
+
+**Cost.** None.
 
 **Test.** `halts/lone_capture_never_passes_a_hole_on_a_slow_store`.

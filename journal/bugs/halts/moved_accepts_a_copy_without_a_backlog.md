@@ -8,6 +8,8 @@
 
 **Cause.** Read. `Journal::objects` lists only the lanes.
 
-**Suggested fix.** Add the moved blocks that lie in no hole.
+**Fix.** `Journal::objects` names the moved blocks that the job still needs.
+
+**Cost.** None.
 
 **Test.** `halts/moved_accepts_a_copy_without_a_backlog`.

@@ -8,6 +8,8 @@
 
 **Cause.** Read. Since 14e6b217, `move_backlogs` begins before any hole is due, even if holes would do. It takes no notice of the room in the store, and keeps the objects of a step that has failed.
 
-**Suggested fix.** Leave room in the store. If a put finds it full, delete that step and the copies that the disks still have, and go on with holes alone.
+**Fix.** A backlog that is longer than a hole moves only if holes would not free enough. A store in a directory keeps at least as much free as the backlog takes.
+
+**Cost.** Later samples give way sooner. A bucket does not tell its room, so a backlog that has to move can still fill one.
 
 **Test.** `halts/moved_backlog_fills_the_store_and_stops_the_night`.

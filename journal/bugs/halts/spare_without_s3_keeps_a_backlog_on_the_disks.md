@@ -8,6 +8,8 @@
 
 **Cause.** Read. Only the holder that logs gaps moves backlogs. Logging needs only etcd, so it keeps that duty while its puts fail.
 
-**Suggested fix.** Let others step in, by rank, while the move is due and gets nowhere.
+**Fix.** One more worker of the map tries in each period, in turn. It stops once another has made its step first.
+
+**Cost.** Some blocks are stored twice, under one name.
 
 **Test.** `halts/spare_without_s3_keeps_a_backlog_on_the_disks`.

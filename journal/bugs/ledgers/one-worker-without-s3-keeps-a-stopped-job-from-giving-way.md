@@ -10,8 +10,6 @@ The disks filled, and the night was zeros from then to its end. Only that spare'
 **Cause.** Read, and the spare's log agrees. Only the holder that logs gaps reviews halts (`keep_reviewing_halts`), and that is a spare if there is one. Logging needs only etcd, so it keeps the duty.
 But `tell_next_hole` calls `prepare_to_free`, which puts to S3 and fails each time.
 
-**Fix.** [Holes need only etcd](stopped-jobs-leave-no-room-for-an-outage.md), which has the cost.
-
-**Left.** A stopped job's backlog is moved by the same worker, and waits while that is cut off from S3.
+**Fix.** [Holes need only etcd](stopped-jobs-leave-no-room-for-an-outage.md), which has the cost. A backlog is moved by [other workers in turn](nobody-takes-over-a-stopped-job-while-a-night-waits.md).
 
 **Test.** `ledgers/spare_without_s3_keeps_a_cancelled_job_from_giving_way`.

@@ -45,22 +45,28 @@ impl Array {
         let log = self.log().await?;
         while let Some(pressure) = self.pressure(jobs).await? {
             let Pressure { stopped, limit, .. } = &pressure;
-            let later = |folder: &String| {
-                let array = &log.view().state;
-                let end = array.jobs.get(folder)?.binding.blocks(u64::MAX).end.min(*limit);
-                array.halt(folder).next_to_give(end, end).map(|it| it.end - it.start)
-            };
-            let is_half_done = |folder: &String| {
-                log.view().state.jobs.get(folder).is_some_and(|job| job.moved.freed_to < job.moved.blocks.end)
-            };
-            if pressure.step(stopped.iter().filter_map(later).max().unwrap_or(0)).is_none()
-                && !stopped.iter().any(is_half_done)
+            let mut due = stopped.clone();
             {
-                break;
+                let array = &log.view().state;
+                let later = |folder: &String| {
+                    let end = array.jobs.get(folder)?.binding.blocks(u64::MAX).end.min(*limit);
+                    array.halt(folder).next_to_give(end, end).map(|it| it.end - it.start)
+                };
+                let are_holes_too_few =
+                    pressure.step(stopped.iter().filter_map(later).max().unwrap_or(0)).is_some();
+                due.retain(|folder| {
+                    let Some(job) = array.jobs.get(folder) else { return false };
+                    // One that is no longer than a hole costs the store little, and could not move in its outage.
+                    let left =
+                        array.halt(folder).heard_to().saturating_sub(job.kept().map_or(0, |it| it.start));
+                    are_holes_too_few
+                        || pressure.step(0) >= Some(left)
+                        || job.moved.freed_to < job.moved.blocks.end
+                });
             }
             // One that cannot be read must not hold the others up.
             let mut outcomes = Vec::new();
-            for folder in stopped {
+            for folder in &due {
                 outcomes.push(self.move_some(jobs, folder, *limit).await);
             }
             if !outcomes.iter().any(|it| matches!(it, Ok(true))) {
@@ -70,7 +76,7 @@ impl Array {
         Ok(())
     }
 
-    /// Returns whether there was anything before `limit`.
+    /// Returns whether there was anything before `limit`, and nobody else has moved it meanwhile.
     async fn move_some(&self, jobs: &Jobs, folder: &str, limit: Block) -> Result<bool> {
         let (log, store) = (self.log().await?, &self.0.links.store);
         let (job, halt) = {
@@ -123,8 +129,10 @@ impl Array {
             return Ok(false);
         }
         copied?;
+        log.refresh().await?;
+        let is_first = log.view().state.jobs.get(folder).is_some_and(|job| job.moved == old);
         self.replace_moved(folder, &old, Moved { blocks: first..step.end, ..old.clone() }).await?;
-        Ok(true)
+        Ok(is_first)
     }
 
     /// Does nothing if it is not the `old` one any more.

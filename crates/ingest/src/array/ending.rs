@@ -146,7 +146,7 @@ impl Array {
                 sleep(patience.min(MARGIN)).await;
                 return log.refresh().await.map(|()| None);
             } else if purpose == Purpose::Job && halt.lasts() {
-                let end = binding.rate().positions(halt.given_to().unwrap_or(0)).start;
+                let end = binding.rate().positions(halt.given_to(&moved).unwrap_or(0)).start;
                 let (room, step) = (end.saturating_sub(binding.origin() + offset), least.min(most).max(1));
                 if room < step {
                     self.end_halt(folder).await?;

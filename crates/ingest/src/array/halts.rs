@@ -71,12 +71,11 @@ impl Halt {
         self.holes.iter().chain([&(end..end)]).map(before).filter(|run| !run.is_empty()).collect()
     }
 
-    /// The end of the last hole, if this halt has made one. A job that is resumed gives way until it has read that far.
-    pub fn given_to(&self) -> Option<Block> {
-        self.holes
-            .last()
-            .map(|last| last.end)
-            .filter(|&end| self.stage == Stage::Placed && end > self.heard_to())
+    /// The end of the last hole that this halt has made, or of what has `moved`. Reading those frees no disk, so a job that
+    /// is resumed gives way until it has read that far.
+    pub fn given_to(&self, moved: &Range<Block>) -> Option<Block> {
+        let hole = self.holes.last().map(|last| last.end).filter(|&end| end > self.heard_to());
+        hole.or((!moved.is_empty()).then_some(moved.end)).filter(|_| self.stage == Stage::Placed)
     }
 
     /// The end of what had been heard at the last stop that was placed.
@@ -133,22 +132,28 @@ impl Array {
     }
 
     pub(super) async fn pressure(&self, jobs: &Jobs) -> Result<Option<Pressure>> {
-        let (mut running, mut stopped) = (self.claimants().await?, Vec::new());
-        for folder in Vec::from_iter(running.keys().cloned()) {
-            let has_holes_ahead = self.log().await?.view().state.halt(&folder).given_to().is_some();
-            if has_holes_ahead || jobs.look(&folder, stop_of).await?.flatten().is_some() {
-                running.remove(&folder);
-                stopped.push(folder);
+        let (bound, date) = (self.claimants().await?, self.0.links.date());
+        let is_at_work = |kept: &Range<Block>| kept.start <= date + blocks(LEAD) && kept.end > date;
+        let (mut running, mut resumed, mut stopped) = (Vec::new(), Vec::new(), Vec::new());
+        for (folder, job) in &bound {
+            let halt = self.log().await?.view().state.halt(folder);
+            if jobs.look(folder, stop_of).await?.flatten().is_some() {
+                stopped.push(folder.clone());
+            } else if let Some(kept) = job.kept() {
+                let gives_way = halt.given_to(&job.moved.blocks).is_some();
+                if gives_way { &mut resumed } else { &mut running }.push((folder, job, kept));
             }
         }
-        let date = self.0.links.date();
-        let is_at_work = |kept: &Range<Block>| kept.start <= date + blocks(LEAD) && kept.end > date;
-        let running =
-            Vec::from_iter(running.values().filter_map(|job| Some((job, job.kept().filter(is_at_work)?))));
-        let limit = running.iter().map(|(_, kept)| kept.start.min(date)).min();
+        running.retain(|(.., kept)| is_at_work(kept));
+        if running.is_empty() {
+            running.extend(resumed.into_iter().filter(|(.., kept)| is_at_work(kept)));
+        } else {
+            stopped.extend(resumed.into_iter().map(|(folder, ..)| folder.clone()));
+        }
+        let limit = running.iter().map(|(.., kept)| kept.start.min(date)).min();
         let Some(limit) = limit.filter(|_| !stopped.is_empty()) else { return Ok(None) };
         // Other antennas' disks may fill, since that costs those jobs nothing.
-        let read = BTreeSet::from_iter(running.iter().flat_map(|(job, _)| job.binding.stations.values()));
+        let read = BTreeSet::from_iter(running.iter().flat_map(|(_, job, _)| job.binding.stations.values()));
         let mut plan = self.log().await?.view().state.plan();
         plan.listeners.retain(|station, _| read.contains(station));
         let holders = self.ask_holders(plan.machines.iter().copied(), 0..0).await;
@@ -160,12 +165,12 @@ impl Array {
         let log = self.log().await?;
         log.refresh().await?;
         let (bound, mut has_stopped) = (self.claimants().await?, false);
-        for folder in bound.keys() {
+        for (folder, job) in &bound {
             self.tell_next_hole(jobs, folder).await?;
             if jobs.look(folder, stop_of).await?.flatten().is_some() {
                 self.place_halt(jobs, folder).await?;
                 has_stopped = true;
-            } else if log.view().state.halt(folder).given_to().is_some() {
+            } else if log.view().state.halt(folder).given_to(&job.moved.blocks).is_some() {
                 has_stopped = true;
             } else {
                 self.end_halt(folder).await?;

@@ -6,12 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::Complaints;
 use crate::array::jobs::Jobs;
-use crate::array::map::{Bound, Logged};
+use crate::array::map::Logged;
 use crate::array::{AntennaMap, Array};
 
 const SHORTEST_PERIOD: Duration = Duration::from_secs(1);
@@ -46,30 +45,36 @@ fn rank(map: &AntennaMap, me: SocketAddr) -> Option<usize> {
     spare.or_else(|| Some(map.spares.len() + map.machines().iter().position(|&it| it == me)?))
 }
 
-/// Whoever takes turns at logging gaps sees to stopped jobs too. So that passes on even while no turn gets anywhere.
-pub async fn keep_reviewing_halts(array: Array, me: SocketAddr, turns: watch::Receiver<()>) {
+/// Whoever logs gaps sees to stopped jobs too. That one may be dead, or cut off from the store, so about one other joins
+/// in each period.
+pub async fn keep_reviewing_halts(array: Array, me: SocketAddr) {
     let jobs = &Jobs::new(array.0.links.store.clone());
     // A slow store must not keep later samples from giving way.
     tokio::join!(
-        see_to(&array, me, turns.clone(), jobs, || array.review_halts(jobs)),
-        see_to(&array, me, turns, jobs, || array.move_backlogs(jobs))
+        see_to(&array, me, jobs, || array.review_halts(jobs)),
+        see_to(&array, me, jobs, || array.move_backlogs(jobs))
     );
 }
 
 async fn see_to<Work: Future<Output = Result<()>>>(
     array: &Array,
     me: SocketAddr,
-    mut turns: watch::Receiver<()>,
     jobs: &Jobs,
     work: impl Fn() -> Work,
 ) {
     let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
-    loop {
+    for turn in 0usize.. {
         let period = period(log.view().state.machines());
         sleep(period).await;
-        let has_tried = turns.borrow_and_update().has_changed();
-        let is_mine = |job: &Bound| job.needed.is_some() && (has_tried || job.logged.by == Some(me));
-        if !log.view().state.jobs.values().any(is_mine) {
+        let is_mine = {
+            let state = &log.view().state;
+            let rank = state.map.as_ref().and_then(|map| map.machines().iter().position(|&it| it == me));
+            let bound = || state.jobs.values().filter(|job| job.needed.is_some());
+            // A job gives way only to another.
+            let joins = bound().count() > 1 && rank.is_some_and(|rank| turn % state.machines() == rank);
+            joins || bound().any(|job| job.logged.by == Some(me))
+        };
+        if !is_mine {
             jobs.forget().await;
         } else if let Err(error) = work().await {
             complaints.make(format_args!("cannot see to stopped jobs' samples for now: {error:#}"));
@@ -81,7 +86,7 @@ fn period(machines: usize) -> Duration {
     SHORTEST_PERIOD.max(PERIOD_PER_MACHINE * machines as u32)
 }
 
-pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr, taken: watch::Sender<()>) {
+pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr) {
     let (log, mut complaints) = (array.log().await.expect("it is open"), Complaints::default());
     let mut seen = BTreeMap::<String, Seen>::new();
     loop {
@@ -113,7 +118,6 @@ pub async fn keep_logging(array: Array, jobs: Arc<Jobs>, me: SocketAddr, taken: 
             }
         }
         for (folder, gives_up) in due {
-            taken.send_replace(());
             if let Err(error) = array.log_gaps_as(Some(me), &jobs, &folder, gives_up).await {
                 complaints.make(format_args!("cannot log gaps for now: {error:#}"));
             }

@@ -158,9 +158,8 @@ impl Service {
         runtime.spawn(holder.world().news.clone().keep_copying_logs(array.clone()));
         runtime.spawn(jobs.clone().release_spent(array.clone()));
         runtime.spawn(array.clone().keep_copying_doubted(holder.clone(), jobs.clone(), *address));
-        let (taken, turns) = watch::channel(());
-        runtime.spawn(gaps::keep_logging(array.clone(), jobs, *address, taken));
-        runtime.spawn(gaps::keep_reviewing_halts(array.clone(), *address, turns));
+        runtime.spawn(gaps::keep_logging(array.clone(), jobs, *address));
+        runtime.spawn(gaps::keep_reviewing_halts(array.clone(), *address));
         runtime.spawn(self.clone().follow(array, location.into()));
         Ok(())
     }
