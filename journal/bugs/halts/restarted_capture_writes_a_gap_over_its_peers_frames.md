@@ -8,6 +8,8 @@
 
 **Cause.** Read. Since 3a5609cd, `answer_all` takes one letter at a time, and signs only that one while its put waits. The restarted capture asks under a new number, sees no sign, and gives its peer up.
 
-**Suggested fix.** Answer letters side by side, or sign all that are open.
+**Fix.** While an answer is held up, each sign is for all who have asked.
+
+**Cost.** None.
 
 **Test.** `halts/restarted_capture_writes_a_gap_over_its_peers_frames`.

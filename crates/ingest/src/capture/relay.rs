@@ -39,7 +39,8 @@ enum Letter {
 #[derive(Serialize, Deserialize)]
 enum Change {
     Replace(u64, Letter),
-    Sign(u64),
+    /// For each of these askers.
+    Sign(Vec<u64>),
 }
 
 /// The last of each asker.
@@ -52,9 +53,11 @@ impl State for Letters {
     fn apply(&mut self, change: Change) {
         match change {
             Change::Replace(asker, letter) => _ = self.0.insert(asker, letter),
-            Change::Sign(asker) => {
-                if let Some(Letter::Asked { signs, .. }) = self.0.get_mut(&asker) {
-                    *signs += 1;
+            Change::Sign(askers) => {
+                for asker in askers {
+                    if let Some(Letter::Asked { signs, .. }) = self.0.get_mut(&asker) {
+                        *signs += 1;
+                    }
                 }
             }
         }
@@ -165,15 +168,29 @@ impl Relay<'_> {
         timeout(2 * GIVE_UP_AFTER, put).await.is_ok_and(|outcome| outcome.is_ok())
     }
 
+    /// By asker, each with its number. The job may have other captures, of other stations.
+    fn open_letters(&self, Letters(all): &Letters, me: u64) -> BTreeMap<u64, (u64, Vec<Question>)> {
+        let is_captured = |question: &Question| self.inbox.lock().stream(question.station).is_some();
+        let open = |(&asker, letter): (&u64, &Letter)| match letter {
+            Letter::Asked { number, questions, .. } if asker != me && questions.iter().all(is_captured) => {
+                Some((asker, (*number, questions.clone())))
+            }
+            _ => None,
+        };
+        all.iter().filter_map(open).collect()
+    }
+
     async fn answer_all(&self, log: &Replica<Letters>, me: u64) -> Result<()> {
         log.refresh().await?;
-        let letters = log.view().state.0.clone();
-        for (asker, letter) in letters.into_iter().filter(|&(asker, _)| asker != me) {
-            let Letter::Asked { number, questions, .. } = letter else { continue };
-            // The job may have other captures, of other stations.
-            let answers = questions.iter().map(|it| it.answer(self.inbox, self.folder));
-            let Ok(answers) = answers.collect::<Result<Vec<_>>>() else { continue };
-            let signs = repeat(|| log.change(|_| Ok(Some(Change::Sign(asker)))));
+        let open = self.open_letters(&log.view().state, me);
+        for (asker, (number, questions)) in open {
+            let answers =
+                questions.iter().map(|it| it.answer(self.inbox, self.folder)).collect::<Result<_>>()?;
+            // One that restarts meanwhile asks under another number, and must not take this capture for dead.
+            let sign = |letters: &Letters| {
+                Ok(Some(Change::Sign(self.open_letters(letters, me).into_keys().collect())))
+            };
+            let signs = repeat(|| log.change(sign));
             let letter = tokio::select! {
                 letter = self.enclose(answers) => letter?,
                 never = signs => match never {},
