@@ -367,7 +367,8 @@ impl Election {
         );
         let record =
             Record { author: self.contact.id, time: io.unix, changes: vec![Change::Lead(self.contact)] };
-        let append = Request::Append { index: self.head.index + 1, record: ledger::encode(&record) };
+        let append =
+            Request::Append { index: self.head.index + 1, record: ledger::encode(&record), stops_job: false };
         self.requests.ask(io, append, io.now);
         let heard_at = self.has_joined.then_some(self.heard_at.min(self.unable_since.unwrap_or(NEVER)));
         self.state = State::Claiming(Predecessor { lost, heard_at });

@@ -62,8 +62,9 @@ pub enum Request {
     ReadLog { from: u64 },
     /// Like [`Request::ReadLog`], but while there is no such record the answer is put off, for a time.
     WatchLog { from: u64 },
-    /// Answered by [`Reply::Appended`] or [`Reply::Yield`].
-    Append { index: u64, record: Bytes },
+    /// Answered by [`Reply::Appended`] or [`Reply::Yield`]. If it `stops_job`, the store then gets a copy of the log,
+    /// since no later deletion may call for one.
+    Append { index: u64, record: Bytes, stops_job: bool },
     /// Answered by [`Reply::Done`].
     Compact { index: u64, snapshot: Bytes },
     /// Answered by [`Reply::Tokens`] once there are `least` bytes, or the stream has ended, and by

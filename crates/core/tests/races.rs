@@ -86,7 +86,7 @@ impl Scene {
                         snapshot: None,
                         records: self.log[from as usize - 1..].to_vec(),
                     }),
-                    Request::Append { index, record } => {
+                    Request::Append { index, record, .. } => {
                         let is_free = index as usize > self.log.len();
                         self.log.extend(is_free.then_some(record));
                         Reply::Appended(is_free)

@@ -95,10 +95,16 @@ impl Parts {
             Request::WatchLog { from } => {
                 reply_with(log.wait(from, Duration::from_nanos(QUIET_AFTER)).await?)
             }
-            Request::Append { index, record } => match log.append(index, record).await? {
-                true if let Some(turn) = log.take_turn() => Reply::Yield(turn.as_nanos() as u64),
-                has_won => Reply::Appended(has_won),
-            },
+            Request::Append { index, record, stops_job } => {
+                let has_won = log.append(index, record).await?;
+                if has_won && stops_job {
+                    objects.copy_logs_soon();
+                }
+                match has_won {
+                    true if let Some(turn) = log.take_turn() => Reply::Yield(turn.as_nanos() as u64),
+                    has_won => Reply::Appended(has_won),
+                }
+            }
             Request::Compact { index, snapshot } => {
                 log.compact(index, snapshot).await.map(|()| Reply::Done)?
             }

@@ -248,6 +248,11 @@ impl<Server> Endpoints<Server> {
         answer
     }
 
+    /// The store has shown that it takes such calls again, so those that are stuck may be made anew.
+    pub fn allow_repeats(&self, timeouts: Timeouts) {
+        self.repeats(timeouts).give_back(usize::MAX);
+    }
+
     fn repeats(&self, timeouts: Timeouts) -> Arc<Repeats> {
         self.standing().repeats.entry(timeouts.kind.map(|(call, _)| call)).or_default().clone()
     }

@@ -162,13 +162,17 @@ impl Site {
         let fresh = Descriptor::generate(etcd.to_vec());
         // The log comes first, so that no descriptor names a log that was never made.
         if !etcd.is_empty() {
-            let etcd = self.etcd(&fresh).await?;
-            etcd.check_members(&fresh.cluster).await?;
-            etcd.transact(EtcdLog::creation(&fresh.cluster)).await?;
+            self.create_log(&fresh).await?;
         } else if let Root::S3(_) = root {
             return Err(self.refusal("an S3 store needs etcd for its log: pass --etcd URL,URL,URL"));
         }
         self.save(root, fresh, Save::IfAbsent).await
+    }
+
+    async fn create_log(&self, descriptor: &Descriptor) -> Result<()> {
+        let etcd = self.etcd(descriptor).await?;
+        etcd.check_members(&descriptor.cluster).await?;
+        etcd.transact(EtcdLog::creation(&descriptor.cluster)).await.map(drop)
     }
 
     /// Replaces the descriptor, and then what etcd records of it. If it is cut short between the two, the store
@@ -184,7 +188,18 @@ impl Site {
         let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
         let claim = if is_elsewhere { Claim::Disregard } else { Claim::IfUnclaimed };
-        let marks = self.marks(&mut objects, &mut found, claim).await?;
+        // etcd's snapshot may be from before the store was made. At other addresses it may as well be the wrong etcd.
+        let may_begin_anew =
+            asked.map_or(came_with.etcd == found.descriptor.etcd, |it| it == Direction::Forward);
+        let marks = match self.marks(&mut objects, &mut found, claim).await {
+            Err(lost)
+                if lost.is_corrupt() && takes_over && may_begin_anew && Copies::exist(&objects).await? =>
+            {
+                self.create_log(&found.descriptor).await?;
+                self.marks(&mut objects, &mut found, claim).await?
+            }
+            marks => marks?,
+        };
         let unguarded = |found: &Found, marks: &Option<Marks>| {
             let home = marks.as_ref().map(|marks| marks.home.clone());
             Result::<_>::Ok(

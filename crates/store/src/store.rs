@@ -25,7 +25,7 @@ use crate::origin::Origin;
 use crate::place::Place;
 use crate::settings::Settings;
 use crate::site::{MARKS, OBJECTS, Root, Site};
-use crate::{Error, InitOptions, Log, Result};
+use crate::{Error, InitOptions, Log, Patience, Result};
 
 const NO_ROOM_FOR_COPY: &str = "the store has no room for a copy of the log, so take a new snapshot of etcd";
 
@@ -279,6 +279,12 @@ impl Store {
         };
         self.0.guard.may_delete().await?;
         self.0.guard.heed(copies.make().await)
+    }
+
+    /// Has the logs [copied](Store::copy_logs), and doesn't wait for it.
+    pub fn copy_logs_soon(&self) {
+        let store = self.clone();
+        tokio::spawn(async move { Patience::BRIEF.for_object().retry(|| store.copy_logs()).await });
     }
 
     /// Runs a writer of live input, and [copies](Store::copy_logs) what it has appended every few seconds. Otherwise only

@@ -5,7 +5,6 @@
   The same happened 8 s after the job's end, and after `status`, `cat` or `export`. With `kahn run` the output stays.
 - **Promise:** "The copy has all that a command or `feed --acks` has acknowledged. A running job repeats its last few seconds" (docs/backups.md). This job was not running.
 - **Cause:** The leader copies the log only before it deletes something, and a job that ends before its first checkpoint leaves nothing to delete. `wait` does not confirm the outcome, as `run` does. So the end stays uncopied until the next command that changes something.
-- **Suggested fix:** Have the leader copy the log once a job has stopped, and `wait` confirm as `run` does.
 - **Test:** `tests/bugs/chores/restore_loses_a_short_job_that_wait_has_called_finished.py`.
-
-Open.
+- **Fix:** The leader copies the log after each record that stops a job, and `wait` copies it before it exits.
+- **Cost:** Two more copies of the log for a job. `wait` can take 10 s longer on a store that hangs, and then warns.

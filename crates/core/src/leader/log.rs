@@ -251,7 +251,11 @@ impl Log {
             let record = Record { author: self.contact.id, time: io.unix, changes };
             let bytes = ledger::encode(&record);
             self.bytes_since_compaction += bytes.len();
-            self.requests.ask(io, Request::Append { index, record: bytes }, Purpose::Append(record, actions));
+            let is_stop =
+                |it: &Change| matches!(it, Change::Job(_, JobChange::InRun(_, RunChange::Stop { .. })));
+            let append =
+                Request::Append { index, record: bytes, stops_job: record.changes.iter().any(is_stop) };
+            self.requests.ask(io, append, Purpose::Append(record, actions));
             self.appended_at = io.now;
         } else if self.state == State::MustRead {
             self.requests.ask(io, Request::ReadLog { from: index }, Purpose::Read);

@@ -42,6 +42,7 @@ use crate::terminal::note;
 
 /// `wait` says what holds a job up once that has lasted this long.
 const QUIET_HOLD: Duration = Duration::from_secs(5);
+const COPYING_TIME: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "\
 To begin:
@@ -255,9 +256,22 @@ impl JobArgument {
             delay.tell(&client.status(&self.name)?);
             client.poll(&self.name).await?;
         }
-        client.store().mark_sight().await;
+        if client.store().mark_sight().await {
+            secure_end(&client).await;
+        }
         exit::of_job(&client, &self.name, &Default::default()).await
     }
+}
+
+/// Has a job's end outlast the loss of etcd, since its input may now be deleted. The leader tries too, so a store that is out
+/// of reach is not waited for.
+async fn secure_end(client: &Client) {
+    let cause = match tokio::time::timeout(COPYING_TIME, client.store().copy_logs()).await {
+        Ok(Err(error)) if !error.is_denied() => error.to_string(),
+        Ok(_) => return,
+        Err(_) => "the store does not answer".into(),
+    };
+    tracing::warn!("an older snapshot of etcd may have the job unfinished: {cause}");
 }
 
 /// What holds up a job that a command waits for.

@@ -215,13 +215,13 @@ impl World<'_> {
                     records,
                 });
             }
-            Request::Append { index, record } if position(index) == Some(records.len()) => {
+            Request::Append { index, record, .. } if position(index) == Some(records.len()) => {
                 if self.append(record) {
                     self.occasion(Occasion::Commit, Some(worker));
                 }
                 return Reply::Appended(true);
             }
-            Request::Append { index, record } => {
+            Request::Append { index, record, .. } => {
                 return Reply::Appended(position(index).is_some_and(|position| records[position] == record));
             }
             Request::Compact { index, snapshot: state } => {

@@ -86,9 +86,12 @@ struct Chain {
 impl Copies {
     /// `objects` are all of the store's.
     pub fn new(home: Arc<Home>, objects: &Objects) -> Self {
-        let (ballast, objects) =
-            (Ballast::new(objects), objects.within(OBJECTS).within(MARKS).within("copies"));
-        Self { home, objects, ballast, made: Mutex::default() }
+        Self { home, objects: folder(objects), ballast: Ballast::new(objects), made: Mutex::default() }
+    }
+
+    /// Whether there is any among all of a store's objects.
+    pub async fn exist(objects: &Objects) -> Result<bool> {
+        Ok(!folder(objects).is_empty().await?)
     }
 
     /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
@@ -302,6 +305,10 @@ impl Copies {
         let found = Slot::Snapshot(index).open(&place, frame).and_then(decode);
         Ok(found.inspect_err(|error| tracing::warn!("a copy of the log is damaged: {error}")).ok())
     }
+}
+
+fn folder(objects: &Objects) -> Objects {
+    objects.within(OBJECTS).within(MARKS).within("copies")
 }
 
 fn keys_in(outcome: &Outcome) -> Keys {

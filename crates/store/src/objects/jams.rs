@@ -16,14 +16,14 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Objects, SILENCE, trial_name};
+use super::{Objects, SILENCE, timeouts, trial_name};
 use crate::Result;
 use crate::motion::Motion;
 
 /// MinIO keeps shards of up to 128 KiB with their metadata, and an object has at least two.
 const SMALL_BYTES: usize = 256 << 10;
-/// MinIO's peers take about this long to notice a freeze, and from then on take small puts.
-const PATIENCE: Duration = Duration::from_secs(20);
+/// MinIO's peers take up to twice this to notice a freeze, and from then on take small puts.
+const PATIENCE: Duration = Duration::from_secs(15);
 /// A shard must have 8 MiB, and there are up to 12. The first flush is for the fewest.
 const FLUSH_MEBIBYTES: [usize; 2] = [32, 128];
 const PROMPT: Duration = Duration::from_secs(1);
@@ -91,9 +91,12 @@ impl Objects {
                 timeout(limit, server.put(&key, payload)).map(|put| matches!(put, Ok(Ok(_))))
             };
             // The first waits until the server takes small puts again. One that is slow at everything is given no more to do.
-            if put(PATIENCE, PutPayload::new()).await && put(PROMPT, PutPayload::new()).await {
+            if put(2 * PATIENCE, PutPayload::new()).await && put(PROMPT, PutPayload::new()).await {
                 let zeros = std::iter::repeat_n(Bytes::from(vec![0; 1 << 16]), mebibytes << 4);
                 let is_taken = put(2 * SILENCE, zeros.collect()).await;
+                if is_taken {
+                    objects.servers.allow_repeats(timeouts("put", 0));
+                }
                 tracing::debug!(
                     mebibytes,
                     is_taken,
@@ -121,10 +124,10 @@ mod tests {
         for _ in 0..15 {
             _ = tokio::join!(stuck(6), stuck(6));
         }
-        assert_eq!(flushes.take(), [(20, 32), (40, 128), (80, 128)]);
+        assert_eq!(flushes.take(), [(15, 32), (30, 128), (60, 128)]);
         for _ in 0..15 {
             jam.watch(async { Ok(()) }, note).await.unwrap();
-            _ = stuck(19).await;
+            _ = stuck(14).await;
         }
         assert_eq!(flushes.take(), []);
     }
