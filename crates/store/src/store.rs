@@ -290,6 +290,8 @@ impl Store {
     /// Runs a writer of live input, and [copies](Store::copy_logs) what it has appended every few seconds. Otherwise only
     /// a job that frees something would, and input for one that waits would go with etcd.
     pub async fn copying_logs<T>(&self, writing: impl Future<Output = T>) -> T {
+        // It may fill the disk, and a copy of hard links may have come to share the reserve.
+        self.0.log.refill_reserve().await;
         let (store, mut copier) = (self.clone(), JoinSet::new());
         // It is a task of its own, so that the writer never waits for it.
         copier.spawn(async move {
