@@ -22,8 +22,10 @@ Their times differ, but a store that has been moved has any.
 | gone, or the newest | still the last whole one | catches up |
 | otherwise | | changes nothing, and asks for `--go-back` or `--catch-up` |
 
+The snapshot's copy is looked for under every key, since the key may have been replaced after the backup. Logs that the snapshot lacks don't count towards a copy's age.
+
 A backup of 36bdd967 or earlier may have no copy of the log, so with its snapshot an old mark beside a newer one is a doubt even if that is gone. `--go-back` is refused where neither sign is there.
 
-**Left.** A late put of the snapshot's mark together with a failed delete of its copy of the log passes for a backup.
+**Left.** A late put of the snapshot's mark together with a failed delete of its copy of the log [passes for a backup](../bugs/restores/late-mark-and-failed-deletes.md).
 
 **Not built.** Asking at every doubt of the mark alone would hold up a restore after one failed delete, which the second sign settles. Having commands wait for their deletes would slow every acknowledgement, and a delete can still fail.

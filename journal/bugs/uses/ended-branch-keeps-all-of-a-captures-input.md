@@ -10,6 +10,7 @@ So the store grows at the rate of up to 64 antennas until `kahn rm`, and once it
 **Cause.** Read. A capture's sources share a lane, and each batch has parts of all. `Contents::trim` drops a batch only when every part is spent.
 `Journal::trim_without` leaves out the sources that are `over` only for the workers' journal, where `live/one_ended_branch_fills_the_disks` was the same bug.
 
-**Suggested fix.** Let a capture put a source that is over in objects of its own, and trim a lane's batches by source. Or free such a source with its lane, as for antennas, and say so.
+**Weighed, and not built.** Freeing such a source with its lane takes one line, but deletes unread input that is promised to stay. Keeping it needs a new format: the trim would copy that source's parts to
+objects beyond the lane's horizon, and list them in pages of their own, which a read searches first.
 
 **Test.** `uses/ended_branch_keeps_all_of_a_captures_input`, expected to fail.
