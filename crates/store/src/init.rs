@@ -22,8 +22,8 @@ use crate::mounts::Mounts;
 use crate::namesakes::forget_original;
 use crate::origin::Lineage;
 use crate::privacy::{Outsiders, close};
-use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site, claim_link};
-use crate::{Error, Log, Patience, Result, Store, http, s3};
+use crate::site::{Found, LOG, MARKS, NAMED_LOGS, Root, Save, Site, foreign_owner};
+use crate::{Error, Log, Patience, Result, Store, http, link, s3};
 
 const TOO_OLD: &str = "etcd's snapshot is from an earlier release, and these objects have been restored, moved or given a \
                        new key since, so their history may be another. Put back a newer snapshot, or the whole directory \
@@ -44,6 +44,13 @@ pub struct InitOptions {
     pub direction: Option<Direction>,
 }
 
+impl InitOptions {
+    /// Whether the store is to have the folders that its [links](link) lead to, whoever has had them.
+    fn takes_links(&self) -> bool {
+        self.takes_over || matches!(self.adoption, Some(Adoption::Moved))
+    }
+}
+
 /// Why a store gets a new key.
 #[derive(Clone, Debug)]
 pub enum Adoption {
@@ -59,16 +66,14 @@ impl Site {
     pub async fn init(&self, options: InitOptions) -> Result<Store> {
         let etcd = self.etcd_addresses(&options)?;
         let root = self.root().await?;
-        if let Root::Directory(path) = root.clone()
-            && (options.takes_over || matches!(options.adoption, Some(Adoption::Moved)))
-        {
-            off_thread(&self.location, move || claim_link(&path)).await?;
-        }
         let mut found = match self.load(&root).await? {
             Some(found) => found,
             None if options.adoption.is_some() => return Err(self.refusal("there is no kahn store here")),
             None => self.create(&root, &etcd).await?,
         };
+        if let (Root::Directory(path), true) = (root.clone(), options.takes_links()) {
+            found.read_only = off_thread(&self.location, move || foreign_owner(&path)).await?;
+        }
         found.read_only.clone().map_or(Ok(()), Err)?;
         if let Root::Directory(path) = root.clone() {
             off_thread(&self.location, move || {
@@ -182,9 +187,11 @@ impl Site {
         root: &Root,
         mut found: Found,
         came_with: &Descriptor,
-        InitOptions { adoption, takes_over, direction: asked, .. }: InitOptions,
+        options: InitOptions,
         has_caught_up: &mut bool,
     ) -> Result<Found> {
+        let (takes_links, InitOptions { adoption, takes_over, direction: asked, .. }) =
+            (options.takes_links(), options);
         let mut objects = self.objects_of(root, &found).await?;
         let is_elsewhere = matches!(adoption, Some(Adoption::Moved | Adoption::Restored(_)));
         let claim = if is_elsewhere { Claim::Disregard } else { Claim::IfUnclaimed };
@@ -251,6 +258,13 @@ impl Site {
             found.descriptor.credentials = Credentials::generate();
         }
         let ballast = Ballast::new(&objects);
+        if let (Root::Directory(path), true) = (root, takes_links) {
+            let claim = || {
+                let path = path.clone();
+                off_thread(&self.location, move || link::claim(&path))
+            };
+            ballast.make_way_for(claim).await?;
+        }
         let mut found =
             ballast.make_way_for(|| self.save(root, found.descriptor.clone(), Save::Replace)).await?;
         let marks = self

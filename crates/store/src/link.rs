@@ -1,54 +1,47 @@
-//! A store whose `objects` is a symbolic link. `cp -a` copies the link, so the copy has the original's very objects.
+//! A store with a symbolic link for one of its folders. `cp -a` copies the link, so the copy has the original's very files.
 //!
-//! Those therefore note which link is theirs. A rename keeps it, and a copy has another. All of this blocks.
+//! Such a folder therefore notes which directory's it is. All of this blocks.
 
 use std::fs;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::files::{Staged, is_copy_by, sync_directory};
-use crate::place::has_lasting_inodes;
-use crate::site::OBJECTS;
+use crate::place::Place;
+use crate::site::{LOG, MARKS, NAMED_LOGS, OBJECTS};
 use crate::{Error, Result};
 
 const NOTE: &str = "link";
 
-const SHARED: &str = "its `objects` is the copy of a link, and may lead to the original's, so it can only be read. Copy \
-                      the store with `cp -aL`. If the original is gone, run `kahn init --restored --take-over`";
+const SHARED: &str = "it is the copy of a link, and may lead to the original's files, so this store can only be read. Copy \
+                      a store with `cp -aL`. If the original is gone, run `kahn init --restored --take-over`";
 
-pub struct Link {
-    root: PathBuf,
-    identity: String,
-    is_copy: bool,
+/// Each folder that is a link, and whether that shows that it is a copy.
+fn links(root: &Path) -> impl Iterator<Item = (PathBuf, bool)> {
+    [OBJECTS, LOG, NAMED_LOGS, MARKS].map(|name| root.join(name)).into_iter().filter_map(|folder| {
+        let link = fs::symlink_metadata(&folder).ok().filter(fs::Metadata::is_symlink)?;
+        Some((folder, is_copy_by(&link)))
+    })
 }
 
-impl Link {
-    pub fn of(root: &Path) -> Option<Self> {
-        let link = fs::symlink_metadata(root.join(OBJECTS)).ok().filter(fs::Metadata::is_symlink)?;
-        let identity = match has_lasting_inodes(root) {
-            true => link.ino().to_string(),
-            false => root.canonicalize().ok()?.display().to_string(),
-        };
-        Some(Self { root: root.into(), identity, is_copy: is_copy_by(&link) })
-    }
+/// Why the store must not be written to, if so. The first to be seen is noted, unless it shows that it is a copy.
+pub fn refusal(root: &Path) -> Option<Error> {
+    let is_own = |(folder, is_copy): &(PathBuf, bool)| {
+        let noted = fs::read(folder.join(NOTE)).ok().and_then(|json| serde_json::from_slice(&json).ok());
+        if noted.is_none() && !is_copy {
+            // A full disk must not keep a user from emptying it.
+            _ = note(root, folder);
+        }
+        noted.map_or(!is_copy, |noted| Place::in_directory(root, ".").is_ok_and(|place| place.is(&noted)))
+    };
+    links(root).find(|link| !is_own(link)).map(|(folder, _)| Error::refused(folder.display(), SHARED))
+}
 
-    /// Why the store must not be written to, if so. The first link to be seen is noted, unless it shows that it is a copy.
-    pub fn refusal(&self) -> Option<Error> {
-        let is_own = match fs::read_to_string(self.root.join(OBJECTS).join(NOTE)) {
-            Ok(noted) => noted == self.identity,
-            Err(_) if self.is_copy => false,
-            Err(_) => {
-                // A full disk must not keep a user from emptying it.
-                _ = self.claim();
-                true
-            }
-        };
-        (!is_own).then(|| Error::refused(self.root.display(), SHARED))
-    }
+/// Has the linked folders be this store's.
+pub fn claim(root: &Path) -> Result<()> {
+    links(root).try_for_each(|(folder, _)| note(root, &folder))
+}
 
-    pub fn claim(&self) -> Result<()> {
-        let objects = self.root.join(OBJECTS);
-        Staged::write(&objects, &[self.identity.as_bytes()])?.replace(&objects.join(NOTE))?;
-        sync_directory(&objects)
-    }
+fn note(root: &Path, folder: &Path) -> Result<()> {
+    Staged::write(folder, &[&Place::in_directory(root, ".")?.to_json()])?.replace(&folder.join(NOTE))?;
+    sync_directory(folder)
 }

@@ -37,11 +37,6 @@ pub fn this_machine() -> String {
     hex::encode(digest(&SHA256, &names.concat()))
 }
 
-/// It blocks.
-pub fn has_lasting_inodes(path: &Path) -> bool {
-    !rustix::fs::statfs(path).is_ok_and(|disk| RENUMBERING.contains(&(disk.f_type as u32)))
-}
-
 impl Place {
     pub fn in_bucket(location: String, descriptor_written: i64) -> Self {
         Self { location, inode: None, made: Some(descriptor_written), born: None, device: 0 }
@@ -51,7 +46,7 @@ impl Place {
     pub fn in_directory(root: &Path, folder: &str) -> Result<Self> {
         let (folder, location) = (root.join(folder), root.canonicalize().at(root)?.display().to_string());
         let metadata = fs::metadata(&folder).at(&folder)?;
-        if !has_lasting_inodes(&folder) {
+        if rustix::fs::statfs(&folder).is_ok_and(|disk| RENUMBERING.contains(&(disk.f_type as u32))) {
             return Ok(Self { location, inode: None, made: None, born: None, device: 0 });
         }
         let made = metadata.created().ok().and_then(|time| time.duration_since(std::time::UNIX_EPOCH).ok());

@@ -16,7 +16,6 @@ use crate::error::{At, Kind, optional};
 use crate::files::{self, Staged, off_thread};
 use crate::guard::Guard;
 use crate::home::{Claim, Home};
-use crate::link::Link;
 use crate::location::Location;
 use crate::log::{Absence, Backend, Copies, DirectoryLog, EtcdLog, NamedLogs};
 use crate::marks::Marks;
@@ -27,7 +26,7 @@ use crate::place::Place;
 use crate::privacy::{Outsiders, close};
 use crate::settings::Settings;
 use crate::store::Parts;
-use crate::{Error, InitOptions, Log, Result, Store, etcd, names};
+use crate::{Error, InitOptions, Log, Result, Store, etcd, link, names};
 
 pub const OBJECTS: &str = "objects";
 pub const LOG: &str = "log";
@@ -370,29 +369,19 @@ fn find_in_directory(root: &Path) -> Result<Option<Found>> {
     let place = optional(Place::in_directory(root, OBJECTS))?;
     let place =
         place.ok_or_else(|| Error::corrupt(root.display(), "the store has lost its folder `objects`"))?;
-    Ok(Some(Found {
-        descriptor,
-        place,
-        read_only: foreign_owner(root, fs::metadata(&path).at(&path)?.uid())
-            .or_else(|| Link::of(root)?.refusal()),
-    }))
+    Ok(Some(Found { descriptor, place, read_only: foreign_owner(root)?.or_else(|| link::refusal(root)) }))
 }
 
 /// Root can write to another user's store, but that user could not read what it wrote.
-fn foreign_owner(root: &Path, owner: u32) -> Option<Error> {
+pub fn foreign_owner(root: &Path) -> Result<Option<Error>> {
+    let path = root.join(descriptor::NAME);
+    let owner = fs::metadata(&path).at(&path)?.uid();
     // A file server may give this user's files to another.
     let writes_as_owner = rustix::process::geteuid().as_raw() == owner
         || tempfile::tempfile_in(root).and_then(|file| file.metadata()).is_ok_and(|file| file.uid() == owner);
     let cause =
         format!("the store belongs to user {owner}, and others may only read it: use `sudo -u '#{owner}'`");
-    (!writes_as_owner).then(|| Error::refused(root.display(), cause))
-}
-
-/// Has a store's [linked](Link) objects be its own, if this user may write to it.
-pub fn claim_link(root: &Path) -> Result<()> {
-    let owner = fs::metadata(root.join(descriptor::NAME)).map(|file| file.uid());
-    let is_own = |_: &Link| owner.is_ok_and(|owner| foreign_owner(root, owner).is_none());
-    Link::of(root).filter(is_own).map_or(Ok(()), |link| link.claim())
+    Ok((!writes_as_owner).then(|| Error::refused(root.display(), cause)))
 }
 
 fn write_descriptor(root: &Path, descriptor: &Descriptor, mode: Save) -> Result<()> {

@@ -4,5 +4,5 @@
 - **How it showed:** A store's `log` was a symbolic link. `rm` in its `cp -a` copy exited 0, and the original no longer had the job.
 - **Promise:** A copy never changes the original (docs/backups.md).
 - **Cause:** crates/store/src/link.rs guards only `objects`, so the copy appends to the original's log.
-- **Suggested fix:** Guard a linked `log` in the same way, or refuse it.
+- **Fix:** All four folders of a store are guarded so. It costs four more looks at each opening.
 - **Test:** `tests/bugs/backups/copy_of_a_store_with_a_linked_log_removes_the_originals_job.py`.

@@ -4,5 +4,5 @@
 - **How it showed:** A store's `objects` was a symbolic link. `rm` in its `cp -al` copy exited 0, and deleted the original's output.
 - **Promise:** A copy never changes the original (docs/backups.md).
 - **Cause:** `Link::of` (crates/store/src/link.rs) knows a link by its inode, which `cp -al` keeps.
-- **Suggested fix:** Note the inode of the store's own folder too.
+- **Fix:** The note has the place of the store's own folder, and not the link's inode. So a link may also be made anew. That costs nothing.
 - **Test:** `tests/bugs/backups/hard_linked_copy_of_a_store_with_linked_objects_deletes_the_originals.py`.

@@ -5,6 +5,6 @@
 - **Promise:** "A copy never changes the original" (docs/backups.md). The manual neither offers nor forbids such a link.
 - **Cause:** `Place::in_directory` (crates/store/src/place.rs) knows a store by the inode and birth of `objects`, and follows the link. So the copy passes for the original after a rename, though its log is another.
 - **Test:** `tests/bugs/chores/copy_of_a_store_with_linked_objects_deletes_the_originals.py`.
-- **Fix:** The objects note the inode of the link that is theirs, in `objects/link`. A store with another link can only be read, until `init --moved` or `--restored --take-over`. With no note yet, a link from `cp -a` is known by its times.
-- **Cost:** A link that is made anew, as by `mv` between disks, needs that command.
+- **Fix:** A linked folder notes which directory is its store, in a file `link`. Any other store can only be read, until `init --moved` or `--restored --take-over`. With no note yet, a link from `cp -a` is known by its times.
+- **Cost:** A store with a link that `mv` takes to another disk needs that command.
 - **Left:** A copy that keeps no times, and is opened before this release has ever opened the original, takes the note. Links deeper within `objects` are not looked at.
