@@ -373,6 +373,28 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "they are nowhere")]
+    fn frames_of_a_clock_that_is_far_off_are_set_aside() {
+        let (mut listener, mut aside) = (Listener::new(RATE, span(30), 1 << 20), [0; 2]);
+        listener.listen_to(&[0, 1, 2, 3, 4], |_, _| {});
+        for now in 0..1000u64 {
+            // After 4 s, the first is 2 s ahead and the second a minute.
+            for (station, ahead) in (0..).zip([200, 6000, 0, 0, 0]) {
+                let position = (DUSK + now + if now < 400 { 0 } else { ahead }) * FRAME;
+                let frame = Frame { station, position, samples: (now + 1).to_le_bytes().repeat(8).into() };
+                _ = listener.assembler.hear(frame, ([10, 0, 0, 1], 1).into(), span(now + 1));
+            }
+            listener.tick(Moment { now: span(now + 1), date: span(DUSK + now + 1) }, |station, heard| {
+                if let Heard::SetAside(frame) = heard {
+                    aside[usize::from(station)] += frame.samples.len() as u64 / FRAME;
+                }
+            });
+        }
+        assert!(aside[0] > 500, "{aside:?}");
+        assert!(aside[1] > 500, "they are nowhere");
+    }
+
+    #[test]
     fn a_remeasure_does_not_vouch_for_times_that_an_earlier_clock_has_claimed() {
         let (mut listener, mut accepted) = (Listener::new(RATE, span(30), 1 << 20), vec![]);
         listener.listen_to(&[0, 1, 2], |_, _| {});

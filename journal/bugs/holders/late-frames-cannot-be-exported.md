@@ -7,5 +7,5 @@ Found by a developer (a model), by reading.
 - **Test:** The drill `what_a_listener_brings_back_after_it_was_given_up_is_set_aside`.
 - **Later:** Once the holders had overwritten that stretch, nobody knew its gaps, and nothing was set aside. A listener that was given up now sets aside all that it has of such a stretch.
   The drill is `what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside`. That costs room in the store for frames that may be no gaps.
-- **Left:** The listener may overwrite its drafts first, if its own disk has gone round. One that was killed while cut off, and not given up, sets aside only the gaps that holders still know.
+- **Left:** The listener may overwrite its drafts first, if its own disk has gone round: `what_a_listener_alone_has_heard_outlasts_its_own_disks_going_round` is expected to fail. One that was killed while cut off, and not given up, sets aside only the gaps that holders still know.
 - **Cost** (by reading, not timed): Each holder looks once a second for such stretches. Frames that are set aside take room on its disk, and in the job's store until `rm`.

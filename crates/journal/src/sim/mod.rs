@@ -318,6 +318,13 @@ fn a_stretch_that_only_an_absent_listener_may_have_heard_waits_for_it() {
     run(1312).unwrap();
 }
 
+/// In this seed a listener is destroyed beside small disks. The job goes on, but catches up too slowly.
+#[test]
+#[should_panic(expected = "Stuck(0, 202)")]
+fn a_job_catches_up_in_time_though_holders_keep_filling() {
+    run(711_378).unwrap();
+}
+
 #[test]
 fn a_seed_replays() {
     (0..5).for_each(|seed| assert_eq!(run(seed), run(seed)));

@@ -296,12 +296,12 @@ async fn a_listener_is_given_up_only_just_before_the_wait_would_cost_newer_sampl
 }
 
 /// The third listener alone hears some frames, is cut off and given up, and comes back at a second. Returns how many frames
-/// are gaps, and how many of those it has not set aside. The others' disks hold 30 s of what no job keeps.
-async fn frames_that_come_too_late(back_at: u64) -> (usize, usize) {
+/// are gaps, and how many of those it has not set aside. The `small` disks hold 30 s of what no job keeps.
+async fn frames_that_come_too_late(back_at: u64, small: &[usize]) -> (usize, usize) {
     let drill = Drill::start_job(1, 5, &[0, 1, 2], true);
-    drill.stop(&[0, 1, 3, 4]);
-    [0, 1, 3, 4].into_iter().for_each(|it| drill.sim.lock().machines[it].capacity = 200_000);
-    drill.start(&[0, 1, 3, 4]);
+    drill.stop(small);
+    small.iter().for_each(|&it| drill.sim.lock().machines[it].capacity = 200_000);
+    drill.start(small);
     drill.at(5).await;
     drill.cut(&[2], back_at, false);
     drill.leave_frames_to(2);
@@ -327,11 +327,17 @@ async fn frames_that_come_too_late(back_at: u64) -> (usize, usize) {
 
 #[tokio::test(start_paused = true)]
 async fn what_a_listener_brings_back_after_it_was_given_up_is_set_aside() {
-    let (gaps, lost) = frames_that_come_too_late(25).await;
+    let (gaps, lost) = frames_that_come_too_late(25, &[0, 1, 3, 4]).await;
     assert!(gaps > 0 && lost == 0, "{lost} of {gaps}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn what_a_listener_brings_back_after_the_others_have_gone_round_is_set_aside() {
-    assert_eq!(frames_that_come_too_late(200).await.1, 0, "no holder knew the gaps");
+    assert_eq!(frames_that_come_too_late(200, &[0, 1, 3, 4]).await.1, 0, "no holder knew the gaps");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has overwritten them")]
+async fn what_a_listener_alone_has_heard_outlasts_its_own_disks_going_round() {
+    assert_eq!(frames_that_come_too_late(200, &[0, 1, 2, 3, 4]).await.1, 0, "it has overwritten them");
 }
