@@ -6,3 +6,5 @@
 - **Status:** Open. No fix was tried, for lack of time.
 - **What a fix needs:** Changes that both checkpoints have passed must leave the ledger for the store, with their net effect left behind. `status`, mends and the choice of later positions all read the whole list. Sharing the names would only slow the growth.
 - **Test:** `tests/bugs/core/many_sets_of_a_wide_stage_pass_the_cap.py`, which is expected to fail.
+- **A second look, by reading:** A restart is worse. Each process's plan has every change, and its schedule parses each into a table of its own. Sharing the names in memory leaves a snapshot of 17 bytes for each position, twice over.
+  Counting the positions in the leader's budget would only turn this into a job that is out of memory. Neither was built.
