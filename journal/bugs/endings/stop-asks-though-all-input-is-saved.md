@@ -1,0 +1,8 @@
+# `stop` asks though all input is saved
+
+- **Found by:** A model, while trying to break the fixes of stops and mends.
+- **How it showed:** A Python stage had written all 10 events, and found their end. `stop` exited 1 and named unused input in an empty channel. Before f61dd360 it finished the job.
+- **Promise:** A generator that is joined to live input goes on until that input is used.
+- **Cause:** In `joins.rs` a user's join passes the end only by writing once more. One whose input `may_end`, and which writes only for that input, never does. Only `--drop-input` ends it.
+- **Suggested fix:** Let a stage say that it holds nothing, as [the opposite mistake](stop-drops-what-a-users-join-has-queued.md) needs too. Until then, say that the channel is empty and that only the stage's state is in doubt.
+- **Test:** `tests/bugs/endings/stop_asks_though_all_input_is_saved.py`.

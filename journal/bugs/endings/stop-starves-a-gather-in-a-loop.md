@@ -1,0 +1,8 @@
+# `stop` starves a `gather` in a loop
+
+- **Found by:** A model, while trying to break the fixes of stops and mends.
+- **How it showed:** The generator was ended with no `--drop-input`, and the job deadlocked. Of 100 acknowledged tokens, 1 was saved and none kept.
+- **Promise:** A stop takes back no acknowledged input, and ends a generator that such input waits for only on your word.
+- **Cause:** `reads_all` in `joins.rs` takes every `gather` and `merge` to read on without its generator. In a loop it waits for an input that never ends, and that only the generator keeps going.
+- **Suggested fix:** Count such a join among the `droppers` if one of its inputs comes from a loop.
+- **Test:** `tests/bugs/endings/stop_starves_a_gather_in_a_loop.py`.
