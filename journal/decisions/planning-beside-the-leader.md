@@ -27,7 +27,9 @@ It gets them as a `&Scope`, through which nothing can be sent or committed. Load
 
 Plans are not dropped for every change among other jobs, or a stream of small ones would keep a large one out for ever.
 
-**A wrong guess.** I took enough memory for enough. In the first drill, two jobs that were planned side by side took the same two workers of six. So a job that has a choice of workers is planned again if another large one was placed meanwhile.
+**A wrong guess.** I took enough memory for enough. In the first drill, two jobs that were planned side by side took the same two workers of six. So I had a job planned again if another large one was placed meanwhile.
+A tester showed that wrong in two ways. Short jobs that kept coming kept a large one from recovering. And jobs with no choice of workers each sized their windows by the same free memory, so that 6 of 14 no longer fitted after a restart.
+Large jobs now take turns to be launched, in the order in which they are ready. So the restart of one waits for another's try, as it always had. Lives and small jobs wait for none.
 
 **Another.** The leader at first looked for answers only at its tick. Those 25 ms cost a job of 70 workers a third move in `a_slow_machine_is_relieved_or_replaced_at_every_size`, so a task now wakes it.
 

@@ -5,7 +5,8 @@
 //!
 //! The design is explained in `journal/decisions/planning-beside-the-leader.md`.
 
-use std::sync::{Arc, Mutex};
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex, Weak};
 
 use kahn_protocol::time::Moment;
 
@@ -22,6 +23,25 @@ pub(super) struct Pending<T>(Arc<Mutex<Option<T>>>);
 
 /// Lets one job's tasks run one at a time, since its memory has room for only one set of plans.
 pub(super) type Turn = Arc<Mutex<()>>;
+
+/// A place in a [`Queue`], for as long as it is kept.
+pub(super) struct Place(Arc<()>);
+
+#[derive(Clone, Default)]
+pub(super) struct Queue(VecDeque<Weak<()>>);
+
+impl Queue {
+    pub fn join(&mut self) -> Place {
+        let place = Place(Arc::default());
+        self.0.retain(|other| other.strong_count() > 0);
+        self.0.push_back(Arc::downgrade(&place.0));
+        place
+    }
+
+    pub fn is_first(&self, place: &Place) -> bool {
+        self.0.iter().find_map(Weak::upgrade).is_some_and(|first| Arc::ptr_eq(&first, &place.0))
+    }
+}
 
 impl<T: Send + 'static> Pending<T> {
     pub fn ready(answer: T) -> Self {

@@ -77,7 +77,13 @@ impl Leader {
         let mut leader = Self {
             contact,
             history: History::new(&budget),
-            own: OwnWorker { registry, budget, most_at_once, large_launches: 0, needs_memory: false },
+            own: OwnWorker {
+                registry,
+                budget,
+                most_at_once,
+                launches: Default::default(),
+                needs_memory: false,
+            },
             members: Members::new(io.now, predecessor.lost),
             health: Health::default(),
             log: Log::new(contact, ledger, io),

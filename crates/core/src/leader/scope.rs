@@ -6,6 +6,7 @@ use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::{Cause, Event, EventKind, Job, JobChange, RunChange, RunId};
 
+use super::beside::Queue;
 use super::health::Health;
 use super::log::{Commits, OnCommit};
 use super::members::Members;
@@ -18,8 +19,8 @@ pub(super) struct OwnWorker {
     pub budget: Arc<Budget>,
     /// As [`MOST_AT_ONCE`](super::beside::MOST_AT_ONCE).
     pub most_at_once: usize,
-    /// How many runs of larger networks it has placed.
-    pub large_launches: u64,
+    /// The runs of larger networks that wait to be placed.
+    pub launches: Queue,
     /// A job's graph waits for memory that the worker's queues hold.
     pub needs_memory: bool,
 }

@@ -13,6 +13,7 @@ use super::floors::Whole;
 use super::placement::{Lack, Placement};
 use super::planning::{Plans, Shortage};
 use super::roster::Roster;
+use crate::leader::beside::Place;
 use crate::leader::members::Share;
 use crate::leader::scope::Scope;
 
@@ -21,19 +22,33 @@ use crate::leader::scope::Scope;
 const LEAST_REST: Time = SECOND;
 const REST_PER_WORK: Time = 4;
 
+/// A try that is under way, or waits for its turn.
+pub(super) struct Try {
+    /// Large jobs take turns. Side by side they would all take the same workers, and share out the same free memory.
+    place: Option<Place>,
+    attempt: Option<Attempt<Result<Plans, Shortage>>>,
+}
+
+impl Try {
+    fn has_turn(&self, scope: &Scope) -> bool {
+        self.place.as_ref().is_none_or(|place| scope.own.launches.is_first(place))
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Launch {
-    attempt: Option<Attempt<Result<Plans, Shortage>>>,
+    /// A job that comes to wait for anything else must drop it.
+    pub open: Option<Try>,
     began: Time,
-    /// The leader's count of large launches then.
-    launches: u64,
     /// Set while the last try stands refused.
     retry_at: Option<Time>,
 }
 
 impl Launch {
-    pub fn is_planning(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|attempt| !attempt.answer.is_ready())
+    pub fn is_planning(&self, scope: &Scope) -> bool {
+        self.open.as_ref().is_some_and(|open| {
+            !open.has_turn(scope) || open.attempt.as_ref().is_some_and(|attempt| !attempt.answer.is_ready())
+        })
     }
 
     pub fn is_refused(&self) -> bool {
@@ -43,33 +58,30 @@ impl Launch {
     pub fn advance(
         &mut self,
         scope: &mut Scope,
+        open: Option<Try>,
         placement: &mut Placement,
         pieces: &[PieceEntry],
         floors: Option<&Whole>,
     ) -> Result<Roster, Shortage> {
         let now = scope.io.now;
         let is_resting = self.retry_at.is_some_and(|at| now < at) && scope.members.changed_at() <= self.began;
-        if is_resting && self.attempt.is_none() {
+        if is_resting && open.is_none() {
             return Err(Shortage::Unknown);
         }
-        let basis = || Basis::new(scope.job, floors.map_or(&[], std::slice::from_ref), |_| true);
-        let (basis, present) = (self.attempt.is_none().then(basis), basis());
-        if let Some(basis) = basis {
-            (self.began, self.launches) = (now, scope.own.large_launches);
-            self.attempt = Some(attempt(scope, placement, pieces, basis));
+        let fresh =
+            || Try { place: placement.is_large(scope).then(|| scope.own.launches.join()), attempt: None };
+        let mut open = open.unwrap_or_else(fresh);
+        let basis = |job| Basis::new(job, floors.map_or(&[], std::slice::from_ref), |_| true);
+        if open.attempt.is_none() && open.has_turn(scope) {
+            (open.attempt, self.began) = (Some(attempt(scope, placement, pieces, basis(scope.job))), now);
         }
-        let Some((answer, attempt)) = Attempt::finish(&mut self.attempt) else {
+        let Some((answer, attempt)) = Attempt::finish(&mut open.attempt) else {
+            self.open = Some(open);
             return Err(Shortage::Unknown);
         };
         self.retry_at = None;
+        let present = basis(scope.job);
         match answer {
-            // Jobs that were planned side by side would all take the same workers, and leave the rest idle.
-            Ok(plans)
-                if self.launches < scope.own.large_launches
-                    && plans.parts.len() < candidates(scope, false).len() =>
-            {
-                Err(Shortage::Unknown)
-            }
             Ok(plans) if attempt.still_fits(scope, placement, &present, &plans.parts) => {
                 Ok(send(scope, placement, plans, floors))
             }
@@ -110,7 +122,6 @@ fn attempt(
 
 fn send(scope: &mut Scope, placement: &mut Placement, plans: Plans, floors: Option<&Whole>) -> Roster {
     let Plans { layout, parts } = plans;
-    scope.own.large_launches += u64::from(placement.is_large(scope));
     let has_turn = matches!(placement.lack, Lack::Turn(_));
     let mut roster = Roster::new(scope.run, layout.clone(), BTreeMap::new());
     roster.note_windows(placement.graph(), &parts);

@@ -72,14 +72,16 @@ impl Job {
     }
 
     pub(super) fn prepare(&mut self, scope: &mut Scope, since: Time) {
-        if attendance::is_early(scope) {
-            return self.lifecycle.wait(scope, Wait::Start);
-        } else if self.launch.is_planning() {
+        if self.launch.is_planning(scope) {
             // A job that has been refused still lacks the same, for all that is known.
             if !self.launch.is_refused() {
                 self.lifecycle.wait_for_workers(scope, Wait::Planning, since);
             }
             return;
+        }
+        let open = self.launch.open.take();
+        if attendance::is_early(scope) {
+            return self.lifecycle.wait(scope, Wait::Start);
         }
         let wait = if self.placement.is_none() { self.loader.advance(scope) } else { None };
         // An audit must pass again the firing that went wrong.
@@ -123,7 +125,7 @@ impl Job {
         if let Some(wait) = self.deaths.awaited(scope, placement.graph()) {
             return self.lifecycle.wait(scope, wait);
         }
-        match self.launch.advance(scope, placement, pieces, floors.as_ref()) {
+        match self.launch.advance(scope, open, placement, pieces, floors.as_ref()) {
             Ok(roster) => {
                 let mut run = Run::new(scope, roster);
                 if let Some(floors) = floors {
