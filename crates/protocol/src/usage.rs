@@ -84,7 +84,7 @@ impl FloorUsage {
 pub struct Saving {
     /// How long the oldest output that is not saved has waited.
     pub wait: Time,
-    /// For how long no sink has saved more, as far as this leader has seen.
+    /// For how long no sink has had a token, as far as this leader has seen.
     #[serde(default)]
     pub still: Time,
     /// How long ago the earlier reading was taken: [`TREND_SPAN`], unless the run or its leader is younger.

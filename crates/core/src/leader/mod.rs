@@ -171,8 +171,11 @@ impl Leader {
                 for (run, mut usage) in usages {
                     self.with_run(io, run, |job, scope| {
                         let written = std::mem::take(&mut usage.written);
-                        unsaved.entry(run).or_default().note(scope.io.now, written, scope.job);
                         job.note_usage(link, usage);
+                        unsaved
+                            .entry(run)
+                            .or_default()
+                            .note(scope.io.now, written, scope.job, || job.sinks_firings());
                     });
                 }
                 self.unsaved =

@@ -16,15 +16,26 @@ pub(super) struct Unsaved {
     written: BTreeMap<ProcessId, VecDeque<(u64, Time)>>,
     /// One for each recent second: the time, the wait, and what was saved.
     readings: VecDeque<(Time, Time, Lengths)>,
-    /// The first reading that had what is saved now.
-    saved_at: Time,
+    /// How often the sinks have fired, and the first reading that had that. Those that write elsewhere save no bytes.
+    fired: Option<(u64, Time)>,
 }
 
 impl Unsaved {
     /// Takes what one worker's sinks have written.
-    pub fn note(&mut self, now: Time, written: Lengths, job: &Job) {
+    pub fn note(&mut self, now: Time, written: Lengths, job: &Job, firings: impl FnOnce() -> u64) {
+        if self.is_reading_due(now) {
+            self.note_firings(now, firings());
+        }
         let written = written.into_iter().map(|(process, length)| (job.sink_number(process), length));
         self.add(now, written, || job.sinks.iter().map(|(&sink, it)| (sink, it.position.bytes)).collect());
+    }
+
+    fn is_reading_due(&self, now: Time) -> bool {
+        self.readings.back().is_none_or(|&(at, ..)| at / SECOND != now / SECOND)
+    }
+
+    fn note_firings(&mut self, now: Time, firings: u64) {
+        self.fired = self.fired.filter(|&(known, _)| known == firings).or(Some((firings, now)));
     }
 
     fn add(
@@ -39,13 +50,10 @@ impl Unsaved {
                 lengths.push_back((length, now));
             }
         }
-        if self.readings.back().is_some_and(|&(at, ..)| at / SECOND == now / SECOND) {
+        if !self.is_reading_due(now) {
             return;
         }
         let saved = saved();
-        if self.readings.back().is_none_or(|(.., before)| *before != saved) {
-            self.saved_at = now;
-        }
         self.written.retain(|sink, lengths| {
             lengths.retain(|(length, _)| saved.get(sink).is_some_and(|saved| length > saved));
             !lengths.is_empty()
@@ -61,7 +69,7 @@ impl Unsaved {
         let span = now.saturating_sub(*then);
         Some(Saving {
             wait: *wait,
-            still: latest - self.saved_at,
+            still: self.fired.map_or(0, |(_, at)| latest - at),
             span,
             earlier_wait: *earlier_wait,
             earlier_saved: saved.clone(),
@@ -91,9 +99,12 @@ mod tests {
     }
 
     #[test]
-    fn a_run_is_still_since_any_sink_last_saved() {
+    fn a_run_is_still_since_any_sink_last_fired() {
         let mut unsaved = Unsaved::default();
-        (0..=40).for_each(|second| unsaved.add(second * SECOND, [], || [(0, 7), (1, second.min(10))].into()));
+        for second in 0..=40 {
+            unsaved.note_firings(second * SECOND, second.min(10));
+            unsaved.add(second * SECOND, [], Lengths::new);
+        }
         assert_eq!(unsaved.saving(40 * SECOND).unwrap().still, 30 * SECOND);
     }
 }

@@ -1,5 +1,7 @@
 //! What the rest of the leader, and its clients, ask about a job.
 
+use std::collections::BTreeSet;
+
 use kahn_protocol::ledger::{self, JobState, Reason};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
@@ -64,6 +66,15 @@ impl Job {
         let run = self.placed()?;
         let usage: Usage = run.usage.values().sum();
         Some(Usage { no_checkpoint: run.checkpoints.obstacle(usage.spilled_bytes > 0), ..usage })
+    }
+
+    /// How often its run's sinks have fired.
+    pub fn sinks_firings(&self) -> u64 {
+        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return 0 };
+        let of_sinks =
+            BTreeSet::from_iter(placement.graph().sinks().map(|id| placement.loaded.stages[id as usize]));
+        let stages = run.usage.values().flat_map(|usage| &usage.stages);
+        stages.filter(|(id, _)| of_sinks.contains(id)).map(|(_, stage)| stage.firings).sum()
     }
 
     pub fn usage_on(&self, link: Link) -> Option<&Usage> {
