@@ -5,6 +5,7 @@
 use std::net::SocketAddr;
 use std::ops::Bound::{Excluded, Unbounded};
 
+use bytesize::ByteSize;
 use kahn_protocol::control::{Answer, Control};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
@@ -48,6 +49,17 @@ impl Leader {
         }
     }
 
+    /// Any worker may come to lead, and a job whose network none of those that stay could hold would then stop.
+    fn why_none_could_lead(&self, now: Time, leaver: Link) -> Option<String> {
+        let staying = self.members.iter().filter(|&(link, member)| link != leaver && !member.is_going(now));
+        let most = staying.map(|(_, member)| member.profile.memory).max()?;
+        let (name, &bytes) = self.members.leading.iter().find(|(_, bytes)| **bytes > most)?;
+        let needed = ByteSize(bytes);
+        Some(format!(
+            "the job `{name}` cannot go on without it: no other worker has the {needed} to lead a network this large"
+        ))
+    }
+
     /// All jobs are judged together, and without the workers that may leave already. `None` if it is too soon to say.
     fn may_leave(
         &mut self,
@@ -60,6 +72,9 @@ impl Leader {
             // It may be on its way from the last leader.
             return (io.now >= self.members.arrivals.took_over_at + LONGEST_WAIT).then_some(Ok(None));
         };
+        if let Some(why) = self.why_none_could_lead(io.now, link) {
+            return Some(Err(why));
+        }
         let mut is_known = true;
         self.with_jobs(io, |_, _| true, |job, scope| is_known &= job.is_known_without(scope, link));
         if !is_known && departure.check.is_none() && io.now < departure.asked_at + LONGEST_WAIT {
