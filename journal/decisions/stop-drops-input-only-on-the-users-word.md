@@ -14,9 +14,11 @@
 **Two trails.** The old marks assume that a join which is given up on writes no more. Once the wait can go on, that is false, and a later join would be passed too soon.
 So the end of the input is followed twice, and only the trail that gives nothing up can end the generators unasked.
 
-**`merge` and `gather`** read every input to its end, so they need no word. A loop is waited for only if some other join is in it or behind it.
+**`merge` and `gather`** read every input to its end, so they need no word.
 
-**Cost.** `stop` exits 1 where it used to finish: behind a filter, an integration of over 5 s, a loop that never drains, a cycle with no memory, or a user's join that never comes back to its input.
-With the word, loops before such a join are still given up on one after another, 5 s each. Builds before this one cannot read the two new records.
+**Wrong guess.** That this holds on a loop too, which would have made a stop quick behind many loops. A tester (a model) showed a `gather` that waited for what only its generator brought round.
 
-**Not covered.** A join of two live streams still drops what the longer one has left, as it does when a feeder ends the shorter. In lockstep all sources end at one position, as the network asks.
+**Cost.** `stop` exits 1 where it used to finish: behind a filter, an integration of over 5 s, a loop that never drains, a cycle with no memory, or a user's join that never comes back to its input, or writes nothing after its end though all is saved. That last one looks just like a join that holds its input for a rare trigger.
+With the word, loops that never drain are still given up on one after another, 5 s each. Builds before this one cannot read the two new records.
+
+**Not covered.** Nothing shows what a user's stage holds in its state. A join of that kind passes once it has written after its input's end, and a stage with one input once it reads on. A join of two live streams still drops what the longer one has left, as it does when a feeder ends the shorter. In lockstep all sources end at one position, as the network asks.

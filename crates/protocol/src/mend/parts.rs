@@ -151,7 +151,13 @@ impl Difference<'_> {
             let pickers = BTreeSet::from_iter(by_branch.iter().flatten().copied());
             if by_branch.len() > 1 && pickers.len() > 1 {
                 let is_passed_by = |id: &ProcessId| !branches.iter().all(|branch| branch.contains(id));
-                repicked.extend(graph.downstream_of(pickers).into_iter().filter(is_passed_by));
+                // All branches reach a part that another feeds, and yet it picks from its own.
+                let feed_each_other = pickers
+                    .iter()
+                    .any(|id| !is_passed_by(id) && !by_branch.iter().all(|own| own.contains(id)));
+                repicked.extend(
+                    graph.downstream_of(pickers).into_iter().filter(|id| feed_each_other || is_passed_by(id)),
+                );
             }
         }
         repicked

@@ -80,19 +80,10 @@ fn a_stop_gives_a_rare_trigger_up_on_the_users_word() {
     assert_eq!(tally.count("stops that cut output short"), 1, "{tally}");
 }
 
-#[test]
-fn a_stop_is_quick_behind_many_loops_that_never_drain() {
-    stop_behind_loops(Fault::Stop, false);
-}
-
 /// A known issue: each loop that never drains is given up on only after the one before it.
 #[test]
 #[should_panic(expected = "the stop takes over a minute")]
-fn a_stop_is_quick_behind_many_loops_before_a_zip() {
-    stop_behind_loops(Fault::StopDropping, true);
-}
-
-fn stop_behind_loops(stop: Fault, has_zip: bool) {
+fn a_stop_is_quick_behind_many_loops_that_never_drain() {
     let mut draft = Draft::new(vec![]);
     let live = draft.add("live", json!({ "size": 8 }), &[]);
     draft.feeds.insert(live.clone(), Feed { bytes: vec![0; 16], arrivals: vec![(MILLISECOND, 16)] });
@@ -104,12 +95,8 @@ fn stop_behind_loops(stop: Fault, has_zip: bool) {
         draft.network.connect_named(format!("{exit}.0"), format!("{entry}.1")).initial([0]);
         last = format!("{exit}.1");
     }
-    if has_zip {
-        let clock = draft.add("count", json!({ "tokens": 6000, "rate": 40 }), &[]);
-        last = draft.add("zip", json!({}), &[last, clock]);
-    }
     let workload = draft.finish(&[last], 1, MICROSECOND, 1);
-    let tally = run(1, 1, AMPLE_MEMORY, vec![workload], &[after(2, stop, 1)]);
+    let tally = run(1, 1, AMPLE_MEMORY, vec![workload], &[after(2, Fault::StopDropping, 1)]);
     assert_eq!(tally.count("stops that cut output short"), 1, "{tally}");
     assert!(tally.count("virtual seconds") < 62, "the stop takes over a minute:\n{tally}");
 }

@@ -7,7 +7,7 @@
 //! Nothing can tell whether a join that ignores its input will ever use it. So the end is followed twice. The *exact* trail
 //! gives nothing up, and only it can show that the generators may end with no loss. The *hasty* one gives up on a join after
 //! 5 s, and shows what would be left. That is logged for `stop` to tell, and is dropped only on the user's word. No word is
-//! needed if only a `merge` or a `gather` is short, since these go on without their generators.
+//! needed if only a `merge` or a `gather` on no loop is short, since these go on without their generators.
 //!
 //! Only tokens that the generators have really made and lost count towards the 5 s, and never a wait for a clock, a link or a
 //! stage. A chain of waits that stands still proves nothing, since a cut link or an outage of the store looks the same. So time
@@ -27,6 +27,7 @@ use kahn_protocol::ledger::{Job, RunChange};
 use kahn_protocol::time::{SECOND, Time};
 
 use super::laps::{Laps, Standings, holds_none};
+use super::loops::loops_of;
 use crate::leader::scope::Scope;
 
 /// A wait of this length is logged. Joins that pass their live input over for so long may want a generator to end first.
@@ -169,7 +170,10 @@ impl Joins {
         let joins = if job.submission.lockstep { BTreeSet::new() } else { joins_with_generators(graph) };
         let way = graph.upstream_of(joins.iter().copied());
         let order = on_the_way(graph, &way);
-        let droppers = BTreeSet::from_iter(joins.iter().copied().filter(|&id| !reads_all(graph, id)));
+        // On a loop, any join may wait for what only a generator's tokens bring round.
+        let on_loops = BTreeSet::from_iter(loops_of(graph).flatten());
+        let may_drop = |id: &ProcessId| !reads_all(graph, *id) || on_loops.contains(id);
+        let droppers = BTreeSet::from_iter(joins.iter().copied().filter(may_drop));
         let (before_droppers, mut loops) =
             (graph.upstream_of(droppers.iter().copied()), Laps::find(graph, &order));
         loops.retain(|entry, _| before_droppers.contains(entry));
