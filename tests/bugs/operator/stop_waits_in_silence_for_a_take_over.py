@@ -12,7 +12,7 @@ with Site() as site:
     site.workers(copy, 1, "--allow-programs")
     until(lambda: "--take-over" in (site.status(copy, "night")["cause"] or ""), 60, "the job waits")
     try:
-        said = site.kahn(copy, "stop", "night", timeout=45).stdout.decode()
+        said = site.kahn(copy, "stop", "night", timeout=45).stdout.decode().strip()
     except RuntimeError as error:
         said = f"only this: {error}"
 verdict("--take-over" not in said and f"`stop` says {said}", said)
