@@ -54,6 +54,13 @@ class Cluster(Site):
     def kahn(self, *words, timeout=60, text=True):
         return self.call(*words, check=False, timeout=timeout, text=text)
 
+    def stop_when_asked(self, job, timeout):
+        """A plain `stop`, and if that asks for it, one with `--drop-input`. The time is for both."""
+        began, plain = time.time(), self.kahn("stop", job, timeout=timeout)
+        if plain.returncode != 1 or "--drop-input" not in plain.stderr:
+            return plain
+        return self.kahn("stop", job, "--drop-input", timeout=began + timeout - time.time())
+
     def worker(self, memory="256MiB", threads=1, disk=None, extra=()):
         self.n += 1
         if disk:

@@ -26,7 +26,7 @@ with Cluster() as cluster:
     for source, fed in ("wanted", bytes(8 * ROUNDS)), ("hidden", b"\x7f" * 8000):
         feed = [KAHN, "feed", "j", source, "--keep-open", "--store", cluster.store]
         subprocess.run(feed, input=fed, check=True)
-    cluster.kahn("stop", "j", "--drop-input", timeout=120)
+    cluster.stop_when_asked("j", timeout=120)
     status = cluster.wait()
     causes = [event["cause"] for event in cluster.events() if "passed over" in event.get("cause", "")]
 saved = status["sinks"]["pairs"]["saved_bytes"] // 8

@@ -6,6 +6,7 @@ It ends as that does too, in a deadlock at the empty loop, unless the stop has c
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import numpy as np
 from _core import KAHN, Cluster, Net, verdict
@@ -29,7 +30,8 @@ def run(name, shape, stops):
     assert cluster.submit(n).returncode == 0
     subprocess.run([KAHN, "feed", name, "input", "--store", cluster.store], input=FED.tobytes(), check=True)
     if stops:
-        cluster.kahn("stop", name, *["--drop-input"] * (shape == "endless"), timeout=80)
+        stop = cluster.stop_when_asked if shape == "endless" else partial(cluster.kahn, "stop")
+        stop(name, timeout=80)
     code = cluster.kahn("wait", name, timeout=80).returncode
     stalls = [event["cause"] for event in cluster.events(name) if event["event"] == "stall"]
     saved = cluster.kahn("cat", name, "out", text=False).stdout

@@ -24,7 +24,7 @@ def stops(kind):
         while not any(event["event"] == "out_of_memory" for event in cluster.events()):
             time.sleep(0.2)
         try:
-            code = cluster.kahn("stop", "j", "--drop-input", timeout=45).returncode
+            code = cluster.stop_when_asked("j", timeout=45).returncode
         except subprocess.TimeoutExpired:
             code = None
         status = cluster.status()

@@ -28,7 +28,7 @@ def stops(name, is_merged):
         feed = [KAHN, "feed", name, source, "--keep-open", "--store", cluster.store]
         subprocess.run(feed, input=np.array(values, np.uint64).tobytes(), check=True)
     try:
-        cluster.kahn("stop", name, "--drop-input", timeout=40)
+        cluster.stop_when_asked(name, timeout=40)
     except subprocess.TimeoutExpired:
         print(f"{name}: stop has not returned after 40 s")
     status = cluster.status(name)

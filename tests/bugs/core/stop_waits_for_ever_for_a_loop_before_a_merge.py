@@ -20,7 +20,7 @@ def stops(name, delay):
     feed = [KAHN, "feed", name, "input", "--keep-open", "--store", cluster.store]
     subprocess.run(feed, input=bytes(range(8)) * 100, check=True)
     try:
-        code = cluster.kahn("stop", name, "--drop-input", timeout=60).returncode
+        code = cluster.stop_when_asked(name, timeout=60).returncode
     except subprocess.TimeoutExpired:
         code = None
     stalls = [event["cause"] for event in cluster.events(name) if event["event"] == "stall"]

@@ -25,7 +25,7 @@ def stop(name):
         time.sleep(0.1)
     began = time.time()
     try:
-        cluster.kahn("stop", name, "--drop-input", timeout=70)
+        cluster.stop_when_asked(name, timeout=70)
     except subprocess.TimeoutExpired:
         print(f"{name}: `stop` has not returned")
     status = cluster.status(name)

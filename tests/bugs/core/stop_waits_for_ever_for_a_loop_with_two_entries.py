@@ -27,7 +27,7 @@ def stop(name):
         time.sleep(0.1)
     began = time.time()
     try:
-        cluster.kahn("stop", name, "--drop-input", timeout=45)
+        cluster.stop_when_asked(name, timeout=45)
     except subprocess.TimeoutExpired:
         print(f"{name}: `stop` has not returned")
     status = cluster.status(name)

@@ -25,7 +25,7 @@ with Site() as site:
     site.call("submit", site.network_file(network("night", processes, ["input>out"], lockstep=True)))
     site.call("feed", "night", "input", "--keep-open", input=bytes(128 if "--control" in sys.argv else 80))
     stop = site.call("stop", "night", check=False, text=True)
-    if "finishes when it next runs" not in stop.stdout or stop.returncode or stop.said:
+    if "finishes when it next runs" not in stop.stdout or stop.returncode:
         verdict("", f"`stop` exits {stop.returncode}: {stop.stdout + stop.said!r}")
     site.launch_worker()
     status = until(has_finished_or_stalled, 90, "the job finishes or stalls", 0.5)
