@@ -226,7 +226,8 @@ Most folders are named after those of the scripts in [`tests/bugs`](../tests/bug
 | [leading](bugs/leading) | planning, drains and stalls |
 | [ledgers](bugs/ledgers) | stopped jobs beside a running night |
 | [feeds](bugs/feeds) | Python stages, stops and recordings |
-| [chores](bugs/chores) | backups, restores and copies |
+| [chores](bugs/chores), [backups](bugs/backups) | backups, restores and copies |
+| [halts](bugs/halts), [plans](bugs/plans), [endings](bugs/endings) | what the fixes for stopped jobs, planning and `stop` broke or left |
 | [regression](bugs/regression) | what other fixes broke |
 | [known](bugs/known) | any area, from [the list at df82f81](bugs/known/known-bugs.md) |
 | [leads](bugs/leads) | feeds, restores, mends and mounts |
