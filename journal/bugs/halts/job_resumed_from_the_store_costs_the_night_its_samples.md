@@ -13,3 +13,5 @@
 **Cost.** Its later samples can give way meanwhile.
 
 **Test.** `halts/_job_resumed_from_the_store_costs_the_night_its_samples`. CI skips it, since a busy machine makes the first hole before the resume. It also showed with disks of 128 s, a backlog of 100 s and a job at 1.3 times real time.
+
+CI skips that script, since load changes which comes first, and no other test covers this fix. Run by hand, it was WRONG before the fix and RIGHT after it, once each.

@@ -9,8 +9,10 @@ What only it had heard became zeros. In the other runs, and in four of four with
 
 **Cause.** Read, and not confirmed. The duty of `review_halts` goes with `Logged::by`. While a holder is away and nothing is released, no turn of `log_gaps_as` counts, so `by` stays with a dead worker.
 
-**Fix.** While two jobs are bound, one more worker of the map reviews halts in each period, in turn. The script was then RIGHT in four runs of four, which proves little at those odds.
+**Fix.** While two jobs are bound, one more worker of the map reviews halts in each period, in turn. The script was then RIGHT in three runs of three, which proves little at those odds.
 
 **Cost.** While two jobs are bound, each worker in turn reads the cluster's ledger.
 
 **Test.** `ledgers/_nobody_takes_over_a_cancelled_job_while_the_night_waits`, which CI skips, since it must guess who has the duty.
+
+`halts/spare_without_s3_keeps_a_backlog_on_the_disks` shows in CI that other workers step in, but for moving a backlog, and not for holes.

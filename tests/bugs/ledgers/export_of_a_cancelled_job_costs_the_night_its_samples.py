@@ -31,11 +31,14 @@ with Cluster(3, "80MiB") as cluster:
 
     sleep_until(start + 5)
     slowly = {"LD_PRELOAD": str(cluster.dir / "slow.so")}
+    codes = []
     # One is enough, unless a busy machine makes it fail.
     while not IS_CONTROL and time.time() < start + SECONDS:
         shutil.rmtree(cluster.dir / "rescued", ignore_errors=True)
         done = cluster.kahn("export", "old", "rescued", "--input", env=slowly, timeout=200, check=False)
         print(f"an export exits {done.returncode} at {time.time() - start:.0f} s", done.said[:200])
+        codes.append(done.returncode)
+    require(IS_CONTROL or 0 in codes, "every export failed")
 
     sleep_until(start + SECONDS)
     require(cluster.finishes("night", 60), "the night did not finish")
