@@ -54,7 +54,7 @@ impl<'a> Antennas<'a> {
         let storm = flagged.map(|percent| format!("{percent:.0}% of the data is flagged as interference"));
         let dead = self
             .dead()
-            .map(|dead| format!("only zeros, saturated samples or blocks with gaps come from {dead}"));
+            .map(|dead| format!("only zeros or saturated samples, or blocks with gaps, come from {dead}"));
         let alarms = Vec::from_iter(dead.into_iter().chain(storm));
         ensure!(self.is_whole || !alarms.is_empty(), "the antennas' latest reports have been freed");
         Ok(alarms)
