@@ -69,6 +69,9 @@ impl<W: World> Holder<W> {
         new: Option<Content>,
     ) {
         let checksum = new.as_ref().map(|it| it.digest.checksum);
+        if let Some(checksum) = checksum {
+            state.shelf(station).note_judged(block, checksum);
+        }
         if let Some((content, checksum)) = new.zip(checksum).filter(|_| self.has_room_aside(state))
             && !state.shelf(station).versions.contains_key(&(block, checksum))
         {

@@ -142,7 +142,7 @@ pub struct Shelf {
     pub drafted: Block,
     /// The block after the last whose draft had to be dropped.
     pub dropped: Block,
-    /// The checksum of its newest draft of each of the last blocks, when it was made, and whether its time was confirmed.
+    /// The checksum of its newest version of each of the last blocks, when it was heard, and whether its time was confirmed.
     newest: BTreeMap<Block, (u32, (Instant, bool))>,
     /// See [`Drafts::lacking`](crate::message::Drafts::lacking). Outside an epoch, it follows the drafts' gaps.
     pub lacking: f32,
@@ -171,7 +171,15 @@ impl Shelf {
             self.refused = 0..0;
         }
         self.drafted = self.drafted.max(block + 1);
-        self.newest.insert(block, (checksum, (Instant::now(), self.is_confirmed)));
+        self.note_judged(block, checksum);
+    }
+
+    /// Dates a version by when it was first heard. One with gaps is drafted only once those are overdue, and would
+    /// then pass for later frames than those that another listener has refused.
+    pub fn note_judged(&mut self, block: Block, checksum: u32) {
+        let earlier = self.newest.get(&block).filter(|(known, _)| *known == checksum);
+        let heard = earlier.map_or_else(Instant::now, |&(_, (heard, _))| heard);
+        self.newest.insert(block, (checksum, (heard, self.is_confirmed)));
         if self.newest.len() > MOST_NEWEST {
             self.newest.pop_first();
         }
@@ -420,6 +428,8 @@ impl Shelf {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::planted::PLANTED;
 
@@ -449,6 +459,18 @@ mod tests {
             }
             shelf.note_draft(if is_right_again { 1000 + length } else { 999 }, 0);
             assert_eq!(shelf.refused, left);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_draft_is_as_old_as_its_frames_however_long_it_waited() {
+        let (mut shelf, wait) = (Shelf::default(), Duration::from_secs(1));
+        let [first, fuller] = [1, 2].map(|it| crate::Content::new(vec![it; 8].into(), [].into()).digest);
+        shelf.note_judged(7, first.checksum);
+        for (digest, age) in [(first, wait), (fuller, Duration::ZERO)] {
+            tokio::time::advance(wait).await;
+            shelf.note_draft(7, digest.checksum);
+            assert_eq!(shelf.origins(&[(7, digest)].into())[&7].ago, age);
         }
     }
 }
