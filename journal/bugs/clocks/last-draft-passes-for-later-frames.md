@@ -7,3 +7,4 @@
 - **Fix:** A version is dated by when it was first saved as undecided, which is about 0.13 s after its block began.
 - **Test:** `a_draft_is_as_old_as_its_frames_however_long_it_waited`, of the dating alone. The script, unchanged, said RIGHT in 40 runs of 40, and in 20 of 20 with a lateness of 1 s, where it had failed 2 of 20.
 - **Cost:** None.
+- **Tried by a tester:** Its own script showed the bug in 9 of 11 runs before the fix, and in none of 23 after. By reading, frames that were held back for over 0.4 s now make their antenna seem silent in the vote on a machine's date, where it seemed behind.
