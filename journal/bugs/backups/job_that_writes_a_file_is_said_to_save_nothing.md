@@ -6,3 +6,5 @@
 - **Cause:** `Unsaved::note` (crates/core/src/leader/unsaved.rs) goes by the bytes that sinks have in the store, and a `write_file` has none. By reading, nor has a sink of your own.
 - **Suggested fix:** Count the tokens that such sinks have read, or leave such jobs out.
 - **Test:** `tests/bugs/backups/job_that_writes_a_file_is_said_to_save_nothing.py`.
+- **Fix:** A crawl is judged by the tokens that reach sinks, and not by saved bytes.
+- **Cost:** An unpaced job whose sinks seldom get a token is `unchecked` meanwhile.

@@ -6,3 +6,5 @@
 - **Cause:** `Job::check_without` passes over a job that has no process on the worker, and no check counts the graphs and the ledger, which move to the next leader. That leader then stops the job, although it has had more memory.
 - **Suggested fix:** When the leader is drained, charge `Members::leading_bytes` to its successor and check every job. Pause a job that has run under a larger leader, rather than stop it.
 - **Test:** `tests/bugs/plans/drain_of_the_leader_runs_a_job_out_of_memory.py`.
+- **Fix:** `drain` exits 1 if no other worker has the memory to lead a job.
+- **Cost:** Such a drain is refused. One that is allowed can still restart a job, if the next leader's runs hold that memory.

@@ -6,3 +6,5 @@
 - **Cause:** A plan spends up to an eighth of a worker's free memory on windows, which are reserved for the whole run. Large jobs are planned side by side, so each takes an eighth of the same memory, where in turn each took an eighth of what was left. `Attempt::still_fits` admits them until nothing is left, and a job with no choice of workers is not planned again for another's launch.
 - **Suggested fix:** Let large launches take turns, or size the windows again when the plans are sent.
 - **Test:** `tests/bugs/plans/jobs_that_restart_together_no_longer_fit.py`.
+- **Fix:** Large jobs take turns to be launched.
+- **Cost:** The restart of a large job waits while another is planned.

@@ -6,3 +6,5 @@
 - **Cause:** `Launch::advance` drops the plans of a job that has a choice of workers if any job of over 1,000 processes and channels was launched meanwhile. Nothing limits how often, and the quicker plan always wins. For the same reason, N such jobs that start together can be planned N²/2 times.
 - **Suggested fix:** Once a job has lost its plans in that way, hold other large launches back until it is placed or refused.
 - **Test:** `tests/bugs/plans/short_jobs_keep_a_large_one_from_recovering.py`.
+- **Fix:** Large jobs take turns to be launched.
+- **Cost:** The restart of a large job waits while another is planned.

@@ -64,3 +64,13 @@ These were changed by the developer (a model) who read them, and have not been c
 
 The assembler's random nights with a sky excuse right frames of a stepped antenna near its step, and never wrong ones. Both margins were written after such losses were seen.
 A new drill's bound on the cost of a killed listener failed at 6 s, and was raised to 7 s. That is sound: the promise adds 6 s to the usual 0.7 s, and the old bound had left those out.
+
+## Read later
+
+Another reviewer (a model), who had changed none of these, read their changes from 36bdd967 to 447ebca1. It ran nothing.
+
+| check | verdict |
+| --- | --- |
+| the simulator's `check/durable.rs` | Stricter: no save may name an object that a client might have deleted. It now shares the product's decoder of manifests |
+| its `drills/own_sinks.rs` | Stricter: one more drill, and the others are unchanged |
+| `tests/bugs/README.md` | As strict: it only says how to run a script |
