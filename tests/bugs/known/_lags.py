@@ -46,7 +46,6 @@ class Night(Cluster):
         require(self.finishes(name, self.seconds + 40), "the night did not finish")
         zeros, wrong = self.judge(name, 0, self.origin)
         print(*self.causes(name)[:3], sep="\n")
-        lost, late = [it for it in zeros if self.lag(it / FPS) is not None], self.antennas.worst_delay
-        # A late sender can cause a flaw, which then shows nothing.
-        require(late < 0.025 or not (lost or wrong), f"the sender was {late:.3f} s late")
-        return lost, wrong
+        # A host can hold any process up, and that excuses no flaw.
+        print(f"the sender was up to {self.antennas.worst_delay:.3f} s late")
+        return [it for it in zeros if self.lag(it / FPS) is not None], wrong
