@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use prost::Message;
-use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::backups::OldCopy;
 use super::etcd::HEADS;
@@ -30,7 +30,7 @@ use crate::error::optional;
 use crate::etcd::{Compare, KeyValue, Operation, Outcome, Relation, Transaction};
 use crate::home::Home;
 use crate::marks::CLEARED;
-use crate::objects::Objects;
+use crate::objects::{Objects, SILENCE};
 use crate::site::{MARKS, NAMED_LOGS, OBJECTS};
 use crate::{Error, Result};
 
@@ -95,29 +95,38 @@ impl Copies {
     }
 
     /// Returns once the store has all that was appended before this call. Calls at the same time share a copy.
+    ///
+    /// A dead server can leave an earlier copy locked for minutes. So their deletion is awaited only until it has fallen silent.
     pub async fn make(&self) -> Result<()> {
-        if let Err(error) = self.make_replacing(|other, whole| other < whole).await? {
-            tracing::debug!(%error, "earlier copies of the log stay until the next whole one");
-        }
+        // Other calls wait too, or a command could exit in the midst of that deletion.
+        let Some((whole, _turn)) = self.put().await? else { return Ok(()) };
+        let objects = self.objects.clone();
+        let tidy = async move {
+            if let Err(error) = delete_where(&objects, |other| *other < *whole).await {
+                tracing::debug!(%error, "earlier copies of the log stay until the next whole one");
+            }
+        };
+        _ = timeout(SILENCE, tokio::spawn(tidy)).await;
         Ok(())
     }
 
     /// After a restore, earlier copies may be of a history that has been given up, so this replaces them all.
     pub async fn begin_anew(self) -> Result<()> {
-        self.make_replacing(|other, whole| other != whole).await?
+        let Some((whole, _turn)) = self.put().await? else { return Ok(()) };
+        delete_where(&self.objects, |other| other != whole).await
     }
 
     /// Deletes them all, for their history has been given up.
     pub async fn discard(&self) -> Result<()> {
-        self.objects.delete_all(&self.objects.list("").await?).await
+        delete_where(&self.objects, |_| true).await
     }
 
-    /// The inner result is that of deleting those that it replaces.
-    async fn make_replacing(&self, is_replaced: fn(&str, &str) -> bool) -> Result<Result<()>> {
+    /// Returns the name of the copy, if it has made a whole one, and what keeps other calls waiting.
+    async fn put(&self) -> Result<Option<(String, MutexGuard<'_, Made>)>> {
         let asked_at = Instant::now();
         let mut made = self.made.lock().await;
         if made.read_at > Some(asked_at) {
-            return Ok(Ok(()));
+            return Ok(None);
         }
         sleep_until(made.rests_until.unwrap_or(asked_at)).await;
         let (copies, bytes) = made.allowance;
@@ -136,16 +145,11 @@ impl Copies {
         (made.revision, made.read_at) = (revision, Some(read_at));
         if since > 0 {
             made.allowance = (copies - 1, bytes.saturating_sub(length));
-            return Ok(Ok(()));
+            return Ok(None);
         }
         made.allowance = (MOST_ADDITIONS, length.max(LEAST_ADDED_BYTES));
         self.ballast.provide_for(length);
-        let delete = async {
-            let mut others = self.objects.list("").await?;
-            others.retain(|other| is_replaced(stem(other), &name));
-            self.objects.delete_all(&others).await
-        };
-        Ok(delete.await)
+        Ok(Some((name, made)))
     }
 
     /// As [`Copies::read_logs`]. etcd fetches a whole range before it drops the old keys, so this names only the logs that
@@ -309,6 +313,12 @@ impl Copies {
 
 fn folder(objects: &Objects) -> Objects {
     objects.within(OBJECTS).within(MARKS).within("copies")
+}
+
+async fn delete_where(copies: &Objects, is_replaced: impl Fn(&str) -> bool) -> Result<()> {
+    let mut names = copies.list("").await?;
+    names.retain(|name| is_replaced(stem(name)));
+    copies.delete_all(&names).await
 }
 
 fn keys_in(outcome: &Outcome) -> Keys {
