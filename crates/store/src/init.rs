@@ -40,7 +40,7 @@ pub struct InitOptions {
     pub adoption: Option<Adoption>,
     /// Whether a restored store gets the original's files and disks. If not, it is a copy.
     pub takes_over: bool,
-    /// The user's word on a restore of etcd, for when the store doesn't show whether a backup has been copied over it.
+    /// The user's word on a restore of etcd, for when a backup may have been copied over the store.
     pub direction: Option<Direction>,
 }
 
@@ -240,7 +240,7 @@ impl Site {
                 }
                 let found_lead = Copies::new(marks.home.clone(), &objects).lead().await?;
                 if !found_lead.is_empty() {
-                    let chosen = direction(&found_lead, marks.old_mark(found_lead.cleared).await?, asked);
+                    let chosen = direction(&found_lead, marks.has_old_mark().await?, asked);
                     goes_back = chosen.map_err(|cause| self.refusal(cause))? == Direction::Back;
                     // No process may start on the log before it has caught up. This fails if none could anyway.
                     _ = marks.denounce().await;

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
-use crate::log::{OldMark, padded};
+use crate::log::padded;
 use crate::objects::{DISBELIEF, Objects, SILENCE};
 use crate::{Error, ReadBack, Result};
 
@@ -42,7 +42,7 @@ const TIDYING_TIME: Duration = Duration::from_secs(1);
 pub const MEMORY: Duration = Duration::from_secs(2);
 
 pub const APPENDS: &str = "appends";
-/// etcd's key for a count below which every mark has been deleted.
+/// etcd's key for a count below which every mark has been deleted. Only its presence is read: earlier releases lack it.
 pub const CLEARED: &str = "cleared";
 
 pub const OLDER: &str = "these objects are older than the log, and lack what was saved since. Put the newest back, or \
@@ -316,20 +316,12 @@ impl Marks {
         self.count_up(before + 1, before, counts).await
     }
 
-    /// What has become of the mark of a restored etcd. The log's copy says how far marks were [`CLEARED`], unless an earlier
-    /// release made it.
-    pub async fn old_mark(&self, cleared: Option<u64>) -> Result<OldMark> {
+    /// Whether the mark of a restored etcd is beside a later one.
+    pub async fn has_old_mark(&self) -> Result<bool> {
         let (names, etcd) = (self.objects.list("").await?, self.look().await?);
         let counts = Vec::from_iter(names.iter().filter_map(|name| count_of(name)));
-        let old = counts.iter().copied().filter(|count| (etcd.reached()..=etcd.mark).contains(count)).min();
-        let is_replaced = counts.iter().any(|&count| count > etcd.mark && count != etcd.mark + LEAP);
-        // A store that only claims to delete keeps every mark.
-        let never_went = [1, 2].iter().all(|step| counts.contains(&(etcd.mark + step)));
-        Ok(match old.filter(|_| is_replaced) {
-            None => OldMark::Unremarkable,
-            Some(count) if cleared > Some(count) && !never_went => OldMark::Back,
-            Some(_) => OldMark::Replaced,
-        })
+        Ok(counts.iter().any(|count| (etcd.reached()..=etcd.mark).contains(count))
+            && counts.iter().any(|&count| count > etcd.mark && count != etcd.mark + LEAP))
     }
 
     /// Takes etcd and the store to belong together, whichever is older.

@@ -1,6 +1,6 @@
 """A store whose log is in etcd is backed up as docs/backups.md says. A job is then removed by mistake, so both the objects and etcd's snapshot are put
 back, and `init --restored` is run. The objects are copied back with `cp -a`, which like `mc mirror` leaves newer files alone.
-Right: the job and its output are back, or `init` refuses and changes nothing. In the control, the store's directory is emptied first."""
+Right: the job and its output are back, after `--go-back` if that is asked for. In the control, the store's directory is emptied first."""
 
 import shutil
 
@@ -28,6 +28,8 @@ def trial(is_emptied):
         site.run("cp", "-a", "backup/.", store)
         etcd.restore()
         init = site.kahn(store, "init", "--restored", check=False)
+        if not is_emptied and "--go-back" in init.said:
+            init = site.kahn(store, "init", "--restored", "--go-back")
         cat = site.kahn(store, "cat", "night", "out", check=False)
         files = lambda: sum(path.is_file() for path in store.glob("objects/jobs/night-*/**/*"))
         before = files()
@@ -36,7 +38,7 @@ def trial(is_emptied):
             f"emptied: {is_emptied}; init exits {init.returncode}: {init.said}; cat exits {cat.returncode}: {cat.said}; "
             f"the job has {before} files, and {files()} once another job is removed"
         )
-        return cat.stdout == output or (not is_emptied and init.returncode != 0 and files() == before)
+        return cat.stdout == output
 
 
 if not trial(True):

@@ -1,7 +1,7 @@
 """A job is removed by mistake after a backup. The user first restores only etcd, which catches up with the `rm`. The user then puts
 back the backup's `objects/` with the snapshot.
 
-docs/backups.md: `init` asks for `--catch-up` or `--go-back` "if only `objects/` was copied over newer files". Right: the job is back,
+docs/backups.md: `init` asks for `--catch-up` or `--go-back` if a backup "was copied over newer files". Right: the job is back,
 after `--go-back` if that is asked for. With --control there is no first restore."""
 
 import sys

@@ -3,7 +3,7 @@ To undo that, the whole prefix and the snapshot of the backup are put back.
 
 docs/backups.md: "To go back in time, put back the snapshot and the whole directory or prefix of one backup".
 Right: the source is empty and open again. A failed delete can leave the same objects, so `init` may first ask, and change
-nothing. With --control no delete is slow, and it must not ask."""
+nothing. With --control no delete is slow."""
 
 import sys
 import threading
@@ -53,7 +53,7 @@ with Site() as site:
     etcd.restore()
     contents = lambda: {key: minio.call("GET", key)[1] for key in minio.keys("array/")}
     before = contents()
-    init = site.call("init", "--restored", "--take-over", check="--control" in sys.argv)
+    init = site.call("init", "--restored", "--take-over", check=False)
     print(init.said)
     if init.returncode:
         assert "--go-back" in init.said and contents() == before

@@ -49,7 +49,7 @@ pub struct Init {
     /// With --restored: the original is out of use, so this store may write its jobs' files
     #[arg(long, requires = "restored", conflicts_with_all = ["moved", "new_key"])]
     take_over: bool,
-    /// With --restored, if it asks: a backup has been copied over the store, and all later work is to be given up
+    /// With --restored: a backup has been copied over the store, and all later work is to be given up
     #[arg(long, requires = "restored", conflicts_with_all = ["moved", "new_key", "catch_up"])]
     go_back: bool,
     /// With --restored, if it asks: only etcd was lost, and all that the store has is to be kept

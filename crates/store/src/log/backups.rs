@@ -1,16 +1,17 @@
 //! Whether a restore is to catch up with the log's copy, or a backup has been copied over the store in order to go back.
 //!
 //! A backup brings back two things that later work has deleted: the mark of etcd's snapshot, and a whole copy of the log as
-//! it then was. But a delete that fails leaves them too. Either mistake gives up what the user wanted kept, so a doubt is
-//! left to the user.
+//! it then was. But a delete that fails, or a put that lands late, leaves them too. So their absence shows that no backup has
+//! come, while nothing shows that one has: later work is given up only on the user's word.
 //!
 //! The design is explained in `journal/decisions/a-restore-in-doubt-asks.md`.
 
 use super::copies::Lead;
 
 const FORKED: &str = "etcd's snapshot and these objects are of different histories, which an earlier restore has parted. \
-                      Put back the snapshot and the whole directory or prefix of one backup, or a snapshot that was \
-                      taken since that restore. To use this one without its objects, delete `objects/marks/copies`";
+                      Put back the snapshot and the whole directory or prefix of one backup and add --go-back, or a \
+                      snapshot that was taken since that restore. To use this one without its objects, delete \
+                      `objects/marks/copies`";
 
 const DOUBT: &str = "the store has later work than etcd's snapshot, beside files that this work had replaced, so nothing \
                      is changed. If you have copied a backup over it, add --go-back, which gives that work up. If only \
@@ -28,17 +29,6 @@ pub enum Direction {
     Forward,
 }
 
-/// What has become of the [mark](crate::marks) of etcd's snapshot.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum OldMark {
-    /// It is gone, or there is no later one.
-    Unremarkable,
-    /// It is beside a later one.
-    Replaced,
-    /// The same, and it is known to have been deleted.
-    Back,
-}
-
 /// What has become of the whole copies of the log that have no more than etcd's snapshot.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum OldCopy {
@@ -52,22 +42,24 @@ pub enum OldCopy {
     Replaced,
 }
 
-/// For a lead that is not empty. The error says why nothing is to be changed.
-pub fn direction(lead: &Lead, mark: OldMark, asked: Option<Direction>) -> Result<Direction, &'static str> {
-    let shown = match (mark, lead.old_copy) {
-        (OldMark::Unremarkable, _) if lead.is_forked => return Err(FORKED),
-        _ if lead.is_forked && asked == Some(Direction::Forward) => return Err(FORKED),
-        _ if lead.is_forked => Some(Direction::Back),
-        (OldMark::Back, OldCopy::Replaced) => Some(Direction::Back),
-        (_, OldCopy::Gone) | (OldMark::Unremarkable, OldCopy::Unknown | OldCopy::InUse) => {
-            Some(Direction::Forward)
-        }
-        // A put that was given up may land late, so a mark that is back is no proof by itself.
-        _ => None,
+/// For a lead that is not empty. `has_old_mark` says whether the snapshot's [mark](crate::marks) is beside a later one. The
+/// error says why nothing is to be changed.
+pub fn direction(
+    lead: &Lead,
+    has_old_mark: bool,
+    asked: Option<Direction>,
+) -> Result<Direction, &'static str> {
+    let may_be_backup = match lead.old_copy {
+        OldCopy::Replaced => true,
+        OldCopy::Unknown | OldCopy::InUse => has_old_mark,
+        OldCopy::Gone => false,
     };
-    match (mark, shown, asked) {
-        (OldMark::Unremarkable, Some(Direction::Forward), Some(Direction::Back)) => Err(NO_BACKUP),
-        _ => asked.or(shown).ok_or(DOUBT),
+    match asked {
+        Some(Direction::Back) if has_old_mark => Ok(Direction::Back),
+        _ if lead.is_forked => Err(FORKED),
+        Some(Direction::Back) if !may_be_backup => Err(NO_BACKUP),
+        None if may_be_backup => Err(DOUBT),
+        _ => Ok(asked.unwrap_or(Direction::Forward)),
     }
 }
 
@@ -76,19 +68,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn later_work_is_given_up_only_on_proof_or_the_users_word() {
+    fn later_work_is_given_up_only_on_the_users_word() {
         for old_copy in [OldCopy::Unknown, OldCopy::Gone, OldCopy::InUse, OldCopy::Replaced] {
-            let mut lead = Lead::default();
-            lead.old_copy = old_copy;
-            for mark in [OldMark::Unremarkable, OldMark::Replaced, OldMark::Back] {
-                let is_proved = (mark, old_copy) == (OldMark::Back, OldCopy::Replaced);
-                assert_eq!(direction(&lead, mark, None) == Ok(Direction::Back), is_proved);
-                assert_eq!(direction(&lead, mark, Some(Direction::Forward)), Ok(Direction::Forward));
-                if direction(&lead, mark, None) == Err(DOUBT) {
-                    assert_eq!(direction(&lead, mark, Some(Direction::Back)), Ok(Direction::Back));
+            for (has_old_mark, is_forked) in [(false, false), (false, true), (true, false), (true, true)] {
+                let mut lead = Lead::default();
+                (lead.old_copy, lead.is_forked) = (old_copy, is_forked);
+                let chosen = |asked| direction(&lead, has_old_mark, asked);
+                assert_ne!(chosen(None), Ok(Direction::Back));
+                let forward = if is_forked { Err(FORKED) } else { Ok(Direction::Forward) };
+                assert_eq!(chosen(Some(Direction::Forward)), forward);
+                if has_old_mark || chosen(None) == Err(DOUBT) {
+                    assert_eq!(chosen(Some(Direction::Back)), Ok(Direction::Back));
                 }
             }
         }
-        assert_eq!(direction(&Lead::default(), OldMark::Unremarkable, Some(Direction::Back)), Err(NO_BACKUP));
+        assert_eq!(direction(&Lead::default(), false, None), Ok(Direction::Forward));
+        assert_eq!(direction(&Lead::default(), false, Some(Direction::Back)), Err(NO_BACKUP));
     }
 }

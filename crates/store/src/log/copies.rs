@@ -230,7 +230,6 @@ impl Copies {
         let lasts = lasts.filter(|last| copied.get(*last) > present.get(*last));
         let log =
             |last: &String| (last.strip_suffix("last").unwrap_or(last).into(), present.get(last).cloned());
-        let cleared = self.index_in(copied.get(&self.home.key(CLEARED)).cloned()).ok();
         // A log that the snapshot lacks may have been removed since the copy was made.
         let is_old =
             |ends: &Keys| ends.iter().all(|(key, end)| present.get(key).is_none_or(|its| end <= its));
@@ -241,7 +240,7 @@ impl Copies {
             _ if present.contains_key(&self.home.key(CLEARED)) => OldCopy::Gone,
             _ => OldCopy::Unknown,
         };
-        Ok(Lead { logs: lasts.map(log).collect(), copied, cleared, old_copy, is_forked: false })
+        Ok(Lead { logs: lasts.map(log).collect(), copied, old_copy, is_forked: false })
     }
 
     /// Records that a new history starts where the log now ends, once it has caught up with this lead, if any.
@@ -336,8 +335,6 @@ pub struct Lead {
     copied: Keys,
     /// The start of each such log's keys, and its index in etcd.
     logs: Vec<(String, Option<Bytes>)>,
-    /// See [`CLEARED`].
-    pub cleared: Option<u64>,
     pub old_copy: OldCopy,
     /// The copies are of another history than etcd's, so there is no catching up with them.
     pub is_forked: bool,

@@ -21,7 +21,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-pub(crate) use backups::{OldMark, direction};
+pub(crate) use backups::direction;
 use bytes::Bytes;
 pub(crate) use copies::Copies;
 pub(crate) use directory::{Absence, DirectoryLog};
