@@ -97,6 +97,7 @@ impl Site {
         sleep(BUCKET_PATIENCE).await;
         let noted = self.bookmarked().await.ok()??;
         let written = objects.listed_time(descriptor::NAME).await.ok()??;
+        let written = written.duration_since(std::time::UNIX_EPOCH).ok()?.as_secs() as i64;
         (noted.place == Place::in_bucket(self.location.to_string(), written)).then_some(noted)
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use kahn_transport::Credentials;
@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::bookmark::Bookmark;
-use crate::descriptor::Descriptor;
+use crate::descriptor::{self, Descriptor};
 use crate::files::off_thread;
 use crate::guard::Guard;
 use crate::location::Location;
@@ -79,6 +79,15 @@ impl Store {
     /// only the logs, to be read, and all else fails at once.
     pub async fn open_even_without_objects(location: &str) -> Result<Self> {
         Site::new(location, Settings::from_environment())?.open_even_without_objects().await
+    }
+
+    /// When a bucket's store was set up, or last given a key or addresses, if it has one. The variables take the place of the
+    /// environment's.
+    pub async fn described_at(
+        location: &str,
+        variables: BTreeMap<String, String>,
+    ) -> Result<Option<SystemTime>> {
+        Site::new(location, Settings(variables))?.objects().await?.listed_time(descriptor::NAME).await
     }
 
     /// Why only its logs have been opened, if so.

@@ -7,6 +7,7 @@
 - **Cause:** `Cluster::serve` (crates/kahn/src/commands/cluster.rs) knows a copy only by a file `birth` that differs. 36bdd967 wrote none, and a missing one counts as equal.
   So the copy gets plain `init`, or on another port `init --moved`, and passes for the original. Its sinks of a user's own would run too.
 - **Fix:** With no `birth`, the file `port` decides: a file that was born after it was last written is a copy's (`files::is_copy`). Taking every such folder for a copy would have held up the original's jobs after the upgrade.
-- **Left:** A copy that keeps no times, as with `cp -r`, of a folder that only 36bdd967 has started.
-- **Test:** `tests/bugs/upkeep/copy_of_the_last_releases_rehearsal_cluster_writes_the_originals_file.py`.
-- **Cost** (by reading, not timed): One look at a file's times. An original that was itself once moved with `cp -a` can pass for a copy, and its jobs then wait for `--take-over`.
+  A copy that keeps no times, as with `cp -r`, passed that. But MinIO keeps the time of `kahn-store.json` within a file, and only in a copy is the bucket's folder born after it.
+- **Left:** A copy that keeps no times, and that 36bdd967 has itself run on another port, which wrote that file anew.
+- **Test:** `tests/bugs/upkeep/copy_of_the_last_releases_rehearsal_cluster_writes_the_originals_file.py`, and `restores/timeless_copy_of_the_last_releases_cluster_passes_for_it`.
+- **Cost** (by reading, not timed): One listing, at the first start after the upgrade. An original that was itself once moved by copying can pass for a copy, and its jobs then wait for `--take-over`.

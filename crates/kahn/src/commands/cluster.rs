@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::bad_input;
 use kahn_network::ByteSize;
-use kahn_store::files;
+use kahn_store::{Patience, Store, files};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
@@ -28,6 +28,8 @@ use crate::terminal::{counted, note, print};
 
 const START_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
+const STORE: &str = "s3://kahn/cluster";
+const BUCKET: &str = "minio/kahn";
 const LAST_PORT: &str = "port";
 /// It has the [`birth`] of the directory in which the cluster last ran.
 const LAST_BIRTH: &str = "birth";
@@ -111,7 +113,10 @@ impl Cluster {
         let notes = notes.map(|(name, now)| (site.directory.join(name), now));
         let [is_reborn, has_other_port] =
             notes.each_ref().map(|(file, now)| fs::read_to_string(file).ok().map(|last| last != *now));
-        let is_copy = is_reborn.unwrap_or_else(|| files::is_copy(&site.directory.join(LAST_PORT)));
+        let is_copy = match is_reborn {
+            Some(is_reborn) => is_reborn,
+            None => has_other_port.is_some() && site.is_younger_than_its_contents().await?,
+        };
         let adoption = match [is_copy, has_other_port == Some(true)] {
             [true, _] => {
                 note(
@@ -227,7 +232,7 @@ impl Site {
             None => format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?),
         };
         let settings = BTreeMap::from([
-            ("KAHN_STORE", "s3://kahn/cluster".into()),
+            ("KAHN_STORE", STORE.into()),
             ("KAHN_ETCD_USER", "root".into()),
             ("KAHN_ETCD_PASSWORD", secret.clone()),
             ("AWS_ENDPOINT_URL_S3", format!("http://127.0.0.1:{}", cluster.port + S3)),
@@ -247,7 +252,7 @@ impl Site {
             lock.sync_all()?;
         }
         // On a single drive, a directory is a bucket.
-        make(&directory.join("minio/kahn"))?;
+        make(&directory.join(BUCKET))?;
         let kahn = std::env::current_exe()?.to_str().context("this program's path is not UTF-8")?.into();
         Ok(Self { directory, kahn, settings, servers: vec![], workers: vec![], _lock: lock })
     }
@@ -284,6 +289,17 @@ impl Site {
             fs::remove_dir_all(data.join("member"))?;
         }
         Ok(())
+    }
+
+    /// All that tells a copy of an earlier release's directory, which has no [`LAST_BIRTH`]. MinIO keeps an object's time
+    /// within a file, so even a copy that keeps no times has that.
+    async fn is_younger_than_its_contents(&self) -> Result<bool> {
+        let variables = || self.settings.iter().map(|(&name, value)| (name.into(), value.clone())).collect();
+        let described =
+            Patience::BRIEF.for_object().retry(|| Store::described_at(STORE, variables())).await?;
+        let born = fs::metadata(self.directory.join(BUCKET))?.created().ok();
+        Ok(born.zip(described).is_some_and(|(born, described)| born > described)
+            || files::is_copy(&self.directory.join(LAST_PORT)))
     }
 
     /// Without one, any user of the machine could rewrite the log.

@@ -1,5 +1,7 @@
 //! The one object of a bucket that has a fixed key, may be replaced, and whose absence matters.
 
+use std::time::SystemTime;
+
 use bytes::Bytes;
 use futures_util::TryFutureExt;
 use object_store::Error::{AlreadyExists, NotFound, PermissionDenied};
@@ -39,12 +41,12 @@ impl Objects {
         self.delete_key(&path, &place).await.map(|()| put.version.is_some())
     }
 
-    /// When an object beside the prefix's folders was written, in Unix seconds, if a listing has it.
-    pub async fn listed_time(&self, name: &str) -> Result<Option<i64>> {
+    /// When an object beside the prefix's folders was written, if a listing has it.
+    pub async fn listed_time(&self, name: &str) -> Result<Option<SystemTime>> {
         let (path, place) = self.locate(name)?;
         let list = |server| ObjectStore::list_with_delimiter(server, Some(&self.prefix));
         let listed = self.call(&place, timeouts("list", 0), list).await?.objects;
-        Ok(listed.iter().find(|it| it.location == path).map(|it| it.last_modified.timestamp()))
+        Ok(listed.iter().find(|it| it.location == path).map(|it| it.last_modified.into()))
     }
 
     /// A server that is restarting denies objects that exist. So a denial counts only from one that has just
