@@ -8,3 +8,5 @@
 - **Fix:** The check covers the graph and the accepted samples. Doubted samples are compared with the original's, if that is a directory in sight or is on the same S3 servers. The script shows the graph and the doubted samples; nothing tests the accepted ones.
 - **Cost:** One listing of the original for each live job.
 - **Left:** With the original out of reach, missing doubted samples go unnoticed. Naming each in a log would add a record for every second of every doubted antenna.
+  Runs of seconds would be small, but listeners that heard different frames store several objects for one second, so a loss could still hide. Neither was built.
+  `chores/moved_misses_doubted_samples_once_the_original_is_gone` shows it. It kills the listeners as soon as the first object appears, so it would race any record that follows the put. A record before the put would make a whole copy look partial after such a kill.

@@ -18,3 +18,4 @@ What was weighed, and not built:
 - **K23.** More looks only ask for more swaps. The second history is also that of a store which loses what it has acknowledged.
 - **K35.** [Keeping enough to tell](../leads/leads-4-new-input-skipped.md) is keeping the input. Refusing would break the resume from any offset that the contract promises.
 - **K36.** Waiting for the request has no end in the first history. Only the destination sees it, and it is given the run's number so that it can refuse.
+- **K99.** A worker could wait in both histories, and leave it to `submit` to make a store. But workers on a new directory must be listed before any job is submitted. If `workers` made the store instead, it would make it beneath the mount point.
