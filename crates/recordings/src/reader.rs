@@ -38,6 +38,8 @@ pub struct Selection {
     pub ruling: vdif::Ruling,
     /// How many DADA parts its job began with, or 0 if it has yet to begin.
     pub pinned_files: usize,
+    /// Plays VDIF frames that are stray, filled, or out of step at either end. Jobs of earlier releases count their samples so.
+    pub keeps_odd_frames: bool,
 }
 
 /// What the selected stream holds.

@@ -133,6 +133,9 @@ impl Recording {
         let near = start.map(|start| start.as_second().max(0) as u64);
         let ruling = Ruling { leave_out: self.leave_out.clone(), reordered };
         let pinned_files = self.file_sums.len();
+        let pinned = self.file_sums.first().map(|sum| sum.survey.as_ref().unwrap_or(&Value::Null));
+        // Earlier releases pinned a survey with no list around it, or nothing.
+        let keeps_odd_frames = pinned.is_some_and(|it| !it.is_array());
         let selection = Selection {
             thread,
             channel,
@@ -142,20 +145,21 @@ impl Recording {
             near,
             ruling,
             pinned_files,
+            keeps_odd_frames,
         };
-        let survey =
-            self.file_sums.first().and_then(|sum| serde_json::from_str(sum.survey.as_ref()?.as_str()?).ok());
+        let survey = pinned.and_then(|it| serde_json::from_str(it.get(0).unwrap_or(it).as_str()?).ok());
         let reader = Reader::open_unchecked(&self.path, &selection, survey)?;
         let is_same = self.checksum.is_none_or(|checksum| checksum == reader.description().checksum);
         ensure!(is_same, "{} {REPLACED}", self.path.display());
         Ok(reader)
     }
 
-    /// Where the frames are, so that no worker need read the whole file for that. It is text, since TOML has no null.
+    /// Where the frames are, so that no worker need read the whole file for that. It is text, since TOML has no null,
+    /// in a list that is empty if that would be too long.
     fn survey(params: &Params) -> Result<Option<Value>> {
         let reader = Self::deserialize(params)?.open_reader()?;
         let survey = reader.survey()?.filter(|survey| survey.runs() <= MOST_SURVEYED_RUNS);
-        Ok(survey.map(serde_json::to_string).transpose()?.map(Value::from))
+        Ok(Some(Value::from_iter(survey.map(serde_json::to_string).transpose()?)))
     }
 
     /// Reads all that would be played, and counts what is wrong with it.

@@ -28,7 +28,8 @@ pub(super) fn damaged<'a>(
         let has_hole =
             || by_slot(others).windows(2).any(|pair| pair[1].slots.start - pair[0].slots.end >= -gap);
         let may_be_right = if gap < 0 { has_hole() } else { is_loss(thread, it, [before, after]) };
-        it.claim == Claim::Impossible || !(may_be_right || fits_in || may_be_reordered(it, gap))
+        thread.drops_odd_frames
+            && (it.claim == Claim::Impossible || !(may_be_right || fits_in || may_be_reordered(it, gap)))
     };
     let is_run = |nearest: &Stretch, two: Option<&[&Stretch; 2]>| {
         nearest.frames() > 1 || two.is_some_and(|[one, next]| follows_on(one, next))

@@ -35,6 +35,8 @@ struct Question {
     first_second: u64,
     slots_per_second: i64,
     ruling: Ruling,
+    #[serde(default)]
+    drops_odd_frames: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ impl Survey {
             first_second: thread.first_second,
             slots_per_second: thread.slots_per_second(),
             ruling: ruling.without([]),
+            drops_odd_frames: thread.drops_odd_frames,
         };
         if let Some(earlier) = earlier.filter(|earlier| earlier.question == question) {
             return Ok(Ok(earlier.into()));
@@ -113,7 +116,7 @@ impl Survey {
 fn judge(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result<Verdict> {
     let (mut tracks, junk_bytes) = read_headers(frames, thread, ruling)?;
     let strays = strays(frames, thread, &tracks)?;
-    if !strays.is_empty() {
+    if thread.drops_odd_frames && !strays.is_empty() {
         (tracks, _) = read_headers(frames, thread, &ruling.without(strays))?;
     }
     let commonest = |&id: &u16| {
@@ -181,7 +184,7 @@ fn read_headers(frames: &mut Frames, thread: &Thread, ruling: &Ruling) -> Result
         let track = tracks.entry(sender(&frame.header)).or_default();
         if ruling.leaves_out(frame.offset) {
             track.is_broken = true;
-        } else if !frame.header.invalid && frames.ends_in_filler(&frame)? {
+        } else if thread.drops_odd_frames && !frame.header.invalid && frames.ends_in_filler(&frame)? {
             let bytes = frame.end() - frame.offset;
             (track.is_broken, junk, filled) = (true, junk + bytes, filled + bytes);
         } else {

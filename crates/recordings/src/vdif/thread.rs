@@ -53,6 +53,8 @@ pub(super) struct Thread {
     pub first_second: u64,
     /// A file that stays within one second can be played without it.
     frames_per_second: Option<i64>,
+    /// The opposite of [`Selection::keeps_odd_frames`].
+    pub drops_odd_frames: bool,
 }
 
 impl Thread {
@@ -118,6 +120,7 @@ impl Thread {
             frame_samples: frames.format.samples()? as u64,
             first_second: counted_second_near(epoch, second, selection.near.unwrap_or(0)),
             frames_per_second: None,
+            drops_odd_frames: !selection.keeps_odd_frames,
         };
         let rate = origin.sample_rate.map(|rate| rate as f64).or(selection.sample_rate);
         this.frames_per_second = rate.map(|rate| this.whole_frames(rate)).transpose()?;
