@@ -14,7 +14,7 @@ use super::live::Sources;
 use super::local_cluster::LocalCluster;
 use super::{NetworkFile, StoreArgument};
 use crate::exit::Exit;
-use crate::terminal::{confirm, state_name};
+use crate::terminal::{confirm, note, state_name};
 
 #[derive(Args)]
 pub struct Switches {
@@ -108,10 +108,13 @@ impl Switches {
                 journal.array().set_expendable(&job.submission.folder, self.expendable).await?;
             }
         }
-        // Nothing has kept its first samples until now.
-        if is_new && let Err(refusal) = sources.check_start(&journal).await {
-            client.cancel(&network.name).await?;
-            client.remove(&network.name).await?;
+        // Nothing has kept its first samples until now. But if this command was held up, the job may have used them.
+        let (name, folder) = (&network.name, job.submission.folder.clone());
+        if is_new
+            && let Err(refusal) = sources.check_start(&journal).await
+            && client.cancel_if_at_start(name, &folder).await?
+        {
+            note(format!("job `{name}` is cancelled; `kahn rm` frees its name"));
             return Err(refusal);
         }
         Ok(())

@@ -1,0 +1,20 @@
+# A held-up submit removes the night
+
+**Found by** a model, by reading `submit`, and shown on the release build. 36bdd967 has it too.
+
+**How it showed.** A `submit` of a new night was paused while it waited for a silent holder. The same command was run again, and the night
+saved 14 MB while the disks went round past its start. When the first `submit` woke, it exited 2 with "the workers no longer hold all of the
+samples", and the night was gone with all its output.
+
+**The promise.** What was shown as saved is never lost. A command that exits 2 does so before anything runs.
+
+**Cause.** `Switches::bind` takes `is_new` from the ledger as it was when the command began. After recording and binding, it checks the start
+again, and on a refusal cancels and removes the job of that name. It does not ask whether this command made that job, nor whether it has read its start
+or saved anything. By reading, one `submit` that is paused just after it has bound its job does the same, and so does `observe --submit`.
+
+**Fix.** `submit` removes nothing. It cancels the job only in a change that finds the same folder with no checkpoint. Samples are released only behind a
+checkpoint, so a job that has one has used its start.
+
+**Cost.** A job whose start is overwritten in the moment of its submission stays, cancelled, and needs `kahn rm`.
+
+**Test.** `tests/bugs/rounds/held_up_submit_removes_the_night.py`.
