@@ -106,10 +106,12 @@ impl Command {
         })
     }
 
-    /// Scripts and tables, as whole arguments or after a `=`.
+    /// Scripts and tables, as whole arguments, after a `=`, or joined to an option or an `@`.
     fn named_files(&self) -> BTreeMap<String, Identity> {
-        let words =
-            self.command.iter().skip(1).flat_map(|word| [Some(&**word), word.split_once('=').map(|it| it.1)]);
+        let words = self.command.iter().skip(1).flat_map(|word| {
+            let joined = word.find('/').filter(|_| word.starts_with(['-', '@'])).map(|at| &word[at..]);
+            [Some(&**word), word.split_once('=').map(|it| it.1), joined]
+        });
         let identify = |word: &str| Some((word.into(), Identity::of_sample(word.as_ref()).ok()?));
         words
             .flatten()
