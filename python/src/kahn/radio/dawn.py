@@ -179,7 +179,7 @@ def write_all(observation: Observation, folder: Path) -> Iterator[Path]:
         yield _write_other_sinks(observation, path)
     if fits_vdif(observation.manifest):
         with failures.noting(folder / "dumps"):
-            yield from (path for _, path in write_dumps(observation, folder / "dumps", is_own=True))
+            yield from (path for _, path in write_dumps(observation, folder / "dumps", replaces_parts=True))
     if beams := _beams_left(observation):
         with failures.noting(path := folder / "beams"):
             yield _write_beams(observation, path, beams)

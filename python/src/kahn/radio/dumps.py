@@ -35,11 +35,13 @@ def write_dumps(
     start: int = 0,
     *,
     is_own: bool = False,
+    replaces_parts: bool = False,
     parts: bool | None = None,
 ) -> Iterator[tuple[range, Path]]:
     """Gives the blocks and the folder of what is not freed of each dump from block `start` on.
 
     One that is not wholly saved is written in `parts`, by default unless the job runs: a folder for what is new each time.
+    Those go once it is whole, if the folder `is_own` or it `replaces_parts`.
 
     A file that is there already is left as it is, and must have this job's samples. That needs no proof if the folder
     `is_own`, by a label. One that cannot be made holds up no other: the error comes last.
@@ -54,6 +56,16 @@ def write_dumps(
     if parts is None:
         parts = isinstance(observation.job, Archive) or observation.status.stopped_at is not None
     failure: KahnError | None = None
+
+    def write(blocks: range, path: Path, shift: int) -> bool:
+        nonlocal failure
+        offset, length = (blocks.start + shift) * block_bytes, len(blocks) * block_bytes
+        try:
+            _write_missing(observation, path, blocks.start, offset, length, is_own)
+        except KahnError as error:
+            failure = failure or error
+        return not failure
+
     for run, row, has_ended in _runs(observation):
         kept, is_whole = (
             run[max(first_kept - row, 0) : max(saved - row, 0)],
@@ -64,16 +76,13 @@ def write_dumps(
         for blocks, path in (
             [(kept, folder / _time(manifest, kept))] if is_whole else _parts(manifest, folder, kept)
         ):
-            try:
-                offset, length = (row + blocks.start - run.start) * block_bytes, len(blocks) * block_bytes
-                _write_missing(observation, path, blocks.start, offset, length, is_own)
-            except KahnError as error:
-                failure = failure or error
-            if not failure:
+            if write(blocks, path, row - run.start):
                 yield blocks, path
-        if is_whole and is_own and not failure:
-            for _, path in reversed(list(_parts(manifest, folder, kept))):
-                _remove(path, manifest)
+        if is_whole and (is_own or replaces_parts) and not failure:
+            for blocks, path in reversed(list(_parts(manifest, folder, kept))):
+                # It may be another job's.
+                if path.exists() and (is_own or write(blocks, path, row - run.start)):
+                    _remove(path, manifest)
     if failure:
         raise failure
 
