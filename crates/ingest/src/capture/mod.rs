@@ -18,7 +18,7 @@ use kahn_vdif::Sideband;
 use tokio::time::sleep;
 
 use self::inbox::Inbox;
-use self::peer::{Peer, Reach};
+use self::peer::{GIVE_UP_AFTER, Peer, Reach};
 use self::recorder::{Recorder, Stream};
 use self::relay::Relay;
 use crate::catalog::{Catalog, Entry, Origin};
@@ -26,6 +26,8 @@ use crate::packets::HIGHEST_SAMPLE_RATE;
 use crate::{Journal, Refused};
 
 const LOOK_AT_INBOX_EVERY: Duration = Duration::from_millis(50);
+/// What it takes to put a question in the store, and afterwards to journal the frames that have waited.
+const ASK_AND_JOURNAL: Duration = Duration::from_secs(1);
 
 /// How to turn VDIF packets into the journals of live sources, as 8+8-bit samples.
 ///
@@ -82,7 +84,8 @@ impl Capture {
             };
             let listener = Listener::bind(address, credentials).await.with_context(cannot_listen)?;
             let memory = self.memory / self.stations.len() as u64;
-            let relay = Relay { journal, folder, inbox: &inbox, reach, rate, memory };
+            let relay =
+                Relay { journal, folder, inbox: &inbox, reach, rate, memory, patience: self.patience() };
             tokio::try_join!(peer::answer(listener, inbox.clone(), folder.into()), relay.run()).map(drop)
         };
         tokio::select! {
@@ -93,7 +96,15 @@ impl Capture {
     }
 
     fn peer(&self, journal: &Journal, folder: &str) -> Option<Peer> {
-        self.peer.map(|address| Peer::new(address, journal.store.credentials(), folder.into()))
+        self.peer
+            .map(|address| Peer::new(address, journal.store.credentials(), folder.into(), self.patience()))
+    }
+
+    /// How long a missed frame waits for a peer that is out of reach. It must not cost the frames that come meanwhile.
+    fn patience(&self) -> Duration {
+        let each_second = self.stations.len() as u64 * self.bytes_per_second();
+        let lasts = Duration::from_millis(self.memory.saturating_mul(1000) / each_second);
+        lasts.saturating_sub(self.lateness + ASK_AND_JOURNAL).min(GIVE_UP_AFTER)
     }
 
     fn bytes_per_second(&self) -> u64 {

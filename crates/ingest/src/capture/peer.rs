@@ -23,7 +23,7 @@ const SETTLE_EVERY: Duration = Duration::from_millis(20);
 const TELL_EVERY: Duration = Duration::from_millis(500);
 const BYTES_PER_QUESTION: u64 = 4 << 20;
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// A peer is given up once it has been out of reach for this long, both directly and through the store.
+/// A peer is given up once it has been out of reach for this long, both directly and through the store, if memory lasts.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -128,6 +128,7 @@ pub struct Peer {
     address: SocketAddr,
     credentials: Credentials,
     folder: String,
+    patience: Duration,
     idle: Option<Stream>,
     /// When it first failed since its last answer, and when it failed last.
     failing: Option<Range<Instant>>,
@@ -135,8 +136,16 @@ pub struct Peer {
 }
 
 impl Peer {
-    pub fn new(address: SocketAddr, credentials: Credentials, folder: String) -> Self {
-        Self { address, credentials, folder, idle: None, failing: None, complaints: Complaints::default() }
+    pub fn new(address: SocketAddr, credentials: Credentials, folder: String, patience: Duration) -> Self {
+        Self {
+            address,
+            credentials,
+            folder,
+            patience,
+            idle: None,
+            failing: None,
+            complaints: Complaints::default(),
+        }
     }
 
     async fn ask(
@@ -166,7 +175,7 @@ impl Peer {
     }
 
     fn is_given_up(&self) -> bool {
-        self.failing.as_ref().is_some_and(|failing| failing.end - failing.start >= GIVE_UP_AFTER)
+        self.failing.as_ref().is_some_and(|failing| failing.end - failing.start >= self.patience)
     }
 }
 

@@ -72,6 +72,8 @@ pub struct Relay<'a> {
     pub rate: Rate,
     /// How many bytes of each stream can wait.
     pub memory: u64,
+    /// How long the other may be silent.
+    pub patience: Duration,
 }
 
 impl Relay<'_> {
@@ -149,7 +151,7 @@ impl Relay<'_> {
             if std::mem::replace(&mut seen, signs) != signs || began.elapsed() > LONGEST_LOOK {
                 silent_since = Instant::now();
             }
-            let is_silent = silent_since.elapsed() >= GIVE_UP_AFTER;
+            let is_silent = silent_since.elapsed() >= self.patience;
             let could_go_on =
                 !is_silent && began.elapsed() < GIVE_UP_AFTER && self.is_half_full() && self.can_put().await;
             stuck_since = could_go_on.then(|| stuck_since.unwrap_or_else(Instant::now));
