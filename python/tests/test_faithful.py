@@ -215,6 +215,28 @@ def test_a_cosmology_of_a_stages_own_is_no_other_stages():
     assert written == [50, cosmology.Planck18.H0.value]
 
 
+def test_a_scripts_choice_of_the_usual_cosmology_is_sent_and_makes_no_other_stage():
+    from astropy import cosmology
+
+    stage = stage_of(lambda: [cosmology.default_cosmology.get().H0.value])
+    with cosmology.default_cosmology.set("Planck18"):
+        code = pack(stage)[0]
+    assert is_alike(code, pack(stage)[0])
+    with cosmology.default_cosmology.set("WMAP9"):
+        assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == cosmology.Planck18.H0.value
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the script has chosen it")
+def test_a_scripts_choice_of_the_usual_ephemeris_beats_a_packages(monkeypatch):
+    from astropy.coordinates import solar_system_ephemeris as ephemeris
+
+    with ephemeris.set("builtin"):
+        code = pack(stage_of(lambda: [ephemeris._value == "builtin"]))[0]
+    # As a package does when a worker imports it.
+    monkeypatch.setattr(ephemeris, "_value", "de432s")
+    assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0]
+
+
 def distance_stage():
     from astropy import coordinates
 
@@ -518,7 +540,16 @@ def test_a_slice_of_astropys_masked_array_goes_on_sharing_its_mask(unit):
     assert (instance.state.whole.unmasked == values).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own pickle is a header of 14 digits")
+@pytest.mark.parametrize("cut", [slice(None), slice(None, None, 2), 2])
+def test_astropys_masked_array_has_its_mask_after_a_restore(cut):
+    from astropy.utils.masked import Masked
+
+    instance, values = Instance(pack(stage_of(list))[0]), Masked(np.arange(4.0), mask=[0, 0, 1, 0])[cut]
+    instance.state.values = values
+    instance.restore(instance.save())
+    assert np.array_equal(instance.state.values.filled(-1), values.filled(-1))
+
+
 def test_a_restored_wcs_has_all_its_digits():
     from astropy.wcs import WCS
 
@@ -527,6 +558,73 @@ def test_a_restored_wcs_has_all_its_digits():
     instance.state.sky.wcs.crval = [100 / 3, np.pi]
     instance.restore(instance.save())
     assert instance.state.sky.wcs.crval.tolist() == [100 / 3, np.pi]
+
+
+def a_wcs(form):
+    from astropy.io import fits
+    from astropy.wcs import WCS, DistortionLookupTable, Sip
+
+    header = {"CTYPE1": "RA---TAN-SIP", "CTYPE2": "DEC--TAN-SIP", "A_ORDER": 2, "B_ORDER": 2, "A_DMAX": 1.5}
+    sky = WCS(fits.Header(header | {"CRPIX1": 1, "CRPIX2": 1})) if form == "bounded" else WCS(naxis=2)
+    code = {"sin": "SIN", "tpv": "TPV", "sip": "TAN-SIP", "bounded": "TAN-SIP"}.get(form, "TAN")
+    sky.wcs.ctype, sky.wcs.cunit = [f"RA---{code}", f"DEC--{code}"], ["arcsec", "arcsec"]
+    sky.wcs.crval, sky.wcs.crpix, sky.wcs.cdelt = [1e5 / 3, 1e4 * np.pi], [10 / 3, 10 / 7], [1 / 7, 1 / 9]
+    if form == "crota":
+        sky.wcs.crota = [0, 10 / 3]
+    else:
+        setattr(sky.wcs, "cd" if form == "cd" else "pc", [[1 / 3, 1 / 7], [-1 / 9, 1 / 3]])
+    if form in ("sin", "tpv"):
+        sky.wcs.set_pv([(1, 1, 301 / 300)] * (form == "tpv") + [(2, 1, 701 / 700), (2, 2, 1 / 700)])
+    if form == "tpv":
+        sky.wcs.set()
+    if form == "sip":
+        sky.sip = Sip(*np.full((2, 3, 3), -1e-4 / 3), None, None, [10 / 3, 10 / 7])
+    if form == "lookup":
+        table = np.arange(100, dtype=np.float32).reshape(10, 10) / 7
+        sky.cpdis1 = sky.cpdis2 = DistortionLookupTable(
+            table, (1 / 3, 1 / 7), (-1e-4 / 3, 0), (100 / 7, 100 / 9)
+        )
+    return sky
+
+
+def answers_of(sky):
+    """Its units are converted at its first use."""
+    first = [*sky.wcs.crval, sky.wcs.has_cd(), sky.wcs.has_crota()]
+    places = sky.all_pix2world(np.random.default_rng(1).uniform(1, 90, (14, 2)), 0)
+    return [*first, *places.flat, *sky.wcs_world2pix(places, 0).flat]
+
+
+WCS_FORMS = ["pc", "cd", "crota", "sin", "tpv", "sip", "lookup"]
+
+
+def check_restored_wcs(form):
+    old, new = Instance(code := pack(stage_of(list))[0]), Instance(code)
+    old.state.sky = a_wcs(form)
+    new.restore(old.save())
+    new.restore(new.save())
+    assert answers_of(new.state.sky) == answers_of(old.state.sky) == answers_of(a_wcs(form))
+
+
+@pytest.mark.parametrize("form", WCS_FORMS)
+def test_neither_a_save_nor_a_restore_changes_what_a_wcs_answers(form):
+    check_restored_wcs(form)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no header says that wcslib takes its slower way"
+)
+def test_a_restored_wcs_with_a_bound_on_its_distortion_rounds_as_before():
+    check_restored_wcs("bounded")
+
+
+@pytest.mark.parametrize("form", WCS_FORMS)
+def test_a_stage_gets_its_scripts_wcs_and_is_the_stage_that_it_was(form, monkeypatch):
+    (stage := stage_of(list)).sky = a_wcs(form)
+    assert answers_of(Instance(code := pack(stage)[0]).stage.sky) == answers_of(a_wcs(form))
+    monkeypatch.setattr("kahn.stages.wcs.is_wcs", lambda _: False)
+    assert is_alike(pack(stage)[0], code)
+    stage.sky.wcs.crpix += 1
+    assert not is_alike(pack(stage)[0], code)
 
 
 def test_a_record_array_is_numpys_own():

@@ -190,8 +190,50 @@ def test_a_column_is_never_parted_from_a_table_that_is_indexed_by_time():
     old.check_saved(old.save())
 
 
-@pytest.mark.xfail(strict=True, raises=kahn.StageError, reason="such an object is tied to its very table")
 @pytest.mark.parametrize("index, name", [("time", "total"), ("total", "time")])
 def test_a_table_with_times_is_saved_beside_its_column(index, name):
     (table := timed_table()).add_index(index)
     check_shared(table, name)
+
+
+def test_a_column_is_never_parted_from_a_table_that_would_copy_it():
+    from astropy.timeseries import TimeSeries
+
+    for name in ["time", "total"]:
+        with pytest.raises(kahn.StageError, match="its state cannot be saved"):
+            check_shared(TimeSeries(timed_table()), name)
+
+
+def varied_table(is_masked):
+    from astropy import coordinates, table, time, units
+
+    columns = {
+        "plain": [3, 1, 2],
+        "masked": table.MaskedColumn([3, 1, 2], mask=[0, 0, 0]),
+        "quantity": [3.0, 1, 2] * units.m,
+        "time": time.Time([60003, 60001, 60002], format="mjd"),
+        "place": coordinates.SkyCoord([3, 1, 2], [3, 1, 2], unit="deg"),
+    }
+    return table.QTable(columns, masked=is_masked, meta={"night": 7})
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+@pytest.mark.parametrize("index", [None, "plain", "quantity", "time"])
+@pytest.mark.parametrize("name", ["plain", "masked", "quantity", "time", "place"])
+def test_a_column_beside_its_table_is_that_tables_own(name, index, is_masked):
+    old, new, table = opened(list), opened(list), varied_table(is_masked)
+    if index:
+        table.add_index(index)
+    old.state.part, old.state.table = table[name], table
+    old.check_saved(saved := old.save())
+    new.restore(saved)
+    new.restore(new.save())
+    assert new.state.part is new.state.table[name]
+    for state in old.state, new.state:
+        state.part.info.description = "changed"
+        state.table.remove_row(1)
+        state.table.add_row(state.table[0])
+    assert new.state.table.pformat() == table.pformat()
+    assert (new.state.table[name].info.description, new.state.table.meta) == ("changed", {"night": 7})
+    if index:
+        assert new.state.table.iloc[:].pformat() == table.iloc[:].pformat()

@@ -2,7 +2,8 @@
 
 cloudpickle lists with each function those submodules that it names and that happen to be imported, such as `numpy.fft`.
 So one stage has several texts, and the ids of its classes, which are made from those, differ with them.
-Nor does the script's order of a set count, or print options that are sent only in case a package needs them.
+Nor does the script's order of a set count, or print options and defaults that are sent only in case a package needs them,
+or the last digits of a `WCS`, which earlier releases left out.
 """
 
 import base64
@@ -15,6 +16,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from . import wcs
 from .unpacking import CLASS_MAKERS
 
 FILLING = {"APPEND", "APPENDS", "SETITEM", "SETITEMS", "ADDITEMS"}
@@ -27,12 +29,12 @@ class _Node(NamedTuple):
     value: object
     parts: list["_Node"]
 
-    def called(self) -> object:
-        """The name of the function of cloudpickle's that makes it, if one does."""
+    def called(self, package: str = "cloudpickle") -> object:
+        """The name of the function of that package's that makes it, if one does."""
         if self.step != "REDUCE" or self.parts[0].step != "STACK_GLOBAL":
             return None
         module, name = (it.value for it in self.parts[0].parts[:2])
-        return name if str(module).startswith("cloudpickle") else None
+        return name if str(module).startswith(package) else None
 
 
 def is_alike(old: str, new: str) -> bool:
@@ -44,7 +46,7 @@ def _outline(code: str) -> list[object]:
     file, outline = io.BytesIO(packed := zlib.decompress(base64.b64decode(code))), list[object]()
     while file.tell() < len(packed):
         root, identity = _parsed(file)
-        if [key.value for key in root.parts[0].parts[::2]] != ["printing"]:
+        if [key.value for key in root.parts[0].parts[::2]] not in (["printing"], ["defaults"]):
             outline += _walk(root, identity)
     return outline
 
@@ -134,7 +136,7 @@ def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
                     identity = str(parts[1].parts[-2].value).partition("-")[0]
             else:
                 # Such a call was made for its effect, as when a class is filled.
-                dropped += parts
+                dropped += [it for it in parts if it.called(wcs.__name__) != wcs.fill_wcs.__name__]
     return _Node("STOP", None, [*stack, *dropped]), identity
 
 

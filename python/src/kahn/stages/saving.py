@@ -13,11 +13,12 @@ from typing import Any, NamedTuple
 import cloudpickle
 import numpy as np
 
-from . import nans, tables
+from . import nans, tables, wcs
 from .arrays import Arrays, owner_of, owning
 from .code import Code, Name
 from .constants import Attribute, Constants, Place, kind_of
 from .earlier import Earlier
+from .fidelity import with_attributes
 from .script_sets import Order
 from .sets import Ordered, needs_layout
 from .sharing import Shared
@@ -73,7 +74,7 @@ def _check_copying_tables(value: object, found: list[Any], saver: "_Saver") -> N
     for name, column in (it for table in found for it in table.columns.items()):
         if id(owner_of(np.asarray(column))[0] if isinstance(column, np.ndarray) else column) in saved:
             raise pickle.PicklingError(
-                f"a recovery would part the column `{name}` from its table; drop the table's index, or look the column up in `fire`"
+                f"a recovery would part the column `{name}` from its table; use a plain `Table` or `QTable`, or look the column up in `fire`"
             )
 
 
@@ -240,7 +241,11 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             if isinstance(value, enum.Flag) and value and sum(part.value for part in value) == value.value:
                 return functools.reduce, (operator.or_, list(value))
         if isinstance(value, np.ndarray | np.void):
-            return tables.with_groups(value, self._arrays.reduce(value))
+            reduced = self._arrays.reduce(value)
+            if reduced is NotImplemented and "_mask" in getattr(value, "__dict__", ()):
+                # The pickle of astropy's masked array has no mask.
+                reduced = with_attributes(value)
+            return tables.with_groups(value, reduced)
         if isinstance(value, DICT_VIEWS):
             # cloudpickle would part it from its dict.
             return operator.methodcaller(type(value).__name__.partition("_")[2]), (
@@ -250,6 +255,10 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             if not tables.can_share(value):
                 self.copying_tables.append(value)
             return tables.reduce(value)
+        if tables.is_info(value):
+            return tables.reduce_info(value)
+        if wcs.is_wcs(value):
+            return wcs.reduce(value)
         if isinstance(value, CellType):
             # Closures that share a variable must go on sharing it.
             return _cell, (), _contents(value), None, None, _fill_cell

@@ -68,6 +68,15 @@ def changed(modules: set[str], makes_text: bool) -> Settings:
     return settings if any(settings.values()) else {}
 
 
+def chosen_defaults(modules: set[str]) -> Settings:
+    """A script may go back to astropy's own cosmology from one that a package sets as it is imported. Until one has been
+    chosen, astropy holds only a name."""
+    values = {name: _state(name)._value for name in _loaded(ASTROPY_DEFAULTS)}
+    chosen = {name: it for name, it in values.items() if not isinstance(it, str)}
+    usual = {name: ASTROPY_DEFAULTS[name] for name, it in chosen.items() if _is_default(name, _by_name(it))}
+    return {"defaults": usual} if usual and requires(modules, "astropy") else {}
+
+
 def variables(modules: set[str]) -> dict[str, str]:
     """Astropy takes its constants once, as it is imported. So they go in the environment of a Python of their own."""
     if "astropy" not in sys.modules or not requires(modules, "astropy"):
@@ -98,7 +107,11 @@ def _of_decimal(context: decimal.Context) -> dict[str, Any]:
 def _of_astropy() -> dict[str, Any]:
     values = {name: _state(name).get() for name in _loaded(ASTROPY_DEFAULTS)}
     named = {name: _by_name(it) for name, it in values.items()}
-    return {name: it for name, it in named.items() if not isinstance(it, str) or it != ASTROPY_DEFAULTS[name]}
+    return {name: it for name, it in named.items() if not _is_default(name, it)}
+
+
+def _is_default(name: str, value: object) -> bool:
+    return isinstance(value, str) and value == ASTROPY_DEFAULTS[name]
 
 
 def _loaded(names: Iterable[str]) -> list[str]:
@@ -123,7 +136,7 @@ def caller(settings: Settings) -> Callable[..., Any]:
     """Calls a function with these settings, which nothing else gets. What it changes of them holds for the next call."""
     context = contextvars.Context()
     context.run(_adopt, settings)
-    own = dict(settings.get("astropy", {}))
+    own = settings.get("defaults", {}) | settings.get("astropy", {})
     for name in own:
         _state(name)
 

@@ -29,7 +29,7 @@ import numpy as np
 
 from .. import logs
 from ..errors import StageError
-from . import blame, decorators, environment, likeness, nans, settings
+from . import blame, decorators, environment, likeness, nans, settings, wcs
 from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
@@ -180,6 +180,9 @@ def pack(stage: Stage) -> tuple[str, set[str], logs.Levels]:
     if not makes_text and (printing := settings.printing()):
         # A package may still make text. In a pickle of their own, they don't make it another stage.
         pickled += _packed(printing, "a print option of the script's", set())[0]
+    if defaults := settings.chosen_defaults(modules):
+        # Nor do these, which earlier releases left out.
+        pickled += _packed(defaults, "a setting of the script's", set())[0]
     if len(compressed := zlib.compress(pickled)) > MOST_CODE_BYTES:
         raise StageError(
             f"`{type(stage).__name__}` takes {len(compressed)} bytes with its attributes and the globals that it "
@@ -311,6 +314,8 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
             return with_attributes(value) if reduced is NotImplemented else reduced
         if isinstance(value, collections.defaultdict):
             return with_attributes(value)
+        if wcs.is_wcs(value):
+            return wcs.reduce(value)
         if is_unseeded(value):
             return np.random.RandomState, (0,)
         if isinstance(value, TypeVar):

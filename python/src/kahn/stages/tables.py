@@ -21,10 +21,22 @@ def is_table(value: object) -> bool:
 
 
 def can_share(table: Any) -> bool:
-    """A subclass may take other arguments, and an index of another object than a column is tied to that very one."""
-    plain = sys.modules["astropy.table"].Table
-    indexed = (column for index in table.indices for column in index.columns)
-    return is_table(table) and type(table).__init__ is plain.__init__ and all(map(_is_column, indexed))
+    """A subclass may take other arguments."""
+    return is_table(table) and type(table).__init__ is sys.modules["astropy.table"].Table.__init__
+
+
+def is_info(value: Any) -> bool:
+    """Whether it is the `info` of a `Time` or the like. That of a column which its table would copy fails the save."""
+    kind = getattr(sys.modules.get("astropy.utils.data_info"), "DataInfo", ())
+    if not (issubclass(type(value), kind) and hasattr(value, "_attrs")):
+        return False
+    link = value._attrs.get("parent_table")
+    return link is None or link() is None or can_share(link())
+
+
+def reduce_info(info: Any) -> tuple[Any, ...]:
+    """Its table makes the weak link again."""
+    return type(info), (True,), {name: it for name, it in info._attrs.items() if name != "parent_table"}
 
 
 def reduce(table: Any) -> tuple[Any, ...]:
@@ -62,18 +74,8 @@ def _reduce_columns(table: Any) -> tuple[Any, ...]:
             None,
             _fill_copy,
         )
-    # Other objects that serve as columns leave their link to the table behind when they are sliced.
-    columns = {name: it if _is_column(it) else it[:] for name, it in table.columns.items()}
-    if table.indices:
-        return (
-            object.__new__,
-            (type(table),),
-            (columns, table.meta, table.primary_key),
-            None,
-            None,
-            _fill_indexed,
-        )
-    return object.__new__, (type(table),), (columns, table.meta), None, None, _fill
+    parts = dict(table.columns), table.meta, table.primary_key
+    return object.__new__, (type(table),), parts, None, None, _fill_own
 
 
 def _is_column(value: object) -> bool:
@@ -107,7 +109,16 @@ def _fill_whole(table: Any, whole: tuple[Any, ...]) -> None:
         table._groups = sys.modules["astropy.table"].TableGroups(table, *grouping)
 
 
+def _fill_own(table: Any, parts: tuple[dict[str, Any], object, object]) -> None:
+    """An index, or the state, may hold its very columns, of which `__init__` would make views."""
+    columns, meta, primary_key = parts
+    table.__init__()
+    table._make_table_from_cols(table, list(columns.values()), verify=False, names=list(columns))
+    table.meta, table.primary_key = meta, primary_key
+
+
 def _fill(table: Any, parts: tuple[dict[str, object], object]) -> None:
+    """For the states of earlier releases."""
     columns, meta = parts
     table.__init__(columns, meta=meta, copy=False)
     for name, column in columns.items():
@@ -116,12 +127,8 @@ def _fill(table: Any, parts: tuple[dict[str, object], object]) -> None:
 
 
 def _fill_indexed(table: Any, parts: tuple[dict[str, Any], object, object]) -> None:
-    """An index is tied to its very columns, of which `__init__` would make views."""
-    columns, meta, primary_key = parts
-    table.__init__()
-    own = [it if _is_column(it) else it[:] for it in columns.values()]
-    table._make_table_from_cols(table, own, verify=False, names=list(columns))
-    table.meta, table.primary_key = meta, primary_key
+    """The same. Their `info` is whole only once they have been sliced."""
+    _fill_own(table, ({name: it if _is_column(it) else it[:] for name, it in parts[0].items()}, *parts[1:]))
 
 
 def _fill_copy(table: Any, parts: tuple[object, object]) -> None:
