@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from reference import GENERATED, KAHN, PAGES, REPOSITORY, renewed
+from reference import GENERATED, KAHN, PAGES, REPOSITORY, kahn, renewed
 
 
 @pytest.mark.parametrize("path", PAGES, ids=lambda path: path.name)
@@ -28,3 +28,8 @@ def test_every_key_of_an_array_file_is_documented(table, tmp_path):
     keys = set(re.findall(r"`(\w+)`", known))
     documented = set(re.findall(r"[`.](\w+)`", (REPOSITORY / "docs/arrays.md").read_text("utf-8")))
     assert keys and keys <= documented
+
+
+def test_help_gives_no_default_that_recordings_lack():
+    said = " ".join(kahn("observe", "--help").split())
+    assert "with no recordings 2.5e6]" in said and "for a simulated array 150e6]" in said

@@ -15,7 +15,7 @@ Another settled them by reading the manual and the code. Only G21 and G22 were t
 | G8 | Every earlier job resumed, but nights did not | Those of 36bdd967 do. **Open** for d23b0ef's nights and recordings, and listed. `formats.md` now links it, and has the right protocol |
 | G9 | A drain took a second or two, or 30 s | **Open** and listed. `balancing.md` now links it |
 | G10 | A job that waits for the store was `stopped`, or `falling_behind` | Settled. `watching.md` has both cases |
-| G11 | Recordings had a default rate and frequency, or none | Settled in `commands.md`: they have none. `--help` still gives the defaults without that exception |
+| G11 | Recordings had a default rate and frequency, or none | They have none, as `arrays.md` and `--help` say (`test_help_gives_no_default_that_recordings_lack`) |
 | G12 | Which readers need workers, and whether `status` needs S3 | Settled. `commands.md` names `dump` and `export --input`, and `promises.md` says that `status` needs only etcd |
 | G13 | A stage harmed no other job, but could end their worker | **Open** and listed. `python-stages.md` now links it |
 | G14 | A shared file system was offered, but not tested | Settled. Both pages say that it is not tested |

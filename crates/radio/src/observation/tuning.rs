@@ -8,10 +8,10 @@ use crate::band::{Band, Sideband};
 /// Options that say what the antennas sample. Headers, the array file and these must agree.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Tuning {
-    /// Complex samples a second [default: what recordings or the array file say, or 2.5e6]
+    /// Complex samples a second [default: what recordings or the array file say, or with no recordings 2.5e6]
     #[arg(long, value_name = "HZ")]
     pub sample_rate: Option<f64>,
-    /// The middle of the band on the sky [default: likewise, or 150e6]
+    /// The middle of the band on the sky [default: likewise, or for a simulated array 150e6]
     #[arg(long, value_name = "HZ", alias = "center-frequency")]
     pub centre_frequency: Option<f64>,
     /// Which way the samples' spectrum runs: upper or lower [default: likewise, or upper]
