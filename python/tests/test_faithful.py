@@ -621,10 +621,146 @@ def test_a_restored_wcs_with_a_bound_on_its_distortion_rounds_as_before():
 def test_a_stage_gets_its_scripts_wcs_and_is_the_stage_that_it_was(form, monkeypatch):
     (stage := stage_of(list)).sky = a_wcs(form)
     assert answers_of(Instance(code := pack(stage)[0]).stage.sky) == answers_of(a_wcs(form))
-    monkeypatch.setattr("kahn.stages.wcs.is_wcs", lambda _: False)
-    assert is_alike(pack(stage)[0], code)
+    assert is_alike(packed_without_repairs(stage, monkeypatch), code)
     stage.sky.wcs.crpix += 1
-    assert not is_alike(pack(stage)[0], code)
+    assert not is_alike(code, pack(stage)[0])
+
+
+def packed_without_repairs(stage, monkeypatch):
+    """As earlier releases did."""
+    with monkeypatch.context() as patch:
+        for name in ["reduce", "reduce_sent"]:
+            patch.setattr(f"kahn.stages.repairs.{name}", lambda _: NotImplemented)
+        return pack(stage)[0]
+
+
+def sent_table():
+    from astropy.table import Table
+
+    table = Table({"key": [3, 1, 3], "gain": [0.5, 2.0, 1.0]}, masked=True).group_by("key")
+    table.add_index("key")
+    table["gain"].harden_mask()
+    table.night = 7
+    return table
+
+
+def test_a_stage_gets_its_scripts_table_whole_and_is_the_stage_that_it_was(monkeypatch):
+    stage = stage_of(list)
+    stage.table, stage.window = sent_table(), np.ma.zeros(3, "f4")
+    stage.masked = type(stage.table)(masked=True)
+    stage.gains = stage.table["gain"].group_by(np.array([1, 3, 3]))
+    sent = Instance(code := pack(stage)[0]).stage
+    for gains in sent.table["gain"], sent.gains:
+        assert gains.groups.aggregate(np.sum).tolist() == [2, 1.5]
+    assert (sent.table.loc[1]["gain"], sent.table.night, sent.masked.masked) == (2, 7, True)
+    assert sent.table["gain"].hardmask and sent.window.mean().dtype == np.float32
+    assert is_alike(packed_without_repairs(stage, monkeypatch), code)
+    stage.table.night = 8
+    assert not is_alike(code, pack(stage)[0])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its own pickle swaps them")
+def test_a_stage_gets_the_bytes_of_its_scripts_table():
+    from astropy.table import Table
+
+    (stage := stage_of(list)).table = Table({"gain": np.ones(2, ">f8")})
+    assert Instance(pack(stage)[0]).stage.table["gain"].tobytes() == stage.table["gain"].tobytes()
+
+
+def restored(*values):
+    """Twice, since a restored state is saved again."""
+    old, new = Instance(code := pack(stage_of(list))[0]), Instance(code)
+    old.state.values = values
+    old.check_saved(saved := old.save())
+    new.restore(saved)
+    new.restore(new.save())
+    return new.state.values
+
+
+def sent(*values):
+    (stage := stage_of(list)).values = values
+    return Instance(pack(stage)[0]).stage.values
+
+
+def subclassed(kind, values):
+    from astropy import table, units
+    from astropy.utils.masked import Masked
+
+    return {
+        "masked": lambda: np.ma.array(values),
+        "hard": lambda: np.ma.array(values, mask=values < 0.1, hard_mask=True, fill_value=7),
+        "quantity": lambda: units.Quantity(values, "m", copy=False),
+        "astropy's masked": lambda: Masked(values, mask=values < 0.1),
+        "column": lambda: table.Column(values, "gain", unit="m", copy=False),
+        "masked column": lambda: table.MaskedColumn(values, "gain", mask=values < 0.1, copy=False),
+    }[kind]()
+
+
+@pytest.mark.parametrize(
+    "kind", ["masked", "hard", "quantity", "astropy's masked", "column", "masked column"]
+)
+@pytest.mark.parametrize("dtype", ["<f4", ">f4"])
+@pytest.mark.parametrize("axes", [(0, 1, 2), (1, 0, 2)])
+def test_a_restored_subclass_of_array_has_its_bytes_its_layout_and_its_mask(kind, dtype, axes):
+    def facts(it):
+        values = [np.asarray(part).tobytes() for part in (it, it.mean(), it.sum(0), np.ma.getmask(it))]
+        return (
+            type(it),
+            it.dtype,
+            it.strides,
+            values,
+            getattr(it, "hardmask", None),
+            getattr(it, "unit", None),
+        )
+
+    array = subclassed(kind, np.random.default_rng(1).random((9, 14, 30)).astype(dtype).transpose(axes))
+    assert facts(*restored(array)) == facts(array)
+
+
+def test_a_masked_copy_of_a_column_and_a_time_series_of_swapped_bytes_are_saved():
+    from astropy.time import Time
+    from astropy.timeseries import TimeSeries
+
+    table = TimeSeries(time=Time([60000, 60001], format="mjd"), data={"gain": np.ones(2, ">f8")})
+    series, masked = restored(table, np.ma.array(table["gain"], mask=[0, 1], copy=True))
+    assert (series["gain"].dtype, masked.tolist()) == (">f8", [1, None])
+
+
+@pytest.mark.parametrize("carried", [restored, sent])
+def test_a_slice_of_times_follows_the_whole(carried):
+    from astropy.time import Time
+
+    whole, part = carried(times := Time(np.full(4, 60000.0), format="mjd", scale="tai"), times[2:])
+    assert part.mjd.tolist() == [60000, 60000]
+    whole[3] = Time(60001, format="mjd", scale="tai")
+    assert part.mjd.tolist() == [60000, 60001]
+
+
+@pytest.mark.parametrize("carried", [restored, sent])
+@pytest.mark.parametrize(
+    "cut", [lambda it: it["hits"], lambda it: it[1:], lambda it: it.set_index("hits").index]
+)
+def test_pandas_goes_on_copying_at_a_write(carried, cut):
+    import pandas as pd
+
+    frame, part = carried(first := pd.DataFrame({"hits": np.zeros(3)}), cut(first))
+    frame.loc[1, "hits"] = 5
+    assert not part.to_numpy().any()
+    if not isinstance(part, pd.Index):
+        frame, part = carried(first, cut(first))
+        part.iloc[0] = 5
+        assert not frame.to_numpy().any()
+
+
+@pytest.mark.parametrize("code", ["B", "c", "q", "d"])
+@pytest.mark.parametrize("is_locked", [False, True])
+def test_a_memoryview_follows_its_buffer_and_a_proxy_its_dict(code, is_locked):
+    view = memoryview(whole := bytearray(24))[8:].cast(code)
+    views = view.toreadonly() if is_locked else view, types.MappingProxyType(gains := {})
+    whole, gains, view, proxy = restored(whole, gains, *views)
+    whole[8:], gains["a"] = bytes(range(16)), 1
+    assert (view.tobytes(), view.format, view.readonly) == (bytes(range(16)), code, is_locked)
+    assert proxy == {"a": 1}
 
 
 def test_a_record_array_is_numpys_own():

@@ -211,3 +211,9 @@ def test_a_mend_takes_no_notice_of_what_the_old_code_left():
     (mended := hosting(flattening(1, is_scratch=True))).restore(hosted.save())
     count(mended, 100, 110)
     assert np.frombuffer(mended.memory, count=1, offset=64) == 0
+
+
+def test_what_a_firing_leaves_unwritten_in_its_state_is_not_blamed_on_scratch_space(tmp_path):
+    # NumPy gives `empty` the memory of the last array that it has freed, which here had the old scratch values.
+    line = "self.array * 1; state.buffer = np.empty(4); state.buffer[0] = self.array[:] = n"
+    fire_and_save(tmp_path, line, 100, True)

@@ -12,3 +12,5 @@
   both a constant and a list inside it gets a copy of that list.
   `test_a_state_goes_on_referring_to_any_object_of_the_codes` is expected to fail for the first three. By reading, refusing them would stop sound stages that hand an object to their state,
   and naming large ones needs two sets of tables at a `set`.
+- **Also tried, and dropped:** With no limits, large and late objects are right, but `test_a_set_never_has_two_sets_of_tables` fails, and every save pickles all of the stage's tables.
+  Refusing to save a changed or large one stopped the sound stages of nine tests and four scripts.

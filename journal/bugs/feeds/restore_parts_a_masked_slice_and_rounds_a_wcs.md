@@ -9,7 +9,7 @@
 ## The `WCS`
 
 - **Also found** (by a model, while fixing it): A restore turned a `cd` or `crota` matrix into `pc`. A save converted the running state's units. A `WCS` among a stage's attributes reached workers rounded too.
-- **Fix:** `stages/wcs.py` pickles a twin in astropy's way, and adds a header of 17 digits and the exact attributes, which are written over the result. `likeness` ignores that addition, so unfinished jobs are still the same network.
+- **Fix:** `stages/wcs.py` pickles a twin in astropy's way, and adds a header of 17 digits and the exact attributes, which are written over the result. `likeness` ignores that repair, so unfinished jobs are still the same network.
 - **Tests:** `test_neither_a_save_nor_a_restore_changes_what_a_wcs_answers`, `test_a_stage_gets_its_scripts_wcs_and_is_the_stage_that_it_was`.
 - **Measured:** Of 260 cases, mostly astropy's sample headers, its own pickle gave the same bits in 182, and this gives them in 244.
 - **What failed:** The attributes alone miss the coefficients of TPV and DSS distortions, which only a header has.

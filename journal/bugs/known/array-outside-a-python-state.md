@@ -8,3 +8,4 @@
 - **Tests:** `test_an_array_that_changes_late_is_found_at_a_save`, and `tests/bugs/known/array_on_a_python_stage_is_lost_at_a_kill_unnoticed.py`.
 - **Cost:** Up to a twentieth of the time of two processes of each class, if they use scratch arrays.
 - **What is left:** A stage that is too large to be tried, all but two processes of a class on a thread, and an array that matters only to some firings or tokens.
+  A mend before the next firing also hides one: `known/array_on_a_python_stage_is_lost_at_a_mend_unnoticed`, expected to fail.

@@ -50,13 +50,17 @@ class Arrays:
         """The `id`s of the arrays whose memory has been met."""
         return {*self._spans, *self._shared}
 
-    def reduce(self, value: Array | np.void) -> Any:
+    def reduce(self, value: Array | np.void, is_state: bool = False) -> Any:
+        """A stage stays packed as it was, or its job would not resume."""
         view = np.asarray(value)
+        in_parts = is_state and _loses_by_own_pickle(value)
         if view.nbytes == 0:
-            return NotImplemented
+            return _in_parts(value) if in_parts else NotImplemented
         owner, buffer = (value, None) if type(value) is np.ndarray and value.base is None else owner_of(view)
         if id(owner) in self._shared or buffer is not None:
             return self._as_view(value, owner, buffer)
+        if in_parts:
+            return _in_parts(value)
         # A masked array's own pickle has only a soft copy of its mask.
         if isinstance(value, np.ma.MaskedArray) and value.hardmask:
             return np.ma.MaskedArray.harden_mask, (value.view().soften_mask(),)  # type: ignore[no-untyped-call]
@@ -102,6 +106,31 @@ class Arrays:
             None,
             _set_attributes,
         )
+
+
+def _loses_by_own_pickle(value: Array | np.void) -> bool:
+    """NumPy's and astropy's subclasses lose their byte order and layout, and the masked ones what their mask is like."""
+    if type(value) is np.ndarray or type(value).__module__.partition(".")[0] not in ("numpy", "astropy"):
+        return False
+    pickled_by = type(value).__reduce__.__qualname__.partition(".")[0]
+    if pickled_by not in ("ndarray", "MaskedArray", "BaseColumn", "Quantity") or isinstance(
+        value, np.ma.mvoid
+    ):
+        return False
+    view = np.asarray(value)
+    return "_mask" in getattr(value, "__dict__", ()) or not (view.dtype.isnative and view.flags.forc)
+
+
+def _in_parts(value: Any) -> tuple[Any, ...]:
+    """A plain array, its class and its attributes."""
+    return (
+        np.ndarray.view,
+        (np.asarray(value), type(value)),
+        own_attributes(value, may_be_parted=True) or None,
+        None,
+        None,
+        _set_attributes,
+    )
 
 
 def _overlap(spans: list[tuple[int, int]]) -> bool:

@@ -191,6 +191,8 @@ class Hosted:
         (twin := self._opened(values)).restore(saved)
         if twin.reads != self.instance.reads:
             return False
+        # A state may have a buffer of which a firing fills only a part.
+        twin.use_blank_memory()
         scratch = Scratch(twin.code)
         clean, state = (twin.fire_apart(tokens), twin.reads), twin.state
         self._scratch |= left.keys() & scratch.written()

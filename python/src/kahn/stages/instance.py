@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..errors import StageError
-from . import saving, script_sets, settings
+from . import blank, saving, script_sets, settings
 from .code import Code
 from .constants import Constants
 from .outside import Left
@@ -165,6 +165,9 @@ class Instance:
         if isinstance(self.stage, Sink):
             self.stage.run_number = run_number
             self._call(self.stage.connect, self.state, is_fresh)
+
+    def use_blank_memory(self) -> None:
+        self._call(blank.use_blank_memory)
 
     def sync(self) -> None:
         if isinstance(self.stage, Sink):

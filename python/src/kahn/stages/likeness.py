@@ -3,7 +3,7 @@
 cloudpickle lists with each function those submodules that it names and that happen to be imported, such as `numpy.fft`.
 So one stage has several texts, and the ids of its classes, which are made from those, differ with them.
 Nor does the script's order of a set count, or print options and defaults that are sent only in case a package needs them,
-or the last digits of a `WCS`, which earlier releases left out.
+or `repairs` that earlier releases left out.
 """
 
 import base64
@@ -16,7 +16,7 @@ import zlib
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from . import wcs
+from . import repairs
 from .unpacking import CLASS_MAKERS
 
 FILLING = {"APPEND", "APPENDS", "SETITEM", "SETITEMS", "ADDITEMS"}
@@ -38,14 +38,15 @@ class _Node(NamedTuple):
 
 
 def is_alike(old: str, new: str) -> bool:
-    return _outline(old) == _outline(new)
+    outline = _outline(old, True)
+    return outline == _outline(new, True) or outline == _outline(new, False)
 
 
-def _outline(code: str) -> list[object]:
+def _outline(code: str, with_repairs: bool) -> list[object]:
     """A stage's pickle may be followed by that of its settings."""
     file, outline = io.BytesIO(packed := zlib.decompress(base64.b64decode(code))), list[object]()
     while file.tell() < len(packed):
-        root, identity = _parsed(file)
+        root, identity = _parsed(file, with_repairs)
         if [key.value for key in root.parts[0].parts[::2]] not in (["printing"], ["defaults"]):
             outline += _walk(root, identity)
     return outline
@@ -102,7 +103,7 @@ def _persistent(stand_in: _Node) -> _Node:
     return _Node("BINPERSID", None, [stand_in.parts[0] if stand_in.step == "TUPLE2" else stand_in])
 
 
-def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
+def _parsed(file: io.BytesIO, with_repairs: bool = False) -> tuple[_Node, str | None]:
     """What it makes, and the beginning of its classes' ids."""
     stack: list[_Node] = []
     memo: list[_Node] = []
@@ -134,9 +135,13 @@ def _parsed(file: io.BytesIO) -> tuple[_Node, str | None]:
                 stack.append(node := _Node(step.name, value, parts))
                 if node.called() in CLASS_MAKERS:
                     identity = str(parts[1].parts[-2].value).partition("-")[0]
+            elif parts and (setter := parts[0].called(repairs.__name__)):
+                made, (state, *repair) = parts[0].parts[1].parts[0], parts[0].parts[1].parts[1].parts
+                made.parts.extend([_Node("BUILD", None, [state])] * (state.step != "NONE"))
+                dropped += [made, *repair] * (with_repairs and setter == repairs.complete.__name__)
             else:
                 # Such a call was made for its effect, as when a class is filled.
-                dropped += [it for it in parts if it.called(wcs.__name__) != wcs.fill_wcs.__name__]
+                dropped += parts
     return _Node("STOP", None, [*stack, *dropped]), identity
 
 

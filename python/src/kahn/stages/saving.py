@@ -7,18 +7,17 @@ import io
 import operator
 import pickle
 from collections.abc import Callable
-from types import CellType, CodeType, FunctionType
+from types import CellType, CodeType, FunctionType, MappingProxyType
 from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
 
-from . import nans, tables, wcs
+from . import nans, repairs, tables
 from .arrays import Arrays, owner_of, owning
 from .code import Code, Name
 from .constants import Attribute, Constants, Place, kind_of
 from .earlier import Earlier
-from .fidelity import with_attributes
 from .script_sets import Order
 from .sets import Ordered, needs_layout
 from .sharing import Shared
@@ -241,11 +240,12 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             if isinstance(value, enum.Flag) and value and sum(part.value for part in value) == value.value:
                 return functools.reduce, (operator.or_, list(value))
         if isinstance(value, np.ndarray | np.void):
-            reduced = self._arrays.reduce(value)
-            if reduced is NotImplemented and "_mask" in getattr(value, "__dict__", ()):
-                # The pickle of astropy's masked array has no mask.
-                reduced = with_attributes(value)
-            return tables.with_groups(value, reduced)
+            return tables.with_groups(value, self._arrays.reduce(value, is_state=True))
+        if type(value) is memoryview:
+            # cloudpickle would save a copy of its bytes.
+            return _memoryview, (np.asarray(value), value.format)
+        if type(value) is MappingProxyType and type(mapping := gc.get_referents(value)[0]) is dict:
+            return MappingProxyType, (mapping,)
         if isinstance(value, DICT_VIEWS):
             # cloudpickle would part it from its dict.
             return operator.methodcaller(type(value).__name__.partition("_")[2]), (
@@ -257,8 +257,8 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             return tables.reduce(value)
         if tables.is_info(value):
             return tables.reduce_info(value)
-        if wcs.is_wcs(value):
-            return wcs.reduce(value)
+        if (repaired := repairs.reduce(value)) is not NotImplemented:
+            return repaired
         if isinstance(value, CellType):
             # Closures that share a variable must go on sharing it.
             return _cell, (), _contents(value), None, None, _fill_cell
@@ -285,6 +285,13 @@ def _shared_part() -> None:
 
 def _memory() -> None:
     """The same."""
+
+
+def _memoryview(values: Any, code: Any) -> memoryview:
+    """NumPy has names of its own for some formats."""
+    view = memoryview(values)
+    can_cast = len(code) == 1 and view.c_contiguous and view.nbytes
+    return view.cast("B").cast(code, view.shape or ()) if view.format != code and can_cast else view
 
 
 def _cell() -> CellType:

@@ -29,7 +29,7 @@ import numpy as np
 
 from .. import logs
 from ..errors import StageError
-from . import blame, decorators, environment, likeness, nans, settings, wcs
+from . import blame, decorators, environment, likeness, nans, repairs, settings
 from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
@@ -310,12 +310,14 @@ class _Packer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def reducer_override(self, value: Any) -> Any:
         if isinstance(value, np.ndarray | np.void):
-            reduced = self.arrays.reduce(value)
+            if (reduced := self.arrays.reduce(value)) is NotImplemented:
+                reduced = repairs.reduce_sent(value)
             return with_attributes(value) if reduced is NotImplemented else reduced
         if isinstance(value, collections.defaultdict):
             return with_attributes(value)
-        if wcs.is_wcs(value):
-            return wcs.reduce(value)
+        for reduce in repairs.reduce, repairs.reduce_sent:
+            if (reduced := reduce(value)) is not NotImplemented:
+                return reduced
         if is_unseeded(value):
             return np.random.RandomState, (0,)
         if isinstance(value, TypeVar):

@@ -1,6 +1,7 @@
 """Pickling astropy's tables so that they go on sharing memory with their slices. Their own way copies each column."""
 
 import sys
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -41,22 +42,47 @@ def reduce_info(info: Any) -> tuple[Any, ...]:
 
 def reduce(table: Any) -> tuple[Any, ...]:
     *making, parts, _, _, fill = reduced = _reduce_columns(table)
+    if not any(extras := _extras(table)):
+        return reduced
+    return *making, (fill, parts, *extras), None, None, _fill_whole
+
+
+def _extras(table: Any) -> tuple[bool, object, dict[str, object]]:
     names = vars(table).keys() - ASTROPYS_OWN - set(dir(type(table)))
     own = {name: it for name, it in vars(table).items() if name in names and name[0] != "_"}
-    if not (grouping := _grouping(table)) and not table.masked and not own:
-        return reduced
-    return *making, (fill, parts, table.masked, grouping, own), None, None, _fill_whole
+    return table.masked, _grouping(table), own
+
+
+def repair_of(value: Any) -> tuple[Callable[[Any, Any], None], object] | None:
+    """What astropy's own pickle of a table or a column leaves out, and the function that puts it back."""
+    if not is_table(value):
+        return (_set_groups, grouping) if (grouping := _columns_grouping(value)) else None
+    hard = [name for name, it in value.columns.items() if getattr(it, "hardmask", False)]
+    details = value.primary_key, hard, *_extras(value)
+    return (_repair, details) if any(details) else None
+
+
+def _repair(table: Any, details: tuple[Any, ...]) -> None:
+    table.primary_key, hard, *extras = details
+    for name in hard:
+        table[name].harden_mask()
+    _set_extras(table, *extras)
 
 
 def with_groups(array: Any, reduced: Any) -> Any:
-    """Adds a column's groups to the way in which it is pickled. Those of its table are its own."""
-    if not _is_column(array):
-        return reduced
-    if not (grouping := _grouping(array if array.parent_table is None else array.parent_table)):
+    """Adds a column's groups to the way in which it is pickled."""
+    if not (grouping := _columns_grouping(array)):
         return reduced
     reduced = array.__reduce_ex__(5) if reduced is NotImplemented else reduced
     make, arguments, parts, _, _, fill = [*reduced, *[None] * 4][:6]
     return make, arguments, (fill or type(array).__setstate__, parts, grouping), None, None, _fill_column
+
+
+def _columns_grouping(value: Any) -> tuple[object, object] | None:
+    """Those of its table are its own."""
+    if not _is_column(value):
+        return None
+    return _grouping(value if value.parent_table is None else value.parent_table)
 
 
 def _grouping(value: object) -> tuple[object, object] | None:
@@ -82,27 +108,46 @@ def _is_column(value: object) -> bool:
     return isinstance(value, getattr(sys.modules.get("astropy.table.column"), "BaseColumn", ()))
 
 
-def own_attributes(view: Any) -> dict[str, object]:
+def own_attributes(view: Any, may_be_parted: bool = False) -> dict[str, object]:
     """Those of an array. A column's weak links are made again, unless its table would copy it: then they fail the save."""
     attributes = dict(getattr(view, "__dict__", {}))
-    if _is_column(view) and (view.parent_table is None or can_share(view.parent_table)):
+    if not _is_column(view):
+        attributes = _unlinked(attributes)
+    elif may_be_parted or view.parent_table is None or can_share(view.parent_table):
         attributes.pop("info", None)
         attributes["_parent_table"] = None
+    # A masked array that was made from a column has that one's attributes, here too.
+    for name in attributes.keys() & {"_optinfo", "_basedict"}:
+        attributes[name] = _unlinked(attributes[name])
     if isinstance(view, np.memmap):
         attributes["_mmap"] = None
     return attributes
+
+
+def _unlinked(attributes: dict[str, Any]) -> dict[str, Any]:
+    if attributes.get("_parent_table") is None:
+        return attributes
+    return {name: it for name, it in attributes.items() if name != "info"} | {"_parent_table": None}
 
 
 def _fill_column(column: Any, whole: tuple[Any, object, tuple[object, object]]) -> None:
     fill, parts, grouping = whole
     if parts is not None:
         fill(column, parts)
+    _set_groups(column, grouping)
+
+
+def _set_groups(column: Any, grouping: tuple[object, object]) -> None:
     column._groups = sys.modules["astropy.table"].ColumnGroups(column, *grouping)
 
 
 def _fill_whole(table: Any, whole: tuple[Any, ...]) -> None:
-    fill, parts, is_masked, grouping, own = whole
+    fill, parts, *extras = whole
     fill(table, parts)
+    _set_extras(table, *extras)
+
+
+def _set_extras(table: Any, is_masked: bool, grouping: Any, own: dict[str, object]) -> None:
     vars(table).update(own)
     table._set_masked(is_masked)
     if grouping:

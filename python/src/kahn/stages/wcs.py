@@ -33,22 +33,29 @@ def is_wcs(value: object) -> bool:
     )
 
 
-def reduce(sky: Any) -> tuple[Any, ...]:
-    """Astropy's own pickle, of a twin, and what to write over that. Only a header has wcslib's distortions."""
+def own_pickle(sky: Any) -> Any:
+    return _twin_of(sky).__reduce__()
+
+
+def exact(sky: Any) -> bytes:
+    """What `fill` writes over the result of its own pickle. Only a header has wcslib's distortions."""
     package = sys.modules["astropy.wcs"]
-    twin = package.WCSBase.__new__(type(sky))
-    package.WCSBase.__init__(
-        twin, sky.sip, (sky.cpdis1, sky.cpdis2), copy.deepcopy(sky.wcs), (sky.det2im1, sky.det2im2)
-    )
-    vars(twin).update(vars(sky))
-    exact = (
-        twin.wcs.to_header(package.WCSHDO_all | package.WCSHDO_P17).encode(),
+    parts = (
+        _twin_of(sky).wcs.to_header(package.WCSHDO_all | package.WCSHDO_P17).encode(),
         _core_of(sky.wcs),
         _values(sky.wcs.aux, _attributes(sky.wcs.aux)),
         _values(sky.sip, SIP) if sky.sip else {},
         {name: _values(table, GRID) for name in LOOKUPS if (table := getattr(sky, name))},
     )
-    return *twin.__reduce__(), pickle.dumps(exact), None, None, fill_wcs
+    return pickle.dumps(parts)
+
+
+def _twin_of(sky: Any) -> Any:
+    base = sys.modules["astropy.wcs"].WCSBase
+    twin = base.__new__(type(sky))
+    base.__init__(twin, sky.sip, (sky.cpdis1, sky.cpdis2), copy.deepcopy(sky.wcs), (sky.det2im1, sky.det2im2))
+    vars(twin).update(vars(sky))
+    return twin
 
 
 def _attributes(part: object) -> list[str]:
@@ -74,8 +81,8 @@ def _plain(value: object) -> object:
     return value.tolist() if isinstance(value, np.ndarray) else value
 
 
-def fill_wcs(sky: Any, exact: bytes) -> None:
-    header, core, aux, sip, grids = pickle.loads(exact)
+def fill(sky: Any, parts: bytes) -> None:
+    header, core, aux, sip, grids = pickle.loads(parts)
     package = sys.modules["astropy.wcs"]
     units = {"preserve_units": True} if getattr(sky, "_preserve_units", False) else {}
     sky.wcs = package.Wcsprm(header, key=core["alt"], relax=True, warnings=False, **units)
