@@ -24,6 +24,8 @@ A Python takes 39 MiB, or 66 with `astropy.coordinates`. By reading, a fork save
 - It took the marks that Numba's runtime has been set up, and astropy's loaded IERS tables, for settings. Swapping those would set them up again for each stage.
 - Each look took a second and 59 MiB.
 
+A Python for each different stage that has an `open`, by a variable in its program's `settings`, passed the script. But nothing reserves those: 24 small stages took 985 MiB on a worker of 512, where they take 41 today.
+
 **Left to try.** A Python for each stage that has an `open` while its worker has room, and for new jobs a reservation to match. That needs a change to placement.
 
 **Cost** (by reading, not timed). A few values are swapped at each call. A stage that relied on a neighbour's `open` for them must set them in its own.
