@@ -682,6 +682,26 @@ def sent(*values):
     return Instance(pack(stage)[0]).stage.values
 
 
+@pytest.mark.parametrize("carried", [restored, sent])
+def test_one_group_keeps_its_key(carried):
+    table, column = carried(
+        sent_table().groups[1], sent_table()["gain"].group_by(np.array([1, 3, 3])).groups[1]
+    )
+    assert table.groups.keys["key"] == column.groups.keys == 3
+
+
+@pytest.mark.parametrize("carried", [restored, sent])
+def test_memory_that_is_its_own_base_is_saved_and_shared(carried):
+    class Block:
+        base = property(lambda self: self)
+
+    (block := Block()).values = np.zeros(3)
+    block.__array_interface__ = block.values.__array_interface__
+    whole, part = carried(first := np.asarray(block), first[1:])
+    whole += 1
+    assert part.tolist() == [1, 1]
+
+
 def subclassed(kind, values):
     from astropy import table, units
     from astropy.utils.masked import Masked

@@ -172,8 +172,12 @@ class _Blank:
 
 def owner_of(view: Array) -> tuple[Array, Any]:
     """The array that a view was cut from, and the buffer of Python's that that lies in, if it can change."""
-    owner, step = view, view.base
+    owner, step, seen = view, view.base, {}
     while step is not None and not isinstance(step, bytearray | array.array):
+        # Memory that Cython has allocated is its own base.
+        if id(step) in seen:
+            return owner, None
+        seen[id(step)] = step
         owner = step if isinstance(step, np.ndarray) else owner
         step = step.obj if isinstance(step, memoryview) else getattr(step, "base", None)
     return owner, step

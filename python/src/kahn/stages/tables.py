@@ -87,7 +87,9 @@ def _columns_grouping(value: Any) -> tuple[object, object] | None:
 
 def _grouping(value: object) -> tuple[object, object] | None:
     groups = vars(value).get("_groups")
-    return None if groups is None or groups._indices is None else (groups._indices, groups._keys)
+    # A single group has only its key.
+    parts = (None, None) if groups is None else (groups._indices, groups._keys)
+    return None if all(it is None for it in parts) else parts
 
 
 def _reduce_columns(table: Any) -> tuple[Any, ...]:
