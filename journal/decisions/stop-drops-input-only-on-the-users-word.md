@@ -18,7 +18,11 @@ So the end of the input is followed twice, and only the trail that gives nothing
 
 **Wrong guess.** That this holds on a loop too, which would have made a stop quick behind many loops. A tester (a model) showed a `gather` that waited for what only its generator brought round.
 
-**Cost.** `stop` exits 1 where it used to finish: behind a filter, an integration of over 5 s, a loop that never drains, a cycle with no memory, or a user's join that never comes back to its input, or writes nothing after its end though all is saved. That last one looks just like a join that holds its input for a rare trigger.
+**States.** Nothing shows which tokens a state holds, outside the general-purpose kinds. A survey only says whether it is *blank*: its type has no size, or in Python it has no attributes.
+On the way to a join that may drop input, any other stage passes the end only once it is over or blank, or if no live input has reached it.
+Two other ways were rejected on paper. A method by which a stage says what it holds would help no stage that exists. Ending the generators in turn would flush a batch, but not a join's queue.
+
+**Cost.** `stop` exits 1 where it used to finish: behind a filter, an integration of over 5 s, a loop that never drains, a cycle with no memory, or a stage that has a state and outlasts its live input, even if all of that is saved.
 With the word, loops that never drain are still given up on one after another, 5 s each. Builds before this one cannot read the two new records.
 
-**Not covered.** Nothing shows what a user's stage holds in its state. A join of that kind passes once it has written after its input's end, and a stage with one input once it reads on. A join of two live streams still drops what the longer one has left, as it does when a feeder ends the shorter. In lockstep all sources end at one position, as the network asks.
+**Not covered.** A join of two live streams still drops what the longer one has left, as it does when a feeder ends the shorter. In lockstep all sources end at one position, as the network asks.

@@ -133,10 +133,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
         0
     }
 
-    /// Whether a state holds nothing, though it is not saved as the first one is.
+    /// Whether a state is known to hold nothing, even if it is not saved as the first one is.
     #[doc(hidden)]
     fn is_blank(&self, _state: &Self::State) -> bool {
-        false
+        size_of::<Self::State>() == 0
     }
 
     /// For a join that may hold tokens in its state: the inputs whose end it has found, and which it will not read again.

@@ -224,6 +224,8 @@ pub struct Standing {
     pub full_output: Option<usize>,
     /// It will never fire again.
     pub is_over: bool,
+    /// Its state held nothing after its last whole firing.
+    pub is_blank: bool,
 }
 
 /// The steps of a change of settings. Any may be repeated.

@@ -1,7 +1,8 @@
-"""The only source of a job in lockstep is live, and its feeder has ended within a token. No worker is up, so `stop` says that the job
-"finishes when it next runs", and exits 0. Then a worker starts.
+"""The only source of a job in lockstep is live, and its feeder has ended within a token. No worker is up as it is stopped.
+Then a worker starts.
 
-docs/commands.md: a live source that stays short makes `stop` exit 1, and name its flags. Right: it does that, or the job finishes.
+docs/commands.md: `stop` "says so if that run must wait for input". Right: the job finishes. If `stop` has not said that it would,
+it has named the source and its flags, and the job finishes with one of those.
 With --control the input ends with a whole token."""
 
 import sys
@@ -25,9 +26,13 @@ with Site() as site:
     site.call("submit", site.network_file(network("night", processes, ["input>out"], lockstep=True)))
     site.call("feed", "night", "input", "--keep-open", input=bytes(128 if "--control" in sys.argv else 80))
     stop = site.call("stop", "night", check=False, text=True)
-    if "finishes when it next runs" not in stop.stdout or stop.returncode:
-        verdict("", f"`stop` exits {stop.returncode}: {stop.stdout + stop.said!r}")
     site.launch_worker()
+    if "finishes when it next runs" not in stop.stdout or stop.returncode:
+        said = stop.stdout + stop.said
+        if not all(word in said for word in ("`input`", "--fill-gaps", "--end-short")):
+            verdict(f"`stop` exits {stop.returncode}, and gives no remedy: {said!r}", "")
+        until(lambda: site.saved("night"), 90, "the job runs")
+        site.call("stop", "night", "--end-short", timeout=90)
     status = until(has_finished_or_stalled, 90, "the job finishes or stalls", 0.5)
     verdict(
         status["state"] != "finished"

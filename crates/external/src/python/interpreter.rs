@@ -127,6 +127,9 @@ struct Reply<T> {
     /// With an error comes whether it is temporary.
     answer: Result<T, (String, bool)>,
     bytes: u64,
+    /// After a firing: the state has no attributes.
+    #[serde(default)]
+    is_blank: bool,
 }
 
 /// One of an interpreter's processes. Once this is dropped, the next to be opened takes its place.
@@ -265,12 +268,13 @@ impl Interpreter {
         share
     }
 
+    /// Returns what the next firing reads, and whether the state is now blank.
     pub fn fire(
         &mut self,
         process: u64,
         tokens: Vec<(usize, Token)>,
         writes: &mut Writes,
-    ) -> Result<NextReads> {
+    ) -> Result<(NextReads, bool)> {
         let (mut inputs, mut free) = (Vec::with_capacity(tokens.len()), LAST_WORDS_BYTES);
         for (port, token) in tokens {
             let place = self.memory.get_mut(free..free + token.len()).context("one firing reads too much")?;
@@ -278,12 +282,12 @@ impl Interpreter {
             inputs.push((port, free, token.len()));
             free = (free + token.len()).next_multiple_of(TOKEN_ALIGNMENT);
         }
-        let (written, reads): (Vec<Span>, _) =
-            self.call(Call::Fire { process, inputs: &inputs, free }, &[])?.0;
+        let ((written, reads), _, is_blank) =
+            self.call::<(Vec<Span>, _)>(Call::Fire { process, inputs: &inputs, free }, &[])?;
         for (port, start, length) in written {
             writes.write(Out::new(port, ""), Token::<u8>::from_slice(&self.memory[start..][..length]));
         }
-        Ok(reads)
+        Ok((reads, is_blank))
     }
 
     /// Makes a process's first state again, with its present settings. Returns what its first firing then reads.
@@ -307,7 +311,7 @@ impl Interpreter {
 
     /// Returns what the next firing reads, which new code may have changed.
     pub fn restore(&mut self, process: u64, state: &[u8]) -> Result<NextReads> {
-        let (reads, _) = self.call(Call::Restore { process }, state)?;
+        let (reads, ..) = self.call(Call::Restore { process }, state)?;
         self.child.measure();
         Ok(reads)
     }
@@ -316,7 +320,7 @@ impl Interpreter {
         self.shared_bytes.saturating_add(self.kept_bytes)
     }
 
-    fn call<T: DeserializeOwned>(&mut self, call: Call, state: &[u8]) -> Result<(T, Vec<u8>)> {
+    fn call<T: DeserializeOwned>(&mut self, call: Call, state: &[u8]) -> Result<(T, Vec<u8>, bool)> {
         let mut line = serde_json::to_vec(&Request { call, bytes: state.len() })?;
         line.push(b'\n');
         self.exchange(&mut line, state).map_err(|_| self.explain_death())?;
@@ -324,7 +328,7 @@ impl Interpreter {
         let mut state = vec![0; reply.bytes as usize];
         self.link.read_exact(&mut state).map_err(|_| self.explain_death())?;
         match reply.answer {
-            Ok(answer) => Ok((answer, state)),
+            Ok(answer) => Ok((answer, state, reply.is_blank)),
             Err((message, true)) => Err(anyhow!(message).context(Temporary)),
             Err((message, false)) => Err(anyhow!(message)),
         }

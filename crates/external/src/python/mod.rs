@@ -113,6 +113,9 @@ pub struct Python {
     remote: Option<Remote>,
     #[serde(skip)]
     has_fired: bool,
+    /// Its last firing has left its state with no attributes.
+    #[serde(skip)]
+    is_left_blank: bool,
     /// At a change of settings the old process is dropped before this one is opened. This keeps its Python running.
     #[serde(skip, default = "Interpreter::all_of_this_scope")]
     inherited: Vec<Arc<Mutex<Interpreter>>>,
@@ -246,10 +249,10 @@ impl Kind for Python {
             }
             _ => {}
         }
-        let reads = interpreter.fire(remote.process.number, tokens, writes)?;
+        let (reads, is_blank) = interpreter.fire(remote.process.number, tokens, writes)?;
         self.undeclared.0 = interpreter.share_of(&remote.process);
         drop(interpreter);
-        (self.has_fired, self.remote) = (true, Some(remote.clone()));
+        (self.has_fired, self.is_left_blank, self.remote) = (true, is_blank, Some(remote.clone()));
         *state = State::InPython(reads, remote, Default::default());
         Ok(())
     }
@@ -259,7 +262,10 @@ impl Kind for Python {
     }
 
     fn is_blank(&self, state: &State) -> bool {
-        state.has_no_attributes()
+        match state {
+            State::InPython(..) => self.is_left_blank,
+            _ => state.has_no_attributes(),
+        }
     }
 
     /// Fetches the state here, since an error from serializing it would lose its message.

@@ -36,6 +36,8 @@ enum Outcome {
     Needless,
     /// The job cannot run now, for this reason.
     Recorded(String),
+    /// The same, and its next run may wait for input, as this says.
+    RecordedShort(String, String),
     Stopped,
 }
 
@@ -52,6 +54,13 @@ impl Stop {
             Outcome::Recorded(cause) => {
                 print(format!(
                     "the stop is recorded, and job `{name}` finishes when it next runs ({cause})"
+                ))?;
+                return Ok(Exit::Success);
+            }
+            Outcome::RecordedShort(cause, shortfall) => {
+                print(format!(
+                    "the stop is recorded, but job `{name}` is not running ({cause}), and cannot finish until {shortfall}\n\
+                     if nothing will feed that, run `kahn stop {name}` with --fill-gaps or --end-short once the job runs"
                 ))?;
                 return Ok(Exit::Success);
             }
@@ -106,18 +115,22 @@ impl Stop {
             } else if !can_run {
                 let is_unsettled =
                     awaits_generators && !self.end_short && client.job(name)?.stop_positions().is_none();
-                if is_unsettled || !client.short_sources(name).await?.is_empty() {
-                    note(format!(
-                        "its live sources must first be fed as far as its furthest source. If nothing will feed them, run \
-                         `kahn stop {name}` with --fill-gaps or --end-short once the job runs"
-                    ));
-                }
-                return Ok(Outcome::Recorded(status.cause.unwrap_or(NO_WORKER).into()));
+                let (cause, short) =
+                    (status.cause.unwrap_or(NO_WORKER).into(), client.short_sources(name).await?);
+                let shortfall = match short.first() {
+                    _ if is_unsettled => "its live sources are fed as far as its furthest source".into(),
+                    Some(first) => {
+                        format!("each short live source, such as `{first}`, is fed up to the stop's position")
+                    }
+                    None => return Ok(Outcome::Recorded(cause)),
+                };
+                return Ok(Outcome::RecordedShort(cause, shortfall));
             }
             let stopping = client.job(name)?.stopping.as_ref().filter(|_| status.state == JobState::Running);
             if let Some(channel) = stopping.filter(|it| !it.drops_input).and_then(|it| it.unread.as_ref()) {
                 bail!(
-                    "job `{name}` goes on until it has used the live input in the channel {channel}, and has used none for 5 s\n\
+                    "job `{name}` goes on until it has used the live input in the channel {channel} or in its reader's state, and \
+                     has not been seen to use any for 5 s\n\
                      if it will, use `kahn wait {name}`; if not, `kahn stop {name} --drop-input` gives that input up for good"
                 );
             } else if let Some(channel) = stopping.and_then(|it| it.looping.as_ref()) {

@@ -55,6 +55,8 @@ pub(crate) struct Process {
     pub is_guarded: bool,
     /// What a sink last said that it has yet to write again outside the store. It is not 0 before the sink has started.
     pub left_outside: u64,
+    /// Its state held nothing after its last firing, or as it started.
+    pub is_blank: bool,
     /// The bytes of a source's gaps that the leader has been told of in this run.
     gaps_told: u64,
     /// It reads the journal.
@@ -185,6 +187,7 @@ impl Processes {
                 has_own_open: false,
                 is_guarded: false,
                 left_outside: 0,
+                is_blank: false,
                 gaps_told: 0,
                 step: None,
                 is_live: plan

@@ -153,6 +153,7 @@ impl Processes {
     /// Returns whether it is a user's sink that writes outside the store, which takes an `open`, a `start` or a `sync`.
     pub fn start(&mut self, index: ProcessIndex, start: Start) -> Result<bool> {
         let has_own_start = self.call(index, |instance, _| is_defined(|| instance.start(start)))?;
+        self.all[index].is_blank = self.call(index, |instance, _| Ok(instance.is_blank()))?;
         self.review_replay(index)?;
         let &super::Process { id, is_own_sink, has_own_open, .. } = &self.all[index];
         if !is_own_sink {
@@ -179,6 +180,15 @@ impl Processes {
         Ok(())
     }
 
+    /// After firings. Only the state of other code can become blank, or cease to be.
+    #[inline]
+    fn review_state(&mut self, index: ProcessIndex) -> Result<()> {
+        if self.all[index].runs_users_code {
+            self.all[index].is_blank = self.call(index, |instance, _| Ok(instance.is_blank()))?;
+        }
+        Ok(())
+    }
+
     /// Notes a source's gaps for the leader, if they are over `factor` times those that it has been told of.
     #[inline]
     fn review_damage(&mut self, index: ProcessIndex, factor: u64) -> Result<()> {
@@ -198,6 +208,7 @@ impl Processes {
     pub fn burst(&mut self, index: ProcessIndex, queues: &mut [Queue], quantum: Quantum) -> Result<Burst> {
         let burst = self.call(index, |instance, ports| instance.run(queues, ports, quantum))?;
         self.review_damage(index, DAMAGE_FACTOR)?;
+        self.review_state(index)?;
         self.review_replay(index).map(|()| burst)
     }
 
@@ -239,6 +250,7 @@ impl Processes {
         process.ports.take_writes(queues, &mut firing.ports, &mut firing.queues);
         self.count_firings(firing.process, 1, took);
         self.review_damage(firing.process, DAMAGE_FACTOR)?;
+        self.review_state(firing.process)?;
         self.review_replay(firing.process)?;
         self.review_heap(firing.process, true)
     }

@@ -80,6 +80,28 @@ fn a_stop_gives_a_rare_trigger_up_on_the_users_word() {
     assert_eq!(tally.count("stops that cut output short"), 1, "{tally}");
 }
 
+/// So many live tokens and a heartbeat pass a stage with a state, and are then paired with a generator's.
+fn behind_a_state(tokens: u64, stop: Fault) -> Tally {
+    let mut draft = Draft::new(vec![]);
+    let live = draft.add("live", json!({ "size": 8 }), &[]);
+    let feed = Feed { bytes: vec![0; 8 * tokens as usize], arrivals: vec![(MILLISECOND, 8 * tokens)] };
+    draft.feeds.insert(live.clone(), feed);
+    let clock = json!({ "tokens": 300, "rate": 10 });
+    let [beat, clock] = [clock.clone(), clock].map(|params| draft.add("count", params, &[]));
+    let mixed = draft.add("gather", json!({}), &[live, beat]);
+    let stage = draft.add("trailer", json!({ "take": 1000, "whole": 0 }), &[mixed]);
+    run(1, 1, AMPLE_MEMORY, vec![draft.finish(&[stage, clock], 1, MICROSECOND, 1)], &[after(2, stop, 1)])
+}
+
+#[test]
+fn a_stop_asks_only_about_a_state_that_live_input_has_reached() {
+    for (tokens, stop, asks) in [(2, Fault::Stop, 1), (2, Fault::StopDropping, 0), (0, Fault::Stop, 0)] {
+        let tally = behind_a_state(tokens, stop);
+        assert_eq!(tally.count("stops that wait for unused input"), asks, "{tally}");
+        assert_eq!(tally.count("stops that cut output short"), 1 - asks, "{tally}");
+    }
+}
+
 /// A known issue: each loop that never drains is given up on only after the one before it.
 #[test]
 #[should_panic(expected = "the stop takes over a minute")]

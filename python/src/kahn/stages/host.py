@@ -19,7 +19,7 @@ import time
 import traceback
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, BinaryIO
+from typing import Any, BinaryIO, NamedTuple
 
 import numpy as np
 
@@ -63,6 +63,12 @@ def _bytes_in(spans: list[Span]) -> int:
 
 def _held(left: Left) -> int:
     return sum(it.nbytes for it in left.values())
+
+
+class Fired(NamedTuple):
+    answer: object
+    is_blank: bool
+    """The state has no attributes, so a stop need not fear that it holds input."""
 
 
 class Lent:
@@ -304,9 +310,9 @@ class Host:
         del self._processes[process]
         gc.collect()
 
-    def fire(self, process: int, inputs: list[Span], free: int) -> object:
+    def fire(self, process: int, inputs: list[Span], free: int) -> Fired:
         hosted = self._processes[process]
-        return hosted.fire(inputs, free), hosted.instance.reads
+        return Fired((hosted.fire(inputs, free), hosted.instance.reads), not vars(hosted.instance.state))
 
     def save(self, process: int) -> bytes:
         return self._processes[process].save()
@@ -354,7 +360,8 @@ def serve(host: Host, requests: BinaryIO, replies: BinaryIO) -> None:
                 replies.writelines([encode({"Ok": None}, len(answer)), answer])
             else:
                 if answer != last:
-                    last_reply, last = encode({"Ok": answer}), answer
+                    value, is_blank = answer if isinstance(answer, Fired) else (answer, False)
+                    last_reply, last = encode({"Ok": value}, is_blank=is_blank), answer
                 replies.write(last_reply)
             del answer
         except BaseException as error:  # noqa: BLE001
@@ -366,8 +373,8 @@ def serve(host: Host, requests: BinaryIO, replies: BinaryIO) -> None:
         replies.flush()
 
 
-def encode(answer: object, state_bytes: int = 0) -> bytes:
-    return json.dumps({"answer": answer, "bytes": state_bytes}).encode() + b"\n"
+def encode(answer: object, state_bytes: int = 0, is_blank: bool = False) -> bytes:
+    return json.dumps({"answer": answer, "bytes": state_bytes, "is_blank": is_blank}).encode() + b"\n"
 
 
 def _note_sigterm(*_: object) -> None:

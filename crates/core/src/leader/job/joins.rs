@@ -14,6 +14,10 @@
 //! counts for a join that is stuck in just two cases: the detector has proven a cycle on its chain that no memory can break, or
 //! all that it writes goes to joins that are given up on.
 //!
+//! Nothing shows what a state holds, except in the general-purpose kinds. So on the way to a join that may drop input, any other
+//! kind passes the end only once it is over or its state is blank. Once it has no other reason to be short, it is given up on
+//! likewise.
+//!
 //! A loop's entry has passed the end only once the loop has drained. It is given up on likewise, unless its backlog shrinks.
 //!
 //! The design is explained in `journal/decisions/stop-drops-input-only-on-the-users-word.md`.
@@ -40,6 +44,8 @@ pub(super) struct Joins {
     joins: BTreeSet<ProcessId>,
     /// Those of them that may drop input when a generator ends.
     droppers: BTreeSet<ProcessId>,
+    /// The processes, up to and with those, of whose states nothing is known.
+    opaque: BTreeSet<ProcessId>,
     /// The processes on the way from a live source to such a join, upstream first.
     order: Vec<ProcessId>,
     /// All that are upstream of such a join, since it may be waiting for any.
@@ -81,6 +87,8 @@ struct Course {
     short: BTreeSet<ProcessId>,
     /// Those that have some of it before them or in their state, each with its channel.
     unused: BTreeMap<ProcessId, ChannelId>,
+    /// Those that are short only for what their states may hold.
+    holding: BTreeSet<ProcessId>,
     /// Those that are given up on, each with a channel whose input is left, or has yet to come.
     forgone: BTreeMap<ProcessId, ChannelId>,
 }
@@ -136,6 +144,13 @@ fn is_sure_to_write(graph: &Graph, id: ProcessId) -> bool {
     ["zip", "slice", "deal"].contains(&&*graph.process(id).kind)
 }
 
+/// Whether the rules here know what a process can hold in its state.
+fn is_transparent(graph: &Graph, id: ProcessId) -> bool {
+    let process = graph.process(id);
+    let kinds = ["deal", "gather", "merge", "repeat", "slice", "zip"];
+    process.inputs.is_empty() || kinds.contains(&&*process.kind)
+}
+
 /// Whether a join reads each input to its end, whenever the others end.
 fn reads_all(graph: &Graph, id: ProcessId) -> bool {
     ["gather", "merge"].contains(&&*graph.process(id).kind)
@@ -181,6 +196,7 @@ impl Joins {
         Self {
             joins,
             droppers,
+            opaque: before_droppers.into_iter().filter(|&id| !is_transparent(graph, id)).collect(),
             loops,
             order,
             watched: way.into_iter().collect(),
@@ -228,6 +244,7 @@ impl Joins {
             let is_join = self.joins.contains(&id);
             let is_lost = stuck.get(&id).is_some_and(|end| parked.contains(end) || !wanted.contains(&id));
             if is_join && is_lost
+                || course.holding.contains(&id)
                 || (course.unused.contains_key(&id) || is_join && behind_stuck.contains(&id))
                     && self.passes_over(graph, &found, &course, id)
             {
@@ -354,7 +371,7 @@ impl Joins {
             // A zip comes round to every input.
             let mut is_taking = process.inputs.is_empty() && own.written != old.written
                 || process.kind == "zip" && own.read != old.read;
-            let (mut first_fed, mut unread, mut to_come) = (None, None, None);
+            let (mut first_fed, mut unread, mut to_come, mut has_had_any) = (None, None, None, false);
             // Once these have found their input's end, they may fill their queue with a generator's tokens.
             let mut written_at_end = reads_all(graph, id).then_some(0);
             for (port, &input) in process.inputs.iter().enumerate() {
@@ -372,7 +389,9 @@ impl Joins {
                 has_arrived &= mark.is_some() && own.read[port] >= end;
                 has_come_back &= own.asked[port] > end.min(u64::MAX - 1);
                 is_taking |= own.read[port] != old.read[port] && old.read[port] < end;
-                if own.read[port] < found[&writer].written[from].min(end) {
+                let live = found[&writer].written[from].min(end);
+                has_had_any |= live > 0;
+                if own.read[port] < live {
                     unread = Some(input);
                 }
             }
@@ -398,7 +417,7 @@ impl Joins {
                 trail.arrived.remove(&place);
             }
             // Any other join may hold the last token in its state, until its other inputs have theirs.
-            let holds_none = holds_none(graph, id);
+            let holds_none = holds_none(graph, id) || own.is_blank;
             let has_gone_on = has_arrived && (holds_none || process.kind == "zip" || has_come_back) && {
                 let then = trail.arrived.entry(place).or_insert_with(|| own.clone());
                 // An input is read to its end as soon as its writer ends, with no firing.
@@ -415,6 +434,9 @@ impl Joins {
                 }
             };
             let has_gone_on = has_gone_on && going_round.is_none();
+            let is_holding = has_gone_on && has_had_any && !own.is_blank && self.opaque.contains(&id);
+            course.holding.extend(is_holding.then_some(id));
+            let has_gone_on = has_gone_on && !is_holding;
             let is_given_up = trail.is_given_up(id);
             if own.is_over || has_gone_on || is_given_up || has_arrived && trail.marks.contains_key(&place) {
                 let most = written_at_end.filter(|_| first_fed.is_some()).unwrap_or(u64::MAX);
@@ -431,8 +453,8 @@ impl Joins {
                     trail.marks.remove(&place);
                 }
             }
-            let held = first_fed.filter(|_| has_arrived && !holds_none).map(|port| process.inputs[port]);
-            let held = going_round.or(held);
+            let held = first_fed.filter(|_| has_arrived && !holds_none || is_holding);
+            let held = going_round.or(held.map(|port| process.inputs[port]));
             if !has_gone_on && is_given_up {
                 let channel = unread.or(held).or(to_come).or(first_fed.map(|port| process.inputs[port]));
                 course.forgone.extend(channel.map(|channel| (id, channel)));
