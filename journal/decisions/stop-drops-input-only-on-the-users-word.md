@@ -25,4 +25,4 @@ Two other ways were rejected on paper. A method by which a stage says what it ho
 **Cost.** `stop` exits 1 where it used to finish: behind a filter, an integration of over 5 s, a loop that never drains, a cycle with no memory, or a stage that has a state and outlasts its live input, even if all of that is saved.
 With the word, loops that never drain are still given up on one after another, 5 s each. Builds before this one cannot read the two new records.
 
-**Not covered.** A join of two live streams still drops what the longer one has left, as it does when a feeder ends the shorter. In lockstep all sources end at one position, as the network asks.
+**Not covered.** A join of two live streams still drops what the longer one has left, but [that input is kept](../bugs/records/stop-drops-the-rest-of-the-longer-of-two-live-streams.md). In lockstep all sources end at one position, as the network asks.

@@ -350,7 +350,7 @@ impl Checker<'_> {
     /// Reads the whole job back as a client would, once it has stopped for good.
     pub fn conclude(mut self, objects: &Objects) -> Tally {
         if self.right.meaning.is_finished() {
-            self.input.assert_freed(&mut self.tally);
+            self.input.assert_freed(&self.job().clone(), &mut self.tally);
         }
         let (job, meaning) = (self.job(), &self.right.meaning);
         let right = if meaning.is_finished() { JobState::Finished } else { JobState::Deadlocked };

@@ -1,6 +1,7 @@
 //! A job that finishes frees the live input that it has used, whatever faults it had, and none that it has not.
 //!
 //! What the log cannot know to be used is kept: that is all that was read by a thread that hangs at the end.
+//! So is what a stop may have dropped before a join of two live streams. Which sources that affects is checked by drills.
 //! A mend, like a new run or life, unreads what lies beyond the point that it starts from.
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use kahn_network::{ChannelId, ProcessId};
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::floors::FloorId;
+use kahn_protocol::ledger::Job;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_shard::{Shard, WaitView};
 
@@ -24,6 +26,8 @@ pub(super) struct Input {
     most_taken: BTreeMap<String, Vec<u64>>,
     /// What the leader has asked to free.
     freed: BTreeMap<String, u64>,
+    /// How often any of those has grown.
+    trims: u64,
     /// Until then, a fault may keep a thread's answer from the leader.
     pub disturbed_until: Time,
     is_unsurveyed: bool,
@@ -33,6 +37,7 @@ impl Input {
     pub fn note_trimming(&mut self, needed: &BTreeMap<String, u64>) {
         for (source, &needed) in needed {
             let freed = self.freed.entry(source.clone()).or_default();
+            self.trims += u64::from(needed > *freed);
             *freed = needed.max(*freed);
         }
     }
@@ -50,17 +55,21 @@ impl Input {
         self.freed.get(source).copied().unwrap_or(0)
     }
 
-    pub fn assert_freed(&self, tally: &mut Tally) {
+    pub fn assert_freed(&self, job: &Job, tally: &mut Tally) {
+        let is_cut_unevenly =
+            job.stopping.is_some() && !job.submission.lockstep && job.submission.live_sources.len() > 1;
+        tally.add("trims that free input", self.trims);
         let freed = |source: &String| self.freed(source);
         let used = self.taken.iter().map(|(source, each)| (source, each.iter().copied().min().unwrap_or(0)));
         for (source, taken) in used {
             let is_kept = freed(source) < taken;
             assert!(
-                !is_kept || self.is_unsurveyed,
+                !is_kept || self.is_unsurveyed || is_cut_unevenly,
                 "{source} is used to {taken}, but kept from {}",
                 freed(source)
             );
             tally.add("live sources that keep used input", is_kept.into());
+            tally.add("bytes freed of those", if is_kept { freed(source) } else { 0 });
             tally.add(
                 "live sources that are freed short of their end",
                 (taken > 0 && freed(source) < u64::MAX).into(),

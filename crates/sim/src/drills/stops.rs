@@ -1,6 +1,6 @@
 //! Jobs that are stopped.
 
-use kahn_protocol::time::{MICROSECOND, MILLISECOND};
+use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use serde_json::json;
 
 use super::{after, run};
@@ -100,6 +100,40 @@ fn a_stop_asks_only_about_a_state_that_live_input_has_reached() {
         assert_eq!(tally.count("stops that wait for unused input"), asks, "{tally}");
         assert_eq!(tally.count("stops that cut output short"), 1 - asks, "{tally}");
     }
+}
+
+/// Two live streams are joined, for a minute. The second passes a stage, and also has a sink that pulls it ahead.
+fn two_streams(join: &str, first: Vec<(Time, u64)>, second: Vec<(Time, u64)>, traps: &[Trap]) -> Tally {
+    let mut draft = Draft::new(vec![]);
+    let [first, second] = [first, second].map(|arrivals| {
+        let live = draft.add("live", json!({ "size": 8 }), &[]);
+        let bytes = vec![0; arrivals.last().expect("it is fed").1 as usize];
+        draft.feeds.insert(live.clone(), Feed { bytes, arrivals });
+        live
+    });
+    let fork = draft.add("fork", json!({}), &[second]);
+    draft.add("sink", json!({}), &[format!("{fork}.1")]);
+    let joined = draft.add(join, json!({}), &[first, format!("{fork}.0")]);
+    run(1, 1, AMPLE_MEMORY, vec![draft.finish(&[joined], 1, MICROSECOND, 1)], traps)
+}
+
+#[test]
+fn a_stop_keeps_what_the_longer_of_two_streams_has_before_their_join() {
+    let fed = |bytes| vec![(MILLISECOND, bytes), (60 * SECOND, bytes + 8)];
+    let stop = [after(50, Fault::Stop, 1)];
+    for (join, traps, kept) in [("zip", &stop[..], 1), ("zip", &[], 0), ("gather", &stop, 0)] {
+        let tally = two_streams(join, fed(80), fed(8000), traps);
+        assert_eq!(tally.count("live sources that keep used input"), kept, "{join}: {tally}");
+        assert!(tally.count("bytes freed of those") <= 88, "unpaired input is freed:\n{tally}");
+    }
+}
+
+#[test]
+fn the_input_of_two_joined_streams_is_freed_though_one_is_always_ahead() {
+    let fed = |ahead| (0..60).map(|second| (MILLISECOND + second * SECOND, 80 * second + ahead)).collect();
+    let [paired, gathered] =
+        ["zip", "gather"].map(|join| two_streams(join, fed(8), fed(160), &[]).count("trims that free input"));
+    assert!(gathered > 8 && 4 * paired >= 3 * gathered, "{paired} trims, and {gathered} with no pairing");
 }
 
 /// A known issue: each loop that never drains is given up on only after the one before it.

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kahn_network::{Graph, ProcessId};
+use kahn_network::ProcessId;
 use kahn_process::Role;
 use kahn_process::engine::Ending;
 use kahn_protocol::checkpoint::{PieceEntry, writer_of};
@@ -14,6 +14,8 @@ use kahn_protocol::limits::STORE_OVERDUE;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::manifests::Manifests;
+use super::pairings::{Pairings, may_pair};
+use super::placement::Placement;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::leader::scope::Scope;
 
@@ -57,6 +59,7 @@ pub(super) struct Cleanup {
     requests: Requests<Step>,
     /// If the job cannot replay, this goes only once that checkpoint is the spare one.
     spent: Option<Spent>,
+    pairings: Option<Pairings>,
     /// A true deadlock may have dropped what they wrote.
     pub has_deadlock: bool,
     /// When it last began on old checkpoints, and how long that last took.
@@ -106,11 +109,12 @@ impl Cleanup {
     pub fn follow_checkpoint(
         &mut self,
         scope: &mut Scope,
-        graph: &Graph,
+        placement: &Placement,
         pieces: &[PieceEntry],
         objects: BTreeSet<String>,
     ) {
         let Some(last) = &scope.job.checkpoint else { return };
+        let graph = placement.graph();
         let is_sound =
             !self.has_deadlock && scope.job.sinks.values().all(|sink| sink.ending != Some(Ending::Stuck));
         let waiting =
@@ -140,6 +144,9 @@ impl Cleanup {
                 *offset = own.saturating_mul(token_bytes as u64).min(*offset);
             }
         }
+        if let Some(pairings) = self.pairings(scope, placement) {
+            pairings.limit(scope.job, graph, pieces, &mut used);
+        }
         // A job that a deadlock is about to stop keeps its input.
         let has_ended = |id| scope.job.sink(id).ending == Some(Ending::Ended);
         let over = last.fed.iter().filter(|(_, offset)| *offset == u64::MAX).map(|&(source, _)| source);
@@ -162,6 +169,12 @@ impl Cleanup {
         used.retain(|source, offset| spare.get(source).map(|&fed| *offset = fed.min(*offset)).is_some());
         let (over, obsolete) = due.map(|spent| (spent.over, spent.obsolete)).unzip();
         self.begin(scope, (&used, &over.unwrap_or_default()), obsolete);
+    }
+
+    /// Antennas have none. Their disks must be freed as the job runs, or later samples are lost.
+    fn pairings(&mut self, scope: &Scope, placement: &Placement) -> Option<&mut Pairings> {
+        let found = || Pairings::new(scope.job, placement.graph());
+        (!placement.has_antennas).then(|| self.pairings.get_or_insert_with(found))
     }
 
     /// Now and then, deletes what tails have freed, once their followers have had time to read it.
@@ -195,7 +208,7 @@ impl Cleanup {
     }
 
     /// Every sink has ended. Returns how long it will wait for the followers of tails.
-    pub fn finish(&mut self, scope: &mut Scope) -> Time {
+    pub fn finish(&mut self, scope: &mut Scope, placement: Option<&Placement>) -> Time {
         self.cancel(scope.io);
         let has_freed = |sink: &Sink| {
             sink.tail.iter().flat_map(|tail| tail.objects.front()).any(|&(_, end, _)| end <= sink.freed)
@@ -206,7 +219,13 @@ impl Cleanup {
         let is_finished = scope.job.sinks.values().all(|sink| sink.ending == Some(Ending::Ended));
         let job = scope.job;
         let used = |(source, name): &(ProcessId, String)| Some((*source, *job.taken.get(name)?));
-        let used = job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
+        let mut used: BTreeMap<_, _> =
+            job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
+        if job.stopping.is_some() && may_pair(job) && job.antenna_token_bytes.is_none() {
+            // A leader that has only just taken over may lack the graph.
+            let pairings = placement.and_then(|placement| self.pairings(scope, placement));
+            used.retain(|&source, _| pairings.as_ref().is_some_and(|it| !it.has(source)));
+        }
         self.begin(scope, (&used, &BTreeSet::new()), Some(Obsolete::All));
         if job.read_to == Some(u64::MAX) {
             let request = Request::MeasureJournal { folder: job.submission.folder.clone() };

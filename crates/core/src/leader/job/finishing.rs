@@ -13,7 +13,9 @@ impl Job {
         self.enter(State::Tidying(scope.io.now + STORE_OVERDUE));
         self.cancel_requests(scope.io);
         scope.members.stop_runs(scope.io, |run, _| run == self.run);
-        self.state = State::Tidying(scope.io.now + STORE_OVERDUE + self.cleanup.finish(scope));
+        self.state = State::Tidying(
+            scope.io.now + STORE_OVERDUE + self.cleanup.finish(scope, self.placement.as_ref()),
+        );
     }
 
     /// Stops a job whose sinks have all ended or are stuck.

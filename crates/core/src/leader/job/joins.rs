@@ -152,7 +152,7 @@ fn is_transparent(graph: &Graph, id: ProcessId) -> bool {
 }
 
 /// Whether a join reads each input to its end, whenever the others end.
-fn reads_all(graph: &Graph, id: ProcessId) -> bool {
+pub(super) fn reads_all(graph: &Graph, id: ProcessId) -> bool {
     ["gather", "merge"].contains(&&*graph.process(id).kind)
 }
 

@@ -48,6 +48,7 @@ mod moves;
 mod news;
 mod order;
 mod outcomes;
+mod pairings;
 mod paths;
 mod pausing;
 mod placement;

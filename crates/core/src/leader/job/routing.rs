@@ -103,7 +103,7 @@ impl Job {
                 self.manifests.twins.follow_checkpoint(scope, &objects);
                 let pieces = self.manifests.pieces().expect("a run's own checkpoints need no reading");
                 placement.note_checkpoint(pieces);
-                self.cleanup.follow_checkpoint(scope, placement.graph(), pieces, twins::with_twins(objects));
+                self.cleanup.follow_checkpoint(scope, placement, pieces, twins::with_twins(objects));
                 // A restart loses least now.
                 run.checkpoints.urged_at = None;
                 run.seats.note_checkpoint();
