@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use kahn_ingest::Journal;
+use kahn_network::placement::station_of;
 use kahn_process::Role;
 use kahn_protocol::ledger::{Change, Job, JobChange, JobState};
 
@@ -90,8 +91,12 @@ impl Client {
 
     /// The same, for a caller that will end the short ones too. If no leader can choose positions now, the stream that
     /// has got furthest stands for them, so that the job's next run needs nobody.
+    ///
+    /// That needs feeders, which keep to what the stop has recorded. Antennas go on, and a run may have saved what they gave since.
     pub async fn end_live_streams_at_once(&mut self, name: &str) -> Result<Shortfalls> {
-        self.end_streams(name, true).await
+        let graph = self.stored_graph(self.job(name)?).await?;
+        let is_fed = graph.is_some_and(|graph| graph.processes.iter().all(|it| station_of(it).is_none()));
+        self.end_streams(name, is_fed).await
     }
 
     /// The length of each live stream of a job in lockstep, if it has as many tokens as the furthest had when the stop came.

@@ -14,7 +14,9 @@ the position. That is how far the streams were when the stop was asked for. Feed
 on until the leader holds its sources, which waits for replays and for every worker's survey. `Array::end` then shortens the binding, though
 "no source may have read beyond `length`".
 
-**Suggested fix.** With no position from a leader, end antennas only by the announced cut of `end_streams`, which lies after all that a reader
-can have had, and level them to the furthest cut. Measuring again is not enough while a run with no leader may still read.
+**Fix.** A job with antennas has its streams ended only at a position that a leader has logged. If a leader comes just after `stop` has found none,
+`stop` now waits for that position and ends them there. Measuring again would not do, since a run with no leader may still read.
+
+**Cost.** If such a job is not running and an antenna is short, the flag must be given again once it runs. `stop` says so.
 
 **Test.** `tests/bugs/rounds/stop_with_a_flag_ends_antennas_before_saved_output.py`, also with `--outage`.

@@ -90,11 +90,8 @@ impl Stop {
         }
         // Only a run can tell how far generators have got, and a stream that has ended can be filled no further.
         let awaits_generators = has_generator_in_step(client, name).await?;
-        let shortfalls = match self.fill_gaps && !awaits_generators || self.end_short {
-            true => client.end_live_streams_at_once(name).await?,
-            false => client.end_live_streams(name).await?,
-        };
-        self.end_silent_streams(client, &shortfalls).await?;
+        let is_at_once = self.fill_gaps && !awaits_generators || self.end_short;
+        let mut is_settled = self.end_streams(client, is_at_once).await?;
         let mut delay = Delay::new();
         loop {
             let job = client.job(name)?;
@@ -125,6 +122,10 @@ impl Stop {
                     None => return Ok(Outcome::Recorded(cause)),
                 };
                 return Ok(Outcome::RecordedShort(cause, shortfall));
+            } else if !is_settled {
+                // A leader has come since.
+                is_settled = self.end_streams(client, is_at_once).await?;
+                continue;
             }
             let stopping = client.job(name)?.stopping.as_ref().filter(|_| status.state == JobState::Running);
             if let Some(channel) = stopping.filter(|it| !it.drops_input).and_then(|it| it.unread.as_ref()) {
@@ -142,6 +143,20 @@ impl Stop {
             delay.tell(&status);
             client.poll(name).await?;
         }
+    }
+
+    /// Returns false if some may have stayed open, for want of a position.
+    async fn end_streams(&self, client: &mut Client, is_at_once: bool) -> Result<bool> {
+        let name = &self.job.name;
+        let shortfalls = match is_at_once {
+            true => client.end_live_streams_at_once(name).await?,
+            false => client.end_live_streams(name).await?,
+        };
+        let Job { submission, .. } = client.job(name)?;
+        let needs_position = submission.lockstep && !submission.live_sources.is_empty();
+        let is_settled = !needs_position || client.job(name)?.stop_positions().is_some();
+        self.end_silent_streams(client, &shortfalls).await?;
+        Ok(is_settled)
     }
 
     /// Zeros have no weight in an observation, but any other network would take them for data. Ending short may
