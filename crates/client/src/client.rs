@@ -8,6 +8,7 @@ use futures_util::future::{BoxFuture, FutureExt, Shared, TryFutureExt, ready};
 use kahn_network::did_you_mean;
 use kahn_protocol::checkpoint::twin_of;
 use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTail, Record};
+use kahn_protocol::limits::LEADER_ABSENCE;
 use kahn_store::{Patience, Share, Store, Tail};
 
 use crate::{bad_input, opening_error};
@@ -160,6 +161,10 @@ impl Client {
     async fn take_in(&mut self, tail: Tail) -> Result<()> {
         let (beat, now) = (self.ledger.beat, Instant::now());
         self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
+        // The log may have been down meanwhile, for the leader too.
+        if self.read_at.is_some_and(|at| now - at > Duration::from_nanos(LEADER_ABSENCE / 2)) {
+            self.quiet_since = now;
+        }
         if let Some(last_read) = self.read_at.replace(now).filter(|_| self.ledger.beat != beat) {
             // It came after the last read, which may be long ago. Only its date can tell more.
             let age = Duration::try_from_secs_f64((unix_time() - self.ledger.beat).abs()).ok();

@@ -123,9 +123,12 @@ impl Client {
             client.ledger().leader.is_some()
                 && client.quiet_since.elapsed() < Duration::from_nanos(LEADER_ABSENCE)
         };
-        while self.leader().is_none() && is_unsure(self) {
-            tokio::time::sleep(TWO_BEATS / 20).await;
+        while self.leader().is_none() {
             self.refresh().await?;
+            if !is_unsure(self) {
+                break;
+            }
+            tokio::time::sleep(TWO_BEATS / 20).await;
         }
         Ok(self.leader().is_some())
     }

@@ -12,6 +12,9 @@ still running on two workers, so the export that followed was short.
 it has seen no beat for 10 s, and says no without a single read. It counts time in which it was not looking. By reading, a pause of the command does the
 same, and `stop --fill-gaps` can then [end antennas too early](stop-with-a-flag-ends-antennas-before-saved-output.md).
 
-**Suggested fix.** Have `has_leader` read the log first, and count only the time across reads that succeeded and followed each other closely.
+**Fix.** `has_leader` reads the log before it says no. The count of its absence begins again if two reads are over half of that apart, since an outage
+of the log silences the leader too. The script shows only the first half.
+
+**Cost.** With no workers, a command that was held up for 5 s waits 10 s more. It waits for as long as every read of the log takes that long.
 
 **Test.** `tests/bugs/rounds/stop_returns_early_after_a_store_outage.py`.
