@@ -170,16 +170,6 @@ impl Client {
         self.confirm_changes().await
     }
 
-    /// Stops the job of this folder, unless it has stopped or has a checkpoint. Returns whether it did.
-    pub async fn cancel_if_at_start(&mut self, name: &str, folder: &str) -> Result<bool> {
-        self.try_to_change_job(name, |job| {
-            let is_at_start =
-                job.submission.folder == folder && job.checkpoint.is_none() && !job.state.has_stopped();
-            Ok(is_at_start.then(|| Change::Job(name.into(), JobChange::Cancel)))
-        })
-        .await
-    }
-
     /// Changes the job that now has this name, and never a later one that takes the name over.
     pub(crate) async fn change_job(
         &mut self,

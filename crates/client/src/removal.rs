@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kahn_protocol::ledger::{Change, Job, JobState};
+use kahn_protocol::ledger::{Change, Job, JobChange, JobState};
 
 use crate::client::unix_time;
 use crate::{Client, bad_input};
@@ -43,6 +43,20 @@ impl Client {
         }
         self.store.log().refill_reserve().await;
         self.confirm_changes().await
+    }
+
+    /// Stops and removes the job of this folder, unless it has stopped or saved anything. Returns whether it did.
+    pub async fn withdraw(&mut self, name: &str, folder: &str) -> Result<bool> {
+        let cancel = |job: &Job| {
+            let has_saved =
+                job.checkpoint.is_some() || job.sinks.values().any(|sink| sink.position.bytes > 0);
+            let is_blank = job.submission.folder == folder && !has_saved && !job.state.has_stopped();
+            Ok(is_blank.then(|| Change::Job(name.into(), JobChange::Cancel)))
+        };
+        if !self.try_to_change_job(name, cancel).await? {
+            return Ok(false);
+        }
+        self.remove(name).await.map(|()| true)
     }
 
     async fn forget(&mut self, name: &str, job: &Job) -> Result<()> {

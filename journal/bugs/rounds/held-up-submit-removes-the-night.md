@@ -12,9 +12,12 @@ samples", and the night was gone with all its output.
 again, and on a refusal cancels and removes the job of that name. It does not ask whether this command made that job, nor whether it has read its start
 or saved anything. By reading, one `submit` that is paused just after it has bound its job does the same, and so does `observe --submit`.
 
-**Fix.** `submit` removes nothing. It cancels the job only in a change that finds the same folder with no checkpoint. Samples are released only behind a
+**Fix.** `submit` withdraws the job only in a change that finds the same folder with no checkpoint and no saved output. Samples are released only behind a
 checkpoint, so a job that has one has used its start.
 
-**Cost.** A job whose start is overwritten in the moment of its submission stays, cancelled, and needs `kahn rm`.
+**What failed.** The first fix only cancelled the job. A tester showed that the same `submit` then resumed it with no check of its start, and that it
+[kept the disks from another night](../seconds/).
+
+**Cost.** None.
 
 **Test.** `tests/bugs/rounds/held_up_submit_removes_the_night.py`.

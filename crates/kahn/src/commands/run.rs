@@ -14,7 +14,7 @@ use super::live::Sources;
 use super::local_cluster::LocalCluster;
 use super::{NetworkFile, StoreArgument};
 use crate::exit::Exit;
-use crate::terminal::{confirm, note, state_name};
+use crate::terminal::{confirm, state_name};
 
 #[derive(Args)]
 pub struct Switches {
@@ -112,9 +112,8 @@ impl Switches {
         let (name, folder) = (&network.name, job.submission.folder.clone());
         if is_new
             && let Err(refusal) = sources.check_start(&journal).await
-            && client.cancel_if_at_start(name, &folder).await?
+            && client.withdraw(name, &folder).await?
         {
-            note(format!("job `{name}` is cancelled; `kahn rm` frees its name"));
             return Err(refusal);
         }
         Ok(())
