@@ -106,10 +106,11 @@ impl Command {
         })
     }
 
-    /// Scripts and tables, as whole arguments, after a `=`, or joined to an option or an `@`.
+    /// Scripts and tables, as whole arguments, after a `=`, or joined to an option's letter or an `@`.
     fn named_files(&self) -> BTreeMap<String, Identity> {
         let words = self.command.iter().skip(1).flat_map(|word| {
-            let joined = word.find('/').filter(|_| word.starts_with(['-', '@'])).map(|at| &word[at..]);
+            let after_letters = word.strip_prefix('-').map(|it| it.trim_start_matches(char::is_alphabetic));
+            let joined = after_letters.or(word.strip_prefix('@'));
             [Some(&**word), word.split_once('=').map(|it| it.1), joined]
         });
         let identify = |word: &str| Some((word.into(), Identity::of_sample(word.as_ref()).ok()?));
