@@ -146,6 +146,8 @@ pub struct Drafts {
     pub objection: Objection,
     /// Why it keeps the frames that it now does.
     pub belief: Option<Belief>,
+    /// Why it kept those of the `digests` that are from before that, as far as this life knows.
+    pub former_beliefs: BTreeMap<Block, Belief>,
     /// How it heard those of the `digests` that it has drafted lately.
     pub origins: BTreeMap<Block, Origin>,
     /// How it chose, if it has two senders.
@@ -187,6 +189,11 @@ pub struct Origin {
 }
 
 impl Drafts {
+    /// Its belief, if that goes back to a block.
+    pub fn belief_at(&self, block: Block) -> Option<Belief> {
+        self.belief.filter(|it| it.since <= block)
+    }
+
     /// Its draft of a block, if that is whole and its last word.
     pub fn whole(&self, block: Block) -> Option<&Digest> {
         self.digests.get(&block).filter(|it| it.gaps.is_empty() && self.over.is_none_or(|over| block < over))

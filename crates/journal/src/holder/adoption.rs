@@ -53,7 +53,7 @@ impl<W: World> Holder<W> {
             Some(false) => _ = self.lock().rulings.insert(station, Ruling::Right(objection)),
             Some(true) => {
                 for (listener, drafts) in all.iter().filter(|(_, it)| it.digests.contains_key(&block)) {
-                    let Some(belief) = drafts.belief else { continue };
+                    let Some(belief) = drafts.belief_at(block) else { continue };
                     _ = self
                         .ask(*listener, Request::Rule { station, ruling: Ruling::Wrong(belief, objection) })
                         .await;

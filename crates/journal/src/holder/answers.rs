@@ -156,6 +156,7 @@ impl<W: World> Holder<W> {
             refusal: shelf.refusal(),
             objection: shelf.objection,
             belief: shelf.belief,
+            former_beliefs: shelf.former_beliefs(&digests),
             origins: shelf.origins(&digests),
             started: match shelf.over {
                 Some(1..) => shelf.started,

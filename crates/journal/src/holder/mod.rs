@@ -273,7 +273,7 @@ impl<W: World> Holder<W> {
                 shelf.note_refused(block);
                 shelf.objection = objection;
             }
-            Heard::Believed(belief) => shelf.belief = belief,
+            Heard::Believed(belief) => shelf.note_belief(belief),
             Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
             Heard::Route(block, sender, delay) => {
                 // It is noted again and again, since old entries are freed.

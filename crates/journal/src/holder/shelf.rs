@@ -23,6 +23,7 @@ const CACHED: usize = 12;
 /// The share that a listener lacks is a mean over about so many blocks.
 const LACKING_BLOCKS: f32 = 64.0;
 const MOST_NEWEST: usize = 256;
+const MOST_BELIEFS: usize = 64;
 
 /// What an entry on a disk is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +101,8 @@ pub struct Shelf {
     /// Why it refused that frame, and why it keeps those that it does.
     pub objection: Objection,
     pub belief: Option<Belief>,
+    /// Its last beliefs, each by its first block. Drafts are voted on for longer than a belief may last.
+    beliefs: BTreeMap<Block, Belief>,
     /// See [`Origin::is_confirmed`].
     pub is_confirmed: bool,
     /// The last that was noted on the disk, and at which block.
@@ -183,6 +186,32 @@ impl Shelf {
         if self.newest.len() > MOST_NEWEST {
             self.newest.pop_first();
         }
+    }
+
+    pub fn note_belief(&mut self, belief: Option<Belief>) {
+        self.belief = belief;
+        if let Some(belief) = belief {
+            self.beliefs.retain(|&since, _| since < belief.since);
+            self.beliefs.insert(belief.since, belief);
+        }
+        if self.beliefs.len() > MOST_BELIEFS {
+            self.beliefs.pop_first();
+        }
+    }
+
+    /// See [`Drafts::former_beliefs`](crate::message::Drafts::former_beliefs). What it has drafted before it had any
+    /// belief, it has taken on trust.
+    pub fn former_beliefs(&self, digests: &BTreeMap<Block, Digest>) -> BTreeMap<Block, Belief> {
+        let of = |&block: &Block| {
+            let trust = Belief { taken_on_trust: Some(block), since: block, ..Belief::default() };
+            let last = self.beliefs.range(..=block).next_back().map(|(_, &it)| it);
+            Some((block, last.or(self.newest.contains_key(&block).then_some(trust))?))
+        };
+        digests
+            .keys()
+            .filter(|&&block| self.belief.is_none_or(|it| block < it.since))
+            .filter_map(of)
+            .collect()
     }
 
     /// The listener has drafted all that it is likely to hear before this block.

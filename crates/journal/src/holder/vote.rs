@@ -61,12 +61,15 @@ pub fn is_mistimed_by_evidence<'a>(
     block: Block,
 ) -> Option<bool> {
     let [believers, refusers] = sides(all, block);
-    let mut beliefs = believers.iter().map(|it| it.belief.filter(|belief| belief.since <= block));
     let objections = || refusers.iter().map(|it| &it.objection);
     objections().next()?;
-    if beliefs.clone().flatten().any(|belief| objections().all(|it| answers(&belief, it))) {
+    let mut beliefs = believers.iter().filter_map(|it| it.belief_at(block));
+    if beliefs.any(|belief| objections().all(|it| answers(&belief, it))) {
         return Some(false);
     }
+    // A former belief may have ended at a break before this block, so it answers nothing. But it can be overruled.
+    let mut beliefs =
+        believers.iter().map(|it| it.belief_at(block).or(it.former_beliefs.get(&block).copied()));
     beliefs
         .all(|belief| belief.is_some_and(|belief| objections().any(|it| overrules(it, &belief))))
         .then_some(true)
@@ -89,6 +92,7 @@ pub fn is_mistimed<'a>(all: impl Iterator<Item = &'a Drafts> + Clone, block: Blo
 mod tests {
     use super::*;
     use crate::Content;
+    use crate::holder::shelf::Shelf;
 
     const BLOCK: Block = 100;
 
@@ -99,6 +103,44 @@ mod tests {
         let refusers =
             objections.iter().map(|&objection| Drafts { refused: 90..110, objection, ..Drafts::default() });
         is_mistimed(Vec::from_iter(believers.chain(refusers)).iter(), BLOCK)
+    }
+
+    /// The verdict on a block that a listener drafted, which has had these beliefs in turn.
+    fn verdict_after(
+        beliefs: &[Option<Belief>],
+        objection: Objection,
+        is_of_this_life: bool,
+    ) -> Option<bool> {
+        let (mut shelf, digest) = (Shelf::default(), Content::new(vec![1; 8].into(), [].into()).digest);
+        beliefs.iter().for_each(|&it| shelf.note_belief(it));
+        if is_of_this_life {
+            shelf.note_draft(BLOCK, digest.checksum);
+        }
+        let digests = [(BLOCK, digest)].into();
+        let (belief, former_beliefs) = (shelf.belief, shelf.former_beliefs(&digests));
+        let believer = Drafts { belief, former_beliefs, digests, ..Drafts::default() };
+        let refuser = Drafts { refused: 90..110, objection, ..Drafts::default() };
+        is_mistimed_by_evidence([believer, refuser].iter(), BLOCK)
+    }
+
+    #[test]
+    fn a_draft_is_overruled_though_the_belief_that_it_was_made_by_has_ended() {
+        let since = |since| Some(Belief { since, ..Belief::default() });
+        let trust = |since| Some(Belief { taken_on_trust: Some(since), since, ..Belief::default() });
+        let proved = |since| Some(Belief { is_proved: true, since, ..Belief::default() });
+        let broken = Objection { broke_at: Some(50), has_delay: true, ..Objection::default() };
+        let refuted = Objection { is_refuted: true, ..broken };
+        for later in [None, trust(102), proved(102)] {
+            assert_eq!(verdict_after(&[trust(99), later], broken, true), Some(true));
+            assert_eq!(verdict_after(&[later], broken, true), Some(true));
+            assert_eq!(verdict_after(&[since(52), later], refuted, true), Some(true));
+
+            assert_eq!(verdict_after(&[since(10), later], broken, true), None);
+            assert_eq!(verdict_after(&[trust(80), proved(90), later], refuted, true), None);
+            // Its clock went back.
+            assert_eq!(verdict_after(&[trust(99), proved(90), later], broken, true), None);
+            assert_eq!(verdict_after(&[later], broken, false), None);
+        }
     }
 
     #[test]

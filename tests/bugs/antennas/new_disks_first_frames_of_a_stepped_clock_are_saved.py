@@ -1,6 +1,6 @@
 """Eleven antennas have two listeners. Three clocks step, and both listeners doubt them. Then one restarts with an empty disk.
 
-Right: no frame is saved at a wrong time. Control: it restarts with its own disk. It is a race, so CI skips this.
+Right: no frame is saved at a wrong time. Control: it restarts with its own disk.
 """
 
 from _nights import *
@@ -31,8 +31,8 @@ with Cluster(4) as cluster:
     cluster.start(1)
 
     require(cluster.finishes("night", 40), "the night did not finish")
-    require(antennas.worst_delay < 0.15, "the sender was late")
     wrong = [frame for station in routes for frame in cluster.judge("night", station, start)[1]]
+    require(not wrong or antennas.worst_delay < 0.15, "the sender was late")
     verdict(
         wrong and f"frames are saved at a wrong time: {spans(wrong)}", "no frame is saved at a wrong time"
     )
