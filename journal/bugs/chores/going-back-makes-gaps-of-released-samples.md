@@ -10,5 +10,5 @@
 - **Fix:** `init --restored` notes its date in the map's log, unless the log has caught up. Before a holder passes over a silence from before that date, it reports that as `lost`, as `give-up` does.
 - **Rejected:** Leaving such a silence in doubt. Workers are stopped for a backup, so every night in one would wait for `give-up`. Taking the whole stretch for released would lose what the same disks still have.
 - **Cost:** Time in which the workers were only down is `lost` too. After such a restore, each change of holders reads the station's log once more, and each silence from before it takes an epoch.
-- **Left:** Samples that only listeners of a later map have are not read, though they are now told of.
+- **Then:** Samples that only listeners of a later map had were told of, but [not read](going-back-forgot-a-later-maps-listeners.md).
 - **Tests:** `tests/bugs/chores/going_back_makes_gaps_of_samples_that_other_listeners_hold.py` and `going_back_calls_overwritten_samples_a_gap.py`.

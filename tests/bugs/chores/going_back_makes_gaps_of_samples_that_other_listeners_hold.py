@@ -1,8 +1,8 @@
 """A store is backed up. Its antenna is then mapped to three other workers, and a night saves two seconds. The store goes back to the
 backup, with every disk in place, and gets the new map again. A job then asks for the same two seconds.
 
-docs/live.md: a released block "never changes", and a gap is what "no listener hears". Right: the job reads the samples, waits, is
-refused, or has a `lost` event. With --control the store does not go back."""
+docs/live.md: a released block "never changes", and a gap is what "no listener hears". Right: the job reads the samples.
+With --control the store does not go back."""
 
 import shutil
 import sys
@@ -49,14 +49,11 @@ with Cluster(6) as cluster:
         lambda: cluster.kahn("dump", "now", "--from", -1, "--seconds", 1, check=False).returncode == 0, 30
     )
     cluster.map({0: [3, 4, 5]})
-    submitted = cluster.submit("again", [0], start, SECONDS, check=False)
-    if submitted.returncode:
-        verdict(None, f"the job is refused: {submitted.said}")
+    cluster.submit("again", [0], start, SECONDS)
     cluster.reaches("again", "finished failed", 40)
-    count, zeros, _ = cluster.judge("again", 0, start)
+    count, zeros, wrong = cluster.judge("again", 0, start)
     verdict(
-        zeros
-        and not cluster.events("again", "lost")
-        and f"the job saved zeros at {spans(zeros)}, with no `lost` event, though three disks have those samples",
-        f"the job has {count - len(zeros)} right frames, and no untold zeros",
+        (count, zeros, wrong) != (SECONDS * FPS, [], [])
+        and f"the job has {count} frames, with zeros at {spans(zeros)} and others at {spans(wrong)}, though three disks have them all",
+        "the job has every frame",
     )

@@ -315,6 +315,8 @@ pub enum Change {
     Lost(Runs),
     Moved(String, Moved),
     RestoredAt(Block),
+    /// They are added.
+    Dropped(Dropped),
 }
 
 impl State for Array {
@@ -384,6 +386,9 @@ impl State for Array {
                 self.moved.insert(folder, moved);
             }
             Change::RestoredAt(date) => self.restored_at = date,
+            Change::Dropped(dropped) => dropped
+                .into_iter()
+                .for_each(|(station, it)| self.dropped.entry(station).or_default().extend(it)),
             Change::Forget(folder) => {
                 self.moved.remove(&folder);
                 self.halts.remove(&folder);
@@ -424,6 +429,22 @@ impl Array {
             dropped.retain(|&listener, &mut date| date >= oldest && !listens(listener));
             !dropped.is_empty()
         });
+    }
+
+    /// What has the listeners of these routes be asked for the blocks before the last restore, unless they are already.
+    pub fn recalling(&self, routes: &BTreeMap<Station, Route>) -> Option<Change> {
+        let (map, mut news) = (self.map.as_ref()?, Dropped::new());
+        for (station, route) in routes {
+            for listener in &route.listeners {
+                let listens = map.routes.get(station).is_some_and(|it| it.listeners.contains(listener));
+                let dropped_at =
+                    self.dropped.get(station).and_then(|it| it.get(listener)).map_or(0, |&it| it);
+                if !listens && dropped_at < self.restored_at {
+                    news.entry(*station).or_default().insert(*listener, self.restored_at);
+                }
+            }
+        }
+        (!news.is_empty()).then_some(Change::Dropped(news))
     }
 
     pub fn kept(&self) -> Kept {
@@ -468,6 +489,31 @@ mod tests {
         assert!(array.expendable.contains("a") && array.most_machines == 7);
         array.apply(Array::from_record(&[2, 10, 1, b'a', 0]).unwrap());
         assert!(array.expendable.is_empty());
+    }
+
+    #[test]
+    fn a_forgotten_maps_listeners_count_as_dropped_at_the_restore() {
+        let address = |port| SocketAddr::from(([10, 0, 0, 1], port));
+        let routes = |ports: [u16; 2]| {
+            BTreeMap::from([(
+                0,
+                Route { listeners: ports.map(address).into(), group: None, senders: vec![] },
+            )])
+        };
+        let map = |ports| FirstMap(100, Sideband::Upper, Duration::ZERO, routes(ports), vec![]).into();
+        let mut array = Array::default();
+        array.apply(Change::MapAt(map([1, 2]), 10));
+        array.apply(Change::MapAt(map([3, 4]), 20));
+        assert!(array.recalling(&routes([5, 6])).is_none());
+
+        array.apply(Change::RestoredAt(30));
+        array.apply(Change::MapAt(map([3, 7]), 40));
+        for ports in [[1, 3], [4, 5]] {
+            array.apply(array.recalling(&routes(ports)).unwrap());
+            assert!(array.recalling(&routes(ports)).is_none());
+        }
+        let dates = [(1, 30), (2, 20), (4, 40), (5, 30)].map(|(port, date)| (address(port), date));
+        assert_eq!(array.plan().dropped[&0], dates.into());
     }
 
     #[test]

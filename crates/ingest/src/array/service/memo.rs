@@ -12,7 +12,7 @@ use kahn_journal::assembler::Statement;
 use kahn_journal::{Block, Claim, Plan, Station};
 use serde::{Deserialize, Serialize};
 
-use crate::array::map::Array;
+use crate::array::map::{Array, Change};
 use crate::array::{AntennaMap, Route};
 use crate::replica::{decode, encode};
 
@@ -61,6 +61,13 @@ impl Memo {
             })
         };
         routes.iter().filter(|(station, old)| !holds(station, old)).map(|it| *it.0).collect()
+    }
+
+    /// A log that has gone back to a backup may have forgotten this map, whose listeners still have what they heard.
+    pub(super) fn reminder(&self, array: &Array) -> Option<Change> {
+        let (mut routes, outdated) = (self.map.routes.clone(), self.outdated(array.map.as_deref()));
+        routes.retain(|station, _| !outdated.contains(station));
+        array.recalling(&routes)
     }
 
     pub(super) fn write(&self, directory: &Path) -> Result<()> {

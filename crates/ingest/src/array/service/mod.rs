@@ -146,6 +146,9 @@ impl Service {
             self.directory().display()
         );
         let log = journal.troubles.persist(|| array.log()).await?;
+        if let Some(memo) = Memo::on(&self.directory()).filter(|_| log.view().state.restored_at > 0) {
+            journal.troubles.persist(|| log.change(|array| Ok(memo.reminder(array)))).await?;
+        }
         let (plan, map) = {
             let state = &log.view().state;
             (state.plan(), state.map.clone())
