@@ -1,15 +1,13 @@
 //! Cutting what a machine hears into drafts of blocks.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::assembler::{
-    Assembler, Belief, Choice, Dropped, Frame, Held, JITTER, Measurement, Moment, Objection, Rate, Ruling,
-    Stage,
+    Assembler, Belief, Choice, Dropped, Frame, Held, JITTER, Moment, Noted, Objection, Rate, Ruling, Stage,
 };
 use crate::{BLOCK_TIME, Block, Content, Holder, Station, World};
 
@@ -50,7 +48,7 @@ pub enum Heard {
     /// It takes no more frames for blocks before the first. The antennas' clocks are in the second, even if they are silent.
     Over(Block, Block),
     /// Whose frames it keeps, and with what delay, as of a block.
-    Route(Block, SocketAddr, Option<Measurement>),
+    Route(Block, Noted),
     /// Samples that are left out of the drafts, though their time may be right.
     SetAside(Frame),
     /// The operator has vouched for those at these positions.
@@ -118,10 +116,10 @@ impl Listener {
     /// wins where two begin together.
     pub fn recall(&mut self, holder: &Holder<impl World>) {
         for station in Vec::from_iter(self.assembler.stations()) {
-            let (sender, statement, measured) = holder.route(station);
-            self.assembler.stream_mut(station).senders.recalled = sender;
+            let (statement, noted) = holder.route(station);
+            self.assembler.stream_mut(station).senders.recalled = noted.and_then(|it| it.sender);
             self.assembler.note_aside(station, holder.aside_end(station));
-            self.assembler.follow(station, statement, measured);
+            self.assembler.recall(station, statement, noted);
         }
     }
 
@@ -192,7 +190,8 @@ impl Listener {
         for station in Vec::from_iter(self.assembler.stations()) {
             let overdue = self.assembler.overdue_of(station).unwrap_or(overdue);
             let (belief, _) = self.assembler.evidence(station);
-            if self.beliefs.insert(station, belief) != Some(belief) {
+            let is_new_belief = self.beliefs.insert(station, belief) != Some(belief);
+            if is_new_belief {
                 tell(station, Heard::Believed(belief));
             }
             let held = self.assembler.stream_mut(station);
@@ -216,8 +215,10 @@ impl Listener {
                     tell(station, Heard::Undecided(block, it))
                 });
             }
-            if let Some(sender) = held.senders.kept().or(held.senders.recalled).filter(|_| is_new_block) {
-                tell(station, Heard::Route(over, sender, self.assembler.measurement(station)));
+            if (is_new_block || is_new_belief)
+                && let Some(noted) = self.assembler.to_note(station)
+            {
+                tell(station, Heard::Route(over, noted));
             }
         }
         dropped
@@ -276,6 +277,8 @@ fn gaps_in(held: &Held, positions: &Range<u64>) -> (Box<[Range<u32>]>, bool) {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use super::*;
 
     /// A frame lasts 10 ms, and a block has ten.

@@ -146,7 +146,7 @@ pub struct Drafts {
     pub objection: Objection,
     /// Why it keeps the frames that it now does.
     pub belief: Option<Belief>,
-    /// Why it kept those of the `digests` that are from before that, as far as this life knows.
+    /// Why it kept those of the `digests` that are from before that, as far as it knows.
     pub former_beliefs: BTreeMap<Block, Belief>,
     /// How it heard those of the `digests` that it has drafted lately.
     pub origins: BTreeMap<Block, Origin>,

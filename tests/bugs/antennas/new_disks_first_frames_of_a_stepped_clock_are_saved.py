@@ -1,6 +1,7 @@
 """Eleven antennas have two listeners. Three clocks step, and both listeners doubt them. Then one restarts with an empty disk.
 
 Right: no frame is saved at a wrong time. Control: it restarts with its own disk.
+With `--again SECOND` it restarts once more then, with the disk that it has begun.
 """
 
 from _nights import *
@@ -29,6 +30,10 @@ with Cluster(4) as cluster:
     if not IS_CONTROL:
         cluster.wipe(1)
     cluster.start(1)
+    if "--again" in sys.argv:
+        sleep_until(start + float(sys.argv[-1]))
+        cluster.kill(1)
+        cluster.start(1)
 
     require(cluster.finishes("night", 40), "the night did not finish")
     wrong = [frame for station in routes for frame in cluster.judge("night", station, start)[1]]

@@ -35,7 +35,7 @@ pub(crate) use self::sheets::Stage;
 use self::sky::Finding;
 use self::spell::Spell;
 use self::strays::Sifted;
-use crate::{BLOCK_TIME, Station};
+use crate::{BLOCK_TIME, Block, Station};
 
 /// What holding a frame costs beyond its samples.
 const FRAME_OVERHEAD: u64 = 192;
@@ -73,6 +73,17 @@ pub struct Measurement {
     pub(crate) statement: u64,
     rate: u32,
     delay: Delay,
+}
+
+/// What a listener notes of a station on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Noted {
+    /// Whose frames it keeps, once that is more than a guess.
+    pub(crate) sender: Option<SocketAddr>,
+    /// That sender's.
+    pub(crate) delay: Option<Measurement>,
+    /// See [`Belief::taken_on_trust`].
+    pub(crate) taken_on_trust: Option<Block>,
 }
 
 /// A reading of both of a machine's clocks.
@@ -248,6 +259,24 @@ impl Assembler {
                 self.vouch_for(station);
             }
         }
+    }
+
+    /// The same for a listener, whose last life may have taken that delay on trust.
+    pub(crate) fn recall(&mut self, station: Station, statement: Statement, noted: Option<Noted>) {
+        let is_new = self.statements.get(&station) != Some(&statement.id);
+        self.follow(station, statement, noted.and_then(|it| it.delay));
+        if let Some(route) = self.clock.routes.get_mut(&station).filter(|it| is_new && it.is_recalled) {
+            route.inherited_trust = noted.and_then(|it| it.taken_on_trust);
+        }
+    }
+
+    /// What a listener's next life needs of a station, if anything.
+    pub(crate) fn to_note(&self, station: Station) -> Option<Noted> {
+        let senders = &self.streams.get(&station)?.senders;
+        let sender = senders.kept().or(senders.recalled);
+        let taken_on_trust = self.clock.routes.get(&station)?.taken_on_trust();
+        let noted = Noted { sender, delay: sender.and(self.measurement(station)), taken_on_trust };
+        (sender.is_some() || taken_on_trust.is_some()).then_some(noted)
     }
 
     /// Takes the operator's word that a station's clock is right, though its fringe may be at another time.

@@ -136,7 +136,9 @@ pub struct Route {
     pub delay: Option<Delay>,
     is_stated: bool,
     /// Whether its delay is of the listener's last life, and no such delay has been [found to fit](zero) in this one.
-    is_recalled: bool,
+    pub is_recalled: bool,
+    /// See [`Route::taken_on_trust`], until it has a belief.
+    pub inherited_trust: Option<crate::Block>,
     /// Its quickest lead, if it has since broken off and has yet to settle there again. A step may hide in its lag.
     unproved: Option<i64>,
     /// Whether the sky has shown its clock to be wrong, since it last kept a frame after a break.
@@ -574,7 +576,8 @@ impl Route {
         let delay = self.delay.filter(|_| self.is_measured());
         let floor = Floor::new(self.floor.steadiness);
         let Self { is_stated, is_recalled, .. } = *self;
-        let new = Self { delay, is_stated, is_recalled, floor, ..Self::default() };
+        let inherited_trust = delay.and(self.taken_on_trust());
+        let new = Self { delay, is_stated, is_recalled, inherited_trust, floor, ..Self::default() };
         let Self { runs, .. } = std::mem::replace(self, new);
         runs.into_values().flat_map(Run::into_frames)
     }

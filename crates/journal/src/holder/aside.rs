@@ -124,7 +124,7 @@ impl<W: World> Holder<W> {
         let statement = |(&station, shelf): (&Station, &Shelf)| match shelf.is_doubting() {
             true => Some((station, None)),
             false if shelf.over? > shelf.drafted + blocks(DOUBTS_FOR) => None,
-            false => Some((station, Some(shelf.route?.2?.statement))),
+            false => Some((station, Some(shelf.route?.1.delay?.statement))),
         };
         let heard = self.lock().shelves.iter().filter_map(statement).collect();
         _ = self.sync().await;

@@ -90,7 +90,7 @@ use self::shelf::Shelf;
 pub(crate) use self::space::ENTRY_BYTES;
 use self::space::Space;
 pub use self::space::held_bytes;
-use crate::assembler::{Measurement, Rate, Ruling, Statement};
+use crate::assembler::{Noted, Rate, Ruling, Statement};
 use crate::block::{FAR, blocks};
 use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, World};
 
@@ -200,7 +200,12 @@ impl<W: World> Holder<W> {
             date_checked: None,
             rulings: BTreeMap::new(),
         };
-        found.into_iter().for_each(|(label, place)| state.add_written(label, place));
+        for (label, place) in found {
+            if let Entry::Noted(noted) = label.entry {
+                state.shelf(label.station).recall_belief(noted);
+            }
+            state.add_written(label, place);
+        }
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
         let (me, started) =
             (Member { address, process: world.random(), disk: Some(world.disk()) }, Instant::now());
@@ -233,11 +238,11 @@ impl<W: World> Holder<W> {
     }
 
     /// Whose frames of a station its listener last kept, and with what delay, in this life or an earlier one.
-    pub(crate) fn route(&self, station: Station) -> (Option<SocketAddr>, Statement, Option<Measurement>) {
+    pub(crate) fn route(&self, station: Station) -> (Statement, Option<Noted>) {
         let state = self.lock();
         let route = state.shelves.get(&station).and_then(|shelf| shelf.route);
         let statement = state.plan.statements.get(&station).copied().unwrap_or_default();
-        (route.map(|it| it.1), statement, route.and_then(|it| it.2))
+        (statement, route.map(|it| it.1))
     }
 
     /// Whether its listener must leave packets in their sockets, until the disk has taken the drafts that wait.
@@ -275,17 +280,14 @@ impl<W: World> Holder<W> {
             }
             Heard::Believed(belief) => shelf.note_belief(belief),
             Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
-            Heard::Route(block, sender, delay) => {
+            Heard::Route(block, noted) => {
                 // It is noted again and again, since old entries are freed.
-                let is_noted = shelf
-                    .route
-                    .is_some_and(|it| (it.1, it.2) == (sender, delay) && it.0.abs_diff(block) < FAR);
+                let is_noted = shelf.route.is_some_and(|it| it.1 == noted && it.0.abs_diff(block) < FAR);
                 if !is_noted && state.space.has_room(self.world.capacity()) {
-                    state.shelf(station).route = Some((block, sender, delay));
-                    state.space.push(
-                        Label { station, block, entry: Entry::Route(sender, delay) },
-                        Default::default(),
-                    );
+                    state.shelf(station).route = Some((block, noted));
+                    state
+                        .space
+                        .push(Label { station, block, entry: Entry::Noted(noted) }, Default::default());
                 }
             }
             Heard::SetAside(frame) => _ = self.set_aside(&mut state, frame),

@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use super::WINDOW;
-use crate::assembler::{Belief, Choice, Measurement, Objection};
+use crate::assembler::{Belief, Choice, Measurement, Noted, Objection};
 use crate::block::{FAR, common};
 use crate::listener::Leads;
 use crate::message::Origin;
@@ -49,9 +49,9 @@ pub enum Entry {
     Version(Digest),
     /// An epoch chose the version with this checksum, or none, when it had released so far.
     Seal { epoch: u64, checksum: Option<u32>, released: Block },
-    /// Earlier builds' [`Entry::Route`].
+    /// The earliest builds' [`Entry::Noted`].
     Sender(SocketAddr),
-    /// The listener kept this sender's frames, which had this delay.
+    /// Earlier builds' [`Entry::Noted`].
     Route(SocketAddr, Option<Measurement>),
     /// The entry's bytes are samples that the listener doubted, with the position that they claimed.
     Aside { position: u64, checksum: u32 },
@@ -61,6 +61,8 @@ pub enum Entry {
     Accepted(Range<u64>),
     /// A version that no owner is told of, until a clock with these leads is believed.
     Undated(Digest, Leads),
+    /// The listener kept a sender's frames, for these reasons.
+    Noted(Noted),
 }
 
 pub struct Version {
@@ -106,7 +108,7 @@ pub struct Shelf {
     /// See [`Origin::is_confirmed`].
     pub is_confirmed: bool,
     /// The last that was noted on the disk, and at which block.
-    pub route: Option<(Block, SocketAddr, Option<Measurement>)>,
+    pub route: Option<(Block, Noted)>,
     /// Each [`Entry::Aside`] by its position, with its checksum.
     pub aside: BTreeMap<u64, (u32, Place)>,
     /// Each [`Entry::Accepted`].
@@ -190,10 +192,21 @@ impl Shelf {
 
     pub fn note_belief(&mut self, belief: Option<Belief>) {
         self.belief = belief;
-        if let Some(belief) = belief {
-            self.beliefs.retain(|&since, _| since < belief.since);
-            self.beliefs.insert(belief.since, belief);
+        belief.into_iter().for_each(|it| self.add_belief(it));
+    }
+
+    /// Takes the notes of earlier lives, in order. They tell only what was taken on trust, and not where that ended.
+    pub fn recall_belief(&mut self, noted: Noted) {
+        match noted.taken_on_trust {
+            Some(block) => self.add_belief(Belief::on_trust(block)),
+            None if noted.delay.is_some() => self.beliefs.clear(),
+            None => {}
         }
+    }
+
+    fn add_belief(&mut self, belief: Belief) {
+        self.beliefs.retain(|&since, _| since < belief.since);
+        self.beliefs.insert(belief.since, belief);
         if self.beliefs.len() > MOST_BELIEFS {
             self.beliefs.pop_first();
         }
@@ -203,9 +216,8 @@ impl Shelf {
     /// belief, it has taken on trust.
     pub fn former_beliefs(&self, digests: &BTreeMap<Block, Digest>) -> BTreeMap<Block, Belief> {
         let of = |&block: &Block| {
-            let trust = Belief { taken_on_trust: Some(block), since: block, ..Belief::default() };
             let last = self.beliefs.range(..=block).next_back().map(|(_, &it)| it);
-            Some((block, last.or(self.newest.contains_key(&block).then_some(trust))?))
+            Some((block, last.or(self.newest.contains_key(&block).then(|| Belief::on_trust(block)))?))
         };
         digests
             .keys()
@@ -302,8 +314,13 @@ impl Shelf {
                     self.cached.pop_front();
                 }
             }
-            Entry::Sender(sender) => self.route = Some((block, sender, None)),
-            Entry::Route(sender, delay) => self.route = Some((block, sender, delay)),
+            Entry::Sender(sender) => {
+                self.route = Some((block, Noted { sender: Some(sender), delay: None, taken_on_trust: None }))
+            }
+            Entry::Route(sender, delay) => {
+                self.route = Some((block, Noted { sender: Some(sender), delay, taken_on_trust: None }))
+            }
+            Entry::Noted(noted) => self.route = Some((block, noted)),
             Entry::Aside { position, checksum } => _ = self.aside.insert(position, (checksum, place)),
             // It has been added again since.
             Entry::Withdrawn(checksum) if self.unwritten.contains_key(&(block, checksum)) => {}

@@ -126,7 +126,7 @@ mod tests {
     #[test]
     fn a_draft_is_overruled_though_the_belief_that_it_was_made_by_has_ended() {
         let since = |since| Some(Belief { since, ..Belief::default() });
-        let trust = |since| Some(Belief { taken_on_trust: Some(since), since, ..Belief::default() });
+        let trust = |since| Some(Belief::on_trust(since));
         let proved = |since| Some(Belief { is_proved: true, since, ..Belief::default() });
         let broken = Objection { broke_at: Some(50), has_delay: true, ..Objection::default() };
         let refuted = Objection { is_refuted: true, ..broken };

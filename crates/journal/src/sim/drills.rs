@@ -430,6 +430,25 @@ async fn assert_a_wrong_clock_is_outvoted(count: usize, listeners: [usize; 3]) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_clock_that_a_new_disk_took_on_trust_is_outvoted_after_a_restart_too() {
+    for life in (200..2000).step_by(100) {
+        let drill = Drill::new(1, 4, &[0, 1]);
+        drill.at(3).await;
+        drill.sim.lock().ahead[1] = Some(milliseconds(200));
+        drill.at(6).await;
+        drill.stop(&[1]);
+        drill.wipe(&[1]);
+        drill.start(&[1]);
+        tokio::time::sleep(milliseconds(life)).await;
+        drill.stop(&[1]);
+        drill.start(&[1]);
+        drill.at(15).await;
+        drill.job.catch_up().await.unwrap();
+        assert_eq!([0, 1].map(|station| drill.job.flaws(station, 4..15)), [0, 11 * 50], "{life} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_block_is_on_the_disks_as_soon_as_it_is_heard() {
     for millisecond in [5010, 5110, 5210, 5310] {
         let drill = Drill::new(1, 3, &[0, 1, 2]);

@@ -19,6 +19,13 @@ pub struct Belief {
     pub has_moved: bool,
 }
 
+impl Belief {
+    /// One that goes only by the frames from this block on.
+    pub(crate) fn on_trust(since: Block) -> Self {
+        Self { taken_on_trust: Some(since), since, ..Self::default() }
+    }
+}
+
 /// Why a listener refuses them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Objection {
@@ -55,10 +62,12 @@ impl Route {
             return;
         }
         // An antenna that is heard alone fits any delay.
-        let is_checked = is_proved || self.is_measured() && terms.voices > 1;
+        let (is_checked, first) = (self.is_measured() && terms.voices > 1, terms.rate.block(start));
         let taken_on_trust = match self.belief {
-            Some((old, _)) => old.taken_on_trust.filter(|_| !is_proved),
-            None => (!is_checked).then_some(terms.rate.block(start)),
+            _ if is_proved => None,
+            Some((old, _)) => old.taken_on_trust,
+            None if is_checked => self.inherited_trust.map(|it| it.min(first)),
+            None => Some(first),
         };
         let since = terms.rate.block(self.pace().map_or(start, |it| it.last.0.max(start)));
         self.belief =
@@ -77,6 +86,11 @@ impl Route {
 
     pub fn belief(&self) -> Option<Belief> {
         self.belief.map(|(belief, _)| belief)
+    }
+
+    /// Where the frames began that gave it its delay, if nothing checked those. A restart does not make that a check.
+    pub fn taken_on_trust(&self) -> Option<Block> {
+        self.belief().map_or(self.inherited_trust, |it| it.taken_on_trust)
     }
 
     /// The route that takes its place after a ruling, unless that is out of date.
