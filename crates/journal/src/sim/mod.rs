@@ -320,9 +320,9 @@ fn a_stretch_that_only_an_absent_listener_may_have_heard_waits_for_it() {
 
 /// In this seed a listener is destroyed beside small disks. The job goes on, but catches up too slowly.
 #[test]
-#[should_panic(expected = "Stuck(0, 202)")]
+#[should_panic(expected = "Stuck(0, 198)")]
 fn a_job_catches_up_in_time_though_holders_keep_filling() {
-    run(711_378).unwrap();
+    run(714_553).unwrap();
 }
 
 #[test]
