@@ -25,6 +25,7 @@ pub fn register(registry: &mut Registry) {
         .add::<Python>()
         .add_environment(python::ENVIRONMENT)
         .add_mend_check(Python::NAME, python::check_mend)
+        .add_layout_finder(Python::NAME, python::find_layout)
         .add_likeness(Python::NAME, python::is_alike);
     registry.add::<Command>().add_likeness(Command::NAME, command::is_alike);
     registry.add::<ReadLines>().add::<ReadRecords>();

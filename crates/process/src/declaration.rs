@@ -88,6 +88,8 @@ pub struct OutputDeclaration {
     pub tokens: u32,
     /// Bytes written to each port for each second of the stream, if known.
     pub traffic: Option<f64>,
+    /// A checksum of what its element does not tell, such as a token's fields and shape, if known. Only a mend compares it.
+    pub layout: Option<u32>,
 }
 
 impl OutputDeclaration {
@@ -173,6 +175,7 @@ impl Declaration {
             size,
             tokens: 1,
             traffic: None,
+            layout: None,
         })
     }
 

@@ -65,6 +65,9 @@ type Likeness = fn(&Params, &Params) -> bool;
 /// Refuses a mend, from the first parameters to the second, that the kind's state could not notice to be wrong for it.
 type MendCheck = fn(&Params, &Params) -> Result<()>;
 
+/// Works out the layout of a process's output of some name, where it declares none.
+type LayoutFinder = fn(&Params, &str) -> Option<u32>;
+
 /// Takes a process's parameters before a mend, and adds to those after it.
 type Bequest = fn(&Params, &mut Params);
 
@@ -98,6 +101,7 @@ pub struct Registry {
     environments: BTreeMap<&'static str, Environment>,
     likenesses: BTreeMap<&'static str, Likeness>,
     mend_checks: BTreeMap<&'static str, MendCheck>,
+    layout_finders: BTreeMap<&'static str, LayoutFinder>,
     bequests: BTreeMap<&'static str, Bequest>,
     /// The names of the built-in kinds, once they are [marked](Registry::mark_built_in).
     built_in: Option<BTreeSet<&'static str>>,
@@ -214,6 +218,17 @@ impl Registry {
     /// That a process may go on with the `new` parameters, in the state that the `old` have left.
     pub fn check_mend(&self, kind: &str, old: &Params, new: &Params) -> Result<()> {
         self.mend_checks.get(kind).filter(|_| old != new).map_or(Ok(()), |check| check(old, new))
+    }
+
+    /// Says how a mend learns a [layout](crate::OutputDeclaration::layout) that a stored process of a kind does not declare.
+    pub fn add_layout_finder(&mut self, kind: &'static str, finder: LayoutFinder) -> &mut Self {
+        self.layout_finders.insert(kind, finder);
+        self
+    }
+
+    /// That layout, for the output of this name.
+    pub fn find_layout(&self, kind: &str, params: &Params, output: &str) -> Option<u32> {
+        self.layout_finders.get(kind)?(params, output)
     }
 
     /// Says what a kind needs of a worker.

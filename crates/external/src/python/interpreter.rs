@@ -76,6 +76,9 @@ enum Call<'a> {
         old: &'a str,
         new: &'a str,
     },
+    LayoutsIn {
+        code: &'a str,
+    },
     ReordersASet {
         old: &'a str,
         new: &'a str,
@@ -229,6 +232,11 @@ impl Interpreter {
     /// Whether two packed stages are the same.
     pub fn is_alike(&mut self, old: &str, new: &str) -> Result<bool> {
         Ok(self.call(Call::IsAlike { old, new }, &[])?.0)
+    }
+
+    /// The layouts that a packed stage shows for its outputs, by name.
+    pub fn layouts_in(&mut self, code: &str) -> Result<BTreeMap<String, u32>> {
+        Ok(self.call(Call::LayoutsIn { code }, &[])?.0)
     }
 
     /// Whether the new packed stage gives one of the old one's sets another order.

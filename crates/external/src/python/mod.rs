@@ -47,9 +47,7 @@ pub fn is_alike(old: &Params, new: &Params) -> bool {
         program.remove("state_bytes");
         program.remove("log_levels");
         for output in program.get_mut("outputs")?.as_array_mut()? {
-            if output["element"].as_str()?.starts_with("u8:") {
-                output["element"] = "u8".into();
-            }
+            output.as_object_mut()?.remove("layout");
         }
         Some((program.remove("code")?.as_str()?.into(), rest))
     }
@@ -73,6 +71,15 @@ pub fn check_mend(old: &Params, new: &Params) -> Result<()> {
          submitted, from a script or from a network file, or add --afresh with this process"
     );
     Ok(())
+}
+
+/// Earlier releases stored an output's layout only in the code.
+pub fn find_layout(params: &Params, output: &str) -> Option<u32> {
+    let code = params.get("program")?["code"].as_str()?;
+    let layouts = ask(&("layouts", code), |python| python.layouts_in(code)).inspect_err(|error| {
+        tracing::warn!("the types of a Python stage's tokens cannot be read: {error:#}")
+    });
+    layouts.ok()?.get(output).copied()
 }
 
 /// A network is declared several times over, and may have thousands of like stages, so the interpreter and its

@@ -82,6 +82,9 @@ pub struct Output {
     /// `None` if its tokens are no longer than the inputs'.
     most_bytes: Option<usize>,
     is_fixed: bool,
+    /// Earlier releases stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    layout: Option<u32>,
 }
 
 impl Program {
@@ -105,6 +108,7 @@ impl Program {
             },
             tokens: port.tokens,
             traffic: None,
+            layout: port.layout,
         }));
         if self.is_sink {
             ensure!(self.inputs.len() == 1 && self.outputs.is_empty(), "a sink has one input, and no output");

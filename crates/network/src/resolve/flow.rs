@@ -16,11 +16,6 @@ struct Flow {
     element: Option<&'static str>,
 }
 
-/// A writer may give plain bytes a layout, as in `u8:1f2e3d4c`. Only a mend compares that.
-pub(super) fn without_layout(element: &str) -> &str {
-    if element.starts_with("u8:") { u8::TYPE } else { element }
-}
-
 impl Flow {
     fn new(largest: usize, uniform: bool, element: Option<&'static str>) -> Self {
         Self { sizes: Some(TokenSizes { largest: largest as u32, uniform }), element }
@@ -111,9 +106,7 @@ impl Resolver<'_> {
 
         for (channel, wire) in self.wires.iter().enumerate() {
             let read = self.declarations[wire.to.process].inputs[wire.to.declared].element;
-            if let Some(written) =
-                channels[channel].element.filter(|written| !types_match(without_layout(written), read))
-            {
+            if let Some(written) = channels[channel].element.filter(|written| !types_match(written, read)) {
                 let reader = &self.network.processes[wire.to.process].name;
                 let message = format!(
                     "it carries tokens of type `{written}`, but input {} of `{reader}` reads `{read}`; \

@@ -4,7 +4,7 @@ use kahn_process::Element;
 use serde_json::Number;
 
 use super::Resolver;
-use super::flow::{Flows, without_layout};
+use super::flow::Flows;
 use crate::NetworkError;
 
 /// Every whole number up to this is an `f64`.
@@ -14,10 +14,8 @@ impl Resolver<'_> {
     /// The bits of each initial token.
     pub(super) fn initial_tokens(&self, channel: usize, flows: &Flows) -> Result<Vec<u64>, NetworkError> {
         let to = self.wires[channel].to;
-        let element = flows
-            .element(channel)
-            .filter(|&name| without_layout(name) == name)
-            .unwrap_or(self.declarations[to.process].inputs[to.declared].element);
+        let element =
+            flows.element(channel).unwrap_or(self.declarations[to.process].inputs[to.declared].element);
         let token = |value: &Number| {
             bits(value, if self.initial_is_bits { u64::TYPE } else { element }).map_err(|expected| {
                 let message = format!("`initial` has {value}, but this channel takes {expected}");

@@ -9,6 +9,7 @@ use kahn_process::Role;
 use kahn_process::engine::{Batch, Ending, guarded};
 
 use super::Difference;
+use super::layouts::{Layouts, Side};
 use super::streams::Origin;
 use crate::checkpoint::{Piece, PieceEntry, PortSnapshot, Snapshot, TokenSpan};
 use crate::ledger::{Job, JobState};
@@ -79,7 +80,7 @@ impl Difference<'_> {
             let span = TokenSpan { channel, indexes: first..writer.position, weight, shared: [].into() };
             carried.push(Carried::New(new.reader, Some(span), Piece::Tokens { channel, first, batch }));
         }
-        let successors = self.successors();
+        let (successors, mut layouts) = (self.successors(), Layouts::new(self));
         for entry in entries {
             let Some(span) = &entry.tokens else {
                 let kept = self.after[entry.process as usize].filter(|id| !self.affected.contains(id));
@@ -95,7 +96,7 @@ impl Difference<'_> {
                 describe(channel)
             );
             ensure!(
-                !old.has_other_type_than(new),
+                !layouts.differ(span.channel, channel),
                 "{} holds tokens of its old type; try again when it is empty",
                 describe(channel)
             );
@@ -106,7 +107,7 @@ impl Difference<'_> {
         }
         for &id in &self.affected {
             let name = || format!("process `{}`", self.new.graph.process(id).name);
-            let snapshot = self.snapshot(job, id, snapshots, &ends).with_context(name)?;
+            let snapshot = self.snapshot(job, id, snapshots, &ends, &mut layouts).with_context(name)?;
             carried.extend(snapshot.map(|snapshot| Carried::New(id, None, Piece::Snapshot(snapshot))));
         }
         Ok(carried)
@@ -270,6 +271,7 @@ impl Difference<'_> {
         id: ProcessId,
         snapshots: &Snapshots,
         ends: &[[PortSnapshot; 2]],
+        layouts: &mut Layouts,
     ) -> Result<Option<Snapshot>> {
         let (new, old) =
             (self.new.graph.process(id), self.before[id as usize].and_then(|id| snapshots.get(&id)));
@@ -332,7 +334,9 @@ impl Difference<'_> {
             old.state.clone()
         };
         ensure!(
-            old.ending.is_some() || !self.may_hold_unfit_tokens(id) || state == self.state(new, None)?,
+            old.ending.is_some()
+                || !self.may_hold_unfit_tokens(id, layouts)
+                || state == self.state(new, None)?,
             "it may hold a token of the old size or type; {}",
             self.advice_to_do_without(new)
         );
@@ -347,20 +351,13 @@ impl Difference<'_> {
     }
 
     /// Whether a process that stays keeps tokens in its state, and those of one of its inputs become smaller, or of another type.
-    fn may_hold_unfit_tokens(&self, id: ProcessId) -> bool {
+    fn may_hold_unfit_tokens(&self, id: ProcessId, layouts: &mut Layouts) -> bool {
         let (new, old) = (self.new.graph.process(id), self.old_process(id).expect("it stays"));
-        let changes = |(&old, &new): (&ChannelId, &ChannelId)| {
-            let (old, new) = (self.old.graph.channel(old), self.new.graph.channel(new));
-            new.sizes.largest < old.sizes.largest || old.has_other_type_than(new)
-        };
-        let declare =
-            |kind: &kahn_process::KindEntry| guarded(|| (kind.declare)(&new.params, new.port_counts())).ok();
-        old.inputs.iter().zip(&new.inputs).any(changes)
-            && self
-                .registry
-                .get(&new.kind)
-                .and_then(declare)
-                .is_some_and(|declared| declared.holds_input_tokens)
+        layouts.declaration(Side::New, id).is_some_and(|declared| declared.holds_input_tokens)
+            && old.inputs.iter().zip(&new.inputs).any(|(&old, &new)| {
+                self.new.graph.channel(new).sizes.largest < self.old.graph.channel(old).sizes.largest
+                    || layouts.differ(old, new)
+            })
     }
 
     /// A process's first state, or an old one if it can read that.

@@ -274,6 +274,9 @@ class Host:
     def is_alike(self, old: str, new: str) -> bool:
         return likeness.is_alike(old, new)
 
+    def layouts_in(self, code: str) -> dict[str, int]:
+        return likeness.layouts_in(code)
+
     def reorders_a_set(self, old: str, new: str) -> bool:
         return likeness.reorders_a_set(old, new)
 

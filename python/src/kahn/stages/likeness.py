@@ -14,9 +14,12 @@ import pickletools
 import struct
 import zlib
 from collections.abc import Callable, Iterator
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
 
 from . import repairs
+from .ports import Out, layout_of
 from .unpacking import CLASS_MAKERS
 
 FILLING = {"APPEND", "APPENDS", "SETITEM", "SETITEMS", "ADDITEMS"}
@@ -81,6 +84,49 @@ def _sets_of_texts(code: str) -> tuple[set[object], set[object]]:
 
     collections.deque(_walk(root, identity, noted_parts), 0)
     return filled, laid_out
+
+
+def layouts_in(code: str) -> dict[str, int]:
+    """By output, for a stage of a release that stored none beside it. A name that has several in the pickle is left out."""
+    found = collections.defaultdict(set)
+
+    def note(name: str, port: _Node) -> None:
+        if port.step == "NEWOBJ" and _global(port.parts[0]) == [Out.__module__, Out.__name__]:
+            own = _items(port.parts[-1].parts[0])
+            found[name].add(layout_of(_data(own["dtype"]), _data(own["shape"])))
+
+    def noted_parts(node: _Node) -> list[_Node]:
+        for name, value in _items(node).items():
+            note(name, value)
+            for at, item in enumerate(value.parts if "TUPLE" in value.step or "LIST" in value.step else []):
+                note(f"{name}{at}", item)
+        return node.parts
+
+    collections.deque(_walk(*_parsed(io.BytesIO(zlib.decompress(base64.b64decode(code)))), noted_parts), 0)
+    return {name: layouts.pop() for name, layouts in found.items() if len(layouts) == 1}
+
+
+def _global(node: _Node) -> list[object] | None:
+    return [it.value for it in node.parts] if node.step == "STACK_GLOBAL" else None
+
+
+def _items(node: _Node) -> dict[str, _Node]:
+    """Those that have texts for keys, if it is a dict."""
+    pairs = zip(node.parts[::2], node.parts[1::2], strict=True) if node.step == "EMPTY_DICT" else []
+    return {key.value: value for key, value in pairs if isinstance(key.value, str)}
+
+
+def _data(node: _Node) -> Any:
+    """Makes a dtype or a shape, and calls nothing else."""
+    if node.step == "REDUCE" and _global(node.parts[0]) == ["numpy", "dtype"]:
+        dtype = np.dtype(*_data(node.parts[1]))
+        dtype.__setstate__(_data(node.parts[2].parts[0]))
+        return dtype
+    if node.step == "EMPTY_DICT":
+        return {key: _data(value) for key, value in _items(node).items()}
+    if "TUPLE" in node.step:
+        return tuple(map(_data, node.parts))
+    return {"NEWTRUE": True, "NEWFALSE": False}.get(node.step, node.value)
 
 
 def digest_of_values(pickled: bytes) -> bytes:

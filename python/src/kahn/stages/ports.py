@@ -51,11 +51,6 @@ class Port:
         """The size of a token, or of one step along its free axis."""
         self.name = ""
 
-    def written_element(self) -> str:
-        """Any port may read a type that has no name, but a mend must tell one such from another."""
-        is_unnamed = self.element == ANY_ELEMENT and self.dtype != np.uint8
-        return f"{ANY_ELEMENT}:{zlib.crc32(str(self.dtype).encode()):08x}" if is_unnamed else self.element
-
     def view(self, token: Bytes) -> NDArray[Any]:
         if len(token) % self.step_bytes or (self.is_fixed and len(token) != self.step_bytes):
             size = f"{'' if self.is_fixed else 'a multiple of '}{self.step_bytes} bytes"
@@ -137,6 +132,11 @@ class Out(Port):
             token = self.checked(token)
             self._last_shape = token.shape
         self.send(token)
+
+
+def layout_of(dtype: np.dtype[Any], shape: tuple[int, ...]) -> int:
+    """A checksum of where a token has which value, for a mend to compare. How many rows it has is no part of that."""
+    return zlib.crc32(f"{dtype} {shape if -1 in shape else (-1, *shape[1:])}".encode())
 
 
 def _changed(given: Any, made: Any) -> str | None:

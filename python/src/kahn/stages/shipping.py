@@ -34,6 +34,7 @@ from .arrays import Arrays
 from .fidelity import Needs, is_unseeded, with_attributes
 from .instance import Instance
 from .outside import checksums
+from .ports import layout_of
 from .reflection import reflected, texts_of
 from .script_sets import Scripted, in_steady_order
 from .sets import Ordered, is_hashed_alike
@@ -66,8 +67,9 @@ def process_of(stage: Stage) -> dict[str, Any]:
             for port in instance.inputs
         ],
         "outputs": [
-            {"name": port.name, "element": port.written_element(), "tokens": port.tokens}
+            {"name": port.name, "element": port.element, "tokens": port.tokens}
             | {"most_bytes": port.most_bytes, "is_fixed": port.is_fixed}
+            | {"layout": layout_of(port.dtype, port.shape)}
             for port in instance.outputs
         ],
         "first_reads": instance.reads,
