@@ -204,6 +204,40 @@ def test_a_set_whose_position_cannot_come_is_refused(empty, start_worker):
         job.set("stage", gain=7)
 
 
+def test_a_mend_puts_a_value_back_only_if_a_late_set_has_asked_for_it(empty, start_worker):
+    class Joined(kahn.Stage):
+        keys, values = kahn.In(np.uint64, 1, may_end=True), kahn.In(np.uint64, 1)
+        out, gain, offset = kahn.Out(np.float64, 2), kahn.Setting(1.0), kahn.Setting(0)
+
+        def fire(self, state, keys, values):
+            self.out.write([self.gain, self.offset])
+
+    network = kahn.Network("joined")
+    network.chain(network.add("keys", "live"), network.add("stage", Joined()), network.add("out", "sink"))
+    network.connect(network.add("input", "live", size=8), "stage.values")
+    start_worker("--allow-programs")
+    job = empty.submit(network)
+    with job.feed("keys") as keys:
+        keys.write(bytes(16))
+        assert answer(job) == [1, 0]
+        job.set("stage", gain=2, offset=5)
+        keys.write(bytes(16))
+    assert answer(job) == answer(job) == [2, 5]
+
+    def set_late(**values):
+        with pytest.raises(kahn.BadInput, match="nothing is changed"):
+            job.set("stage", **values)
+
+    assert answer(empty.mend(network)) == [2, 5]
+    set_late(gain=1)
+    with pytest.raises(kahn.BadInput, match="give `settings.offset` there too"):
+        empty.mend(network)
+    set_late(offset=0)
+    assert answer(empty.mend(network)) == [1, 0]
+    empty.mend(network)
+    assert [event["event"] for event in job.events()].count("mend") == 1
+
+
 def test_a_template_leaves_a_stages_own_settings_alone(empty, tmp_path):
     class Format(kahn.Stage):
         numbers, text, form = kahn.In(np.uint64, 1), kahn.Out(np.uint8, most=8), kahn.Setting("")

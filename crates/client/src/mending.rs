@@ -13,7 +13,7 @@ use kahn_process::{FileSum, Registry};
 use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot, twin_of};
 use kahn_protocol::ledger::{Change, Checkpoint, Job, JobChange, JobState, Submission};
 use kahn_protocol::limits::LONGEST_PAUSE;
-use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version};
+use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version, is_put_back};
 use tokio::time::timeout;
 
 use crate::jobs::spell_as;
@@ -99,6 +99,7 @@ impl Client {
         let mut new = Submission::new(folder, &network, &json, &graph, registry);
         if (old.network.crc, &old.kinds, &old.code) == (new.network.crc, &new.kinds, &new.code)
             && afresh.is_empty()
+            && !(0..).zip(&graph.processes).any(|(id, process)| is_put_back(&job, id, process))
             && self.read_extent(&old.network).await? == json
         {
             return Ok(());

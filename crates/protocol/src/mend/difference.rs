@@ -106,8 +106,8 @@ impl<'a> Difference<'a> {
             let checked = this.check(job, id).and_then(|()| this.check_last_settings(job, id, &settings));
             checked.with_context(|| format!("process `{}`", process.name))?;
         }
-        this.changed =
-            (0..new.graph.processes.len() as ProcessId).filter(|&id| this.is_changed(id)).collect();
+        let is_changed = |&id: &ProcessId| this.is_changed(id) || this.goes_by_its_file(job, id);
+        this.changed = (0..new.graph.processes.len() as ProcessId).filter(is_changed).collect();
         let differs =
             |&id: &ProcessId| !this.has_moved_its_file(job, id) || this.is_changed_besides_parameters(id);
         this.affected = new.graph.downstream_of(this.changed.iter().copied().filter(differs));

@@ -20,4 +20,5 @@ mod streams;
 
 pub use self::difference::{Difference, Version};
 pub use self::pieces::{Carried, Unaligned};
+pub use self::settings::is_put_back;
 pub use self::storing::{Packer, snapshots};

@@ -19,6 +19,30 @@ fn value_of<'a>(process: &'a GraphProcess, key: &str) -> Option<&'a serde_json::
     parts.fold(first, |value, part| value?.get(part))
 }
 
+/// Whether the last `set` of a key came too late for a process, and asked for the value that its parameters have.
+fn is_asked_for(job: &Job, process: &GraphProcess, key: &str) -> bool {
+    let mut own = job.settings.iter().rev().filter(|change| change.is_for(&process.name));
+    let last = own.find_map(|change| Some((change, change.values.get(key)?)));
+    last.is_some_and(|(change, value)| !change.applies_to(&process.name) && gives(process, key, value))
+}
+
+/// `1` is `1.0` too.
+fn gives(process: &GraphProcess, key: &str, value: &serde_json::Value) -> bool {
+    value_of(process, key).is_some_and(|own| own == value || own.is_f64() && own.as_f64() == value.as_f64())
+}
+
+/// Whether a mend with these parameters changes the job's process of this id even if it has had them before, since they put back
+/// a value that was set, as a `set` that came too late has asked.
+pub fn is_put_back(job: &Job, id: ProcessId, process: &GraphProcess) -> bool {
+    let has_ended = job.settings_reached.get(&id) == Some(&u64::MAX);
+    let made = job.settings.iter().filter(|change| change.applies_to(&process.name));
+    let in_force = BTreeMap::from_iter(made.flat_map(|change| &change.values));
+    !has_ended
+        && in_force
+            .into_iter()
+            .any(|(key, value)| !gives(process, key, value) && is_asked_for(job, process, key))
+}
+
 impl Difference<'_> {
     /// The job's changes, none of which is for a process that is added now, that starts afresh and cannot take them,
     /// or that goes by its file.
@@ -46,13 +70,15 @@ impl Difference<'_> {
     }
 
     /// Whether the mend gives a process another value for a key that was set, after a `set` has come too late for it.
-    fn goes_by_its_file(&self, job: &Job, id: ProcessId) -> bool {
-        let (Some(old), new) = (self.old_process(id), self.new.graph.process(id)) else { return false };
+    pub(super) fn goes_by_its_file(&self, job: &Job, id: ProcessId) -> bool {
+        let Some(before) = self.before[id as usize] else { return false };
+        let (old, new) = (self.old.graph.process(before), self.new.graph.process(id));
         let mut own =
             job.settings.iter().filter(|change| old.params != new.params && change.is_for(&new.name));
         let mut keys = own.clone().filter(|it| it.applies_to(&new.name)).flat_map(|it| it.values.keys());
         own.any(|change| !change.applies_to(&new.name))
             && keys.any(|key| value_of(old, key) != value_of(new, key))
+            || is_put_back(job, before, new)
     }
 
     /// That a process can take the last values of these changes, and that the network gives it no others.
@@ -81,7 +107,9 @@ impl Difference<'_> {
             job.settings.iter().filter(|it| it.applies_to(&new.name) && self.goes_by_its_file(job, id));
         for (key, value) in BTreeMap::from_iter(dropped.flat_map(|change| &change.values)) {
             ensure!(
-                value_of(old, key) != value_of(new, key) || value_of(new, key) == Some(value),
+                value_of(old, key) != value_of(new, key)
+                    || gives(new, key, value)
+                    || is_asked_for(job, new, key),
                 "its file now takes the place of every `kahn set`, so give `{key}` there too, which is {value}"
             );
         }
