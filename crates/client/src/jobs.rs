@@ -91,8 +91,7 @@ impl Client {
 
         let job = self.job(name)?;
         let (old, mut new) = (self.network(job).await?, Network::from_json(str::from_utf8(&json)?)?);
-        // It changes no output, and the job keeps its own.
-        new.lockstep = old.lockstep;
+        new.lockstep = lockstep_for(job, &new)?;
         spell_as(&old.processes, &mut new, registry);
         // Earlier builds stored paths as they were given.
         let conflict = if old != new && old != *as_given {
@@ -195,6 +194,19 @@ impl Client {
     pub(crate) async fn delete_folder(&self, folder: &str) -> Result<()> {
         Ok(self.patience.retry(|| self.store.remove_folder(folder)).await?)
     }
+}
+
+/// A job's own `lockstep`, which its network must have. It decides what a stop saves, so it means nothing to a job of a release
+/// that had no stops.
+pub(crate) fn lockstep_for(job: &Job, network: &Network) -> Result<bool> {
+    let (name, own) = (&network.name, job.submission.lockstep);
+    if network.lockstep != own && job.submission.can_stop {
+        return Err(bad_input(format!(
+            "job `{name}` already exists with a different network: it has `lockstep = {own}`, which no mend can change\n\
+             give it that again, use another name or store, or delete the job and its output with `kahn rm {name}`"
+        )));
+    }
+    Ok(own)
 }
 
 /// The first thing that a build declares of a network, and that the graph with which its job runs doesn't allow.

@@ -16,7 +16,7 @@ use kahn_protocol::limits::LONGEST_PAUSE;
 use kahn_protocol::mend::{Carried, Difference, Packer, Unaligned, Version, is_put_back};
 use tokio::time::timeout;
 
-use crate::jobs::spell_as;
+use crate::jobs::{lockstep_for, spell_as};
 use crate::{Client, bad_input};
 
 const READS_AT_ONCE: usize = 64;
@@ -85,7 +85,7 @@ impl Client {
         // An earlier release's files are summed now.
         let summed = kept.clone().filter(|process| process.params.contains_key(FileSum::PARAMETER));
         let mut network = network.with_file_sums(summed, registry).map_err(bad_file)?.unwrap_or(network);
-        network.lockstep = job.submission.lockstep;
+        network.lockstep = lockstep_for(&job, &network)?;
         let before = BTreeMap::from_iter(kept.clone().map(|it| ((&it.name, &it.kind), &it.params)));
         for process in &mut network.processes {
             if let Some(old) = before.get(&(&process.name, &process.kind)) {

@@ -183,6 +183,34 @@ async fn a_stop_keeps_the_acknowledged_input_whichever_side_of_a_mend_it_is_on()
     Ok(())
 }
 
+#[tokio::test]
+async fn another_lockstep_is_refused_unless_the_job_is_older_than_stops() -> Result<()> {
+    for (lockstep, can_stop) in [(false, true), (true, true), (false, false)] {
+        let (directory, registry, mut old) = (tempfile::tempdir()?, built_in(), network("l>s"));
+        let mut client = Client::open_or_create(directory.path().to_str().unwrap()).await?;
+        old.lockstep = lockstep;
+        let (json, graph) = (old.to_json(), old.resolve(&registry)?);
+        let submission = Submission::new("jobs/job-0".into(), &old, json.as_ref(), &graph, &registry);
+        client.put((submission.network.object.clone(), json.into())).await?;
+        let change =
+            Change::Submit("job".into(), Submission { can_stop, ..submission }, JobOptions::default());
+        client.commit(|_| Ok(Some(change.clone()))).await?;
+
+        let (mut same, mut mended) = (network("l>s"), network("l>a a>s"));
+        (same.lockstep, mended.lockstep) = (!lockstep, !lockstep);
+        let submitted = client.submit(&same, &graph, &registry, JobOptions::default()).await.map(drop);
+        for outcome in [submitted, client.mend(&mended, &[], &registry).await] {
+            let why = outcome.err().map(|why| why.to_string());
+            assert_eq!(
+                why.map(|why| why.contains(&format!("`lockstep = {lockstep}`"))),
+                can_stop.then_some(true)
+            );
+        }
+        assert_eq!(client.job("job")?.submission.lockstep, lockstep);
+    }
+    Ok(())
+}
+
 /// Has two inputs and two outputs, which another build numbers the other way round.
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Pair<const LEFT: usize> {}
