@@ -49,7 +49,12 @@ impl Network {
                         }
                         known.insert(key.clone(), sum);
                     }
-                    sums.push(known[&key].clone());
+                    let mut sum = known[&key].clone();
+                    sum.name = path
+                        .file_name()
+                        .filter(|_| !sums.is_empty())
+                        .and_then(|it| Some(it.to_str()?.into()));
+                    sums.push(sum);
                 }
                 params.insert(FileSum::PARAMETER.into(), serde_json::to_value(sums)?);
             }

@@ -61,6 +61,9 @@ pub struct FileSum {
     /// What its kind's [survey](crate::Declaration::survey) has found in those bytes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub survey: Option<serde_json::Value>,
+    /// The name of a file that is not its process's first, and that no parameter gives. Earlier releases stored none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
 }
 
 impl FileSum {
@@ -71,7 +74,7 @@ impl FileSum {
     pub fn of(file: &File, length: u64) -> io::Result<Self> {
         let stamp = Stamp::from(file.metadata()?);
         std::thread::sleep(stamp.time_to_settle());
-        Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp, survey: None })
+        Ok(Self { length, sum: sum_of(&all_pieces(file, length)?), stamp, survey: None, name: None })
     }
 
     /// Starts to check a file, which is read whole unless it has kept its stamp. A copy's times prove nothing.

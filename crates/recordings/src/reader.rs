@@ -40,6 +40,8 @@ pub struct Selection {
     pub pinned_files: usize,
     /// Plays VDIF frames that are stray, filled, or out of step at either end. Jobs of earlier releases count their samples so.
     pub keeps_odd_frames: bool,
+    /// The names of those after the first, if the job has them.
+    pub pinned_sequels: Vec<String>,
 }
 
 /// What the selected stream holds.

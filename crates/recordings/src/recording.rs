@@ -146,6 +146,7 @@ impl Recording {
             ruling,
             pinned_files,
             keeps_odd_frames,
+            pinned_sequels: self.file_sums.iter().filter_map(|sum| sum.name.clone()).collect(),
         };
         let survey = pinned.and_then(|it| serde_json::from_str(it.get(0).unwrap_or(it).as_str()?).ok());
         let reader = Reader::open_unchecked(&self.path, &selection, survey)?;

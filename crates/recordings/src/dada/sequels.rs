@@ -4,12 +4,23 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
+use crate::Selection;
+
 const OFFSET_DIGITS: usize = 16;
 const NUMBER_DIGITS: usize = 6;
 
 /// Recorders name each file after its OBS_OFFSET. This finds those whose names differ from `path` only by a later
-/// offset, and perhaps by a file number after it, in order. A job that has `pinned_files` keeps to those.
-pub(super) fn later_files(path: &Path, observation_offset: u64, pinned_files: usize) -> Result<Vec<PathBuf>> {
+/// offset, and perhaps by a file number after it, in order. A job keeps to those that it began with.
+pub(super) fn later_files(
+    path: &Path,
+    observation_offset: u64,
+    selection: &Selection,
+) -> Result<Vec<PathBuf>> {
+    let pinned = Vec::from_iter(selection.pinned_sequels.iter().map(|name| path.with_file_name(name)));
+    // Otherwise they have been renamed with the first, or the job knows only how many there are.
+    if !pinned.is_empty() && pinned.iter().all(|path| path.exists()) {
+        return Ok(pinned);
+    }
     let name = path.file_name().and_then(|name| name.to_str());
     let digits = format!("{observation_offset:0OFFSET_DIGITS$}");
     let Some((before, after)) = name.and_then(|name| name.rsplit_once(&digits)) else {
@@ -28,7 +39,7 @@ pub(super) fn later_files(path: &Path, observation_offset: u64, pinned_files: us
     // If two files have one offset, their numbers tell streams apart, and do not count files.
     let counts_files = family.windows(2).all(|pair| pair[0].0 != pair[1].0);
     family.retain(|&(offset, ..)| offset > observation_offset);
-    let pinned_sequels = pinned_files.checked_sub(1);
+    let pinned_sequels = selection.pinned_files.checked_sub(1);
     // A job of an earlier release has pinned only those with its own number.
     let with_own_number = family.iter().filter(|&&(_, has_own_number, _)| has_own_number).count();
     if !counts_files || pinned_sequels.is_some_and(|pinned| pinned <= with_own_number) {

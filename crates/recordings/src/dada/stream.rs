@@ -58,7 +58,7 @@ impl Stream {
         let sample_rate =
             unrounded_rate.filter(|&rate| selection.sample_rate == Some(rate)).or(layout.sample_rate);
         let (sequels, mut checksum) =
-            (later_files(&file.path, first.observation_offset, selection.pinned_files)?, file.checksum);
+            (later_files(&file.path, first.observation_offset, selection)?, file.checksum);
         let &Selection { thread, channel, polarization, .. } = selection;
         ensure!(thread.is_none(), "DADA has no `thread`; choose a `polarization` or a `channel`");
         check_choice("channel", channel, channels)?;

@@ -80,6 +80,22 @@ fn a_file_number_may_rise_unless_it_tells_streams_apart() {
 }
 
 #[test]
+fn a_job_keeps_to_its_parts_whatever_comes_beside_them() {
+    let folder = Folder::new();
+    let name = |offset: u8, number: u8| format!("t_{offset:016}.{number:06}.dada");
+    let part = |offset: u8, number: u8| {
+        folder
+            .file(&name(offset, number), &dada(&format!("OBS_OFFSET {offset}"), &[10 * number + offset + 1]))
+    };
+    let [first, ..] = [part(0, 0), part(2, 1)];
+    let pinned = Selection { pinned_files: 2, pinned_sequels: vec![name(2, 1)], ..Selection::default() };
+    for (offset, number) in [(1, 0), (2, 0), (3, 1)] {
+        part(offset, number);
+        assert_eq!(real_parts(&first, &pinned), [1, 0, 13]);
+    }
+}
+
+#[test]
 fn bytes_beyond_the_stated_size_are_refused() {
     let (folder, first) = (Folder::new(), dada("FILE_SIZE 2", &[1, 2, 3]));
     for bytes in [first.clone(), [first, dada("FILE_SIZE 2\nOBS_OFFSET 2", &[4, 5])].concat()] {
