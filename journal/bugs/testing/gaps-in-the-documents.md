@@ -26,4 +26,4 @@ Another settled them by reading the manual and the code. Only G21 and G22 were t
 | G19 | Every stalled sink had an event with its whole chain, but floods are folded and lists cut | **Open.** The manual gives both limits, which bound the log's records, and the contract has neither. No test demands more |
 | G20 | Output was saved within a second, but each run starts gently | **Open.** 32 MiB took 2 s longer at a round trip of 100 ms. That was not timed again, and no test shows it |
 | G21 | `feed` exited 0 once all was durable, or 1 on a finished job | `live.md` was mistaken: the same bytes again gave exit 0, and bytes past the end 2. Exit 2 for input that ends within freed bytes stays, since they cannot be compared |
-| G22 | A different network was refused, unless it differed in `lockstep` | **Open,** with no test. `submit` exited 0, and `Client::submit` keeps the job's first value without a word, although that decides what `stop` saves. `networks.md` now says which holds |
+| G22 | A different network was refused, unless it differed in `lockstep` | [Fixed](../changes/other-lockstep-passes-for-the-same-network.md) |
