@@ -278,7 +278,7 @@ pub struct Replaying {
 /// How some processes stand, that are held for changes of settings or are downstream of such.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Held {
-    /// Where they are held. One that is over has `u64::MAX`.
+    /// Where they are held. One that is over has `u64::MAX`, and some have [`Held::MISSED`].
     pub holds: BTreeMap<ProcessId, u64>,
     /// How much they have yet to repeat of what is saved or has been read, in bytes and tokens alike.
     pub left: u64,
@@ -289,6 +289,9 @@ pub struct Held {
 }
 
 impl Held {
+    /// For a process that has read all of the input that counts, and may go on with its others.
+    pub const MISSED: u64 = u64::MAX - 1;
+
     /// Takes in another shard's.
     pub fn add(&mut self, other: Self) {
         self.holds.extend(other.holds);

@@ -6,6 +6,7 @@ use kahn_process::engine::{self, Queue, Scope, guarded};
 use kahn_process::{KindEntry, Params, Schedule, Start};
 use kahn_protocol::budget::Excess;
 use kahn_protocol::checkpoint::Snapshot;
+use kahn_protocol::directive::Held;
 use kahn_protocol::plan::ProcessPlan;
 
 use super::{Process, Processes, Wait};
@@ -119,7 +120,7 @@ impl Processes {
         scope.enter(|| self.open_instance(index))
     }
 
-    /// Holds it until the change with this number is made, and returns where, or `u64::MAX` if it never gets there. A hold that it has is moved `further` on.
+    /// Holds it until the change with this number is made, and returns where, as in [`Held::holds`]. A hold that it has is moved `further` on.
     pub fn hold_for_setting(
         &mut self,
         index: ProcessIndex,
@@ -139,7 +140,11 @@ impl Processes {
         settable.hold = Some((hold, number));
         let never_comes = settable.schedule.ends_before(hold, &process.ports, queues);
         process.note_next_setting();
-        if never_comes { u64::MAX } else { hold }
+        match never_comes {
+            false => hold,
+            true if process.is_open() && process.ports.inputs.len() > 1 => Held::MISSED,
+            true => u64::MAX,
+        }
     }
 
     /// Ends its hold, unless that is for a later change too. With no position, the change is not for it after all.
