@@ -15,9 +15,13 @@ const NOTE: &str = "link";
 const SHARED: &str = "it is the copy of a link, and may lead to the original's files, so this store can only be read. Copy \
                       a store with `cp -aL`. If the original is gone, run `kahn init --restored --take-over`";
 
+fn folders(root: &Path) -> impl Iterator<Item = PathBuf> {
+    [OBJECTS, LOG, NAMED_LOGS, MARKS].map(|name| root.join(name)).into_iter()
+}
+
 /// Each folder that is a link, and whether that shows that it is a copy.
 fn links(root: &Path) -> impl Iterator<Item = (PathBuf, bool)> {
-    [OBJECTS, LOG, NAMED_LOGS, MARKS].map(|name| root.join(name)).into_iter().filter_map(|folder| {
+    folders(root).filter_map(|folder| {
         let link = fs::symlink_metadata(&folder).ok().filter(fs::Metadata::is_symlink)?;
         Some((folder, is_copy_by(&link)))
     })
@@ -36,9 +40,9 @@ pub fn refusal(root: &Path) -> Option<Error> {
     links(root).find(|link| !is_own(link)).map(|(folder, _)| Error::refused(folder.display(), SHARED))
 }
 
-/// Has the linked folders be this store's.
+/// Has the linked folders be this store's, and those whose notes came with a copy of a linked one.
 pub fn claim(root: &Path) -> Result<()> {
-    links(root).try_for_each(|(folder, _)| note(root, &folder))
+    folders(root).filter(|it| it.is_symlink() || it.join(NOTE).is_file()).try_for_each(|it| note(root, &it))
 }
 
 fn note(root: &Path, folder: &Path) -> Result<()> {

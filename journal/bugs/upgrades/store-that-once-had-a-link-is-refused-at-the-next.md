@@ -5,4 +5,4 @@
 - **Promise:** Only "a copy of that link can only be read" (CHANGELOG.md).
 - **Cause:** `cp -aL` brings the note `objects/link` along. `link::claim` (crates/store/src/link.rs) rewrites it only in folders that are links, so it goes on naming the store that is gone.
 - **Test:** `tests/bugs/upgrades/store_that_once_had_a_link_is_refused_at_the_next.py`.
-- **Suggested fix:** Have `claim` delete the note in a folder that is no link.
+- **Fix:** `claim` also rewrites a note in a folder that is no link. Deleting it would let another store's link take that folder.
