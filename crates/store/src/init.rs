@@ -83,7 +83,8 @@ impl Site {
             .await?;
         }
         let (came_with, mut has_caught_up) = (found.descriptor.clone(), false);
-        if self.readdress(&mut found, etcd, &options).await? || options.adoption.is_some() {
+        let is_adopted = options.adoption.is_some();
+        if self.readdress(&mut found, etcd, &options).await? || is_adopted {
             found = self.rewrite(&root, found, &came_with, options, &mut has_caught_up).await?;
         }
         if let Root::Directory(path) = root.clone() {
@@ -92,6 +93,13 @@ impl Site {
         let store = self.open_found(&root, found, Claim::IfUnclaimed).await?;
         store.0.has_caught_up.get_or_init(|| has_caught_up);
         store.log().read(u64::MAX).await?;
+        // Earlier releases acknowledged what they had not copied.
+        if !is_adopted
+            && store.0.copies.as_ref().is_some_and(|copies| !copies.home.is_new)
+            && let Err(error) = store.copy_logs().await
+        {
+            tracing::warn!("cannot copy the log to the store: {error}");
+        }
         store.refill_ballast().await;
         if let Root::S3(_) = root {
             let success = vec![Operation::put(&self.tenant_key(), store.cluster_id().to_owned())];
@@ -298,7 +306,7 @@ impl Site {
                 );
             } else {
                 lead.give_to(&marks.home).await?;
-                *has_caught_up = true;
+                *has_caught_up = !marks.home.is_new;
                 tracing::warn!(
                     "the log has caught up with the store's copy of it, so commands since etcd's snapshot still hold"
                 );

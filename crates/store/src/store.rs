@@ -465,7 +465,8 @@ impl Store {
         self.0.origin.get().is_some_and(Origin::is_copy)
     }
 
-    /// Whether the [`Store::init`] that gave it has brought a restored log up to date.
+    /// Whether the [`Store::init`] that gave it has brought a restored log up to date. An empty one doesn't count: a backup
+    /// that has no snapshot of etcd is restored on that too.
     pub fn has_caught_up(&self) -> bool {
         self.0.has_caught_up.get() == Some(&true)
     }

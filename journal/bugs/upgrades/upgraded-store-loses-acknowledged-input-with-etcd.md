@@ -5,4 +5,6 @@
 - **Promise:** "`--restored` catches up from the log's copy among the objects, however old the snapshot is. The copy has all that a command or `feed --acks` has acknowledged" (docs/backups.md). The earlier release promised less, and the steps of an upgrade don't say when this one's promise begins.
 - **Cause:** Earlier releases copied the log only before a deletion. This one also copies it after its own commands, but neither `init` nor a worker's start does, so the copy stays as the earlier release left it.
 - **Test:** `tests/bugs/upgrades/upgraded_store_loses_acknowledged_input_with_etcd.py`.
-- **Suggested fix:** Have a new leader, and `init`, copy the logs.
+- **Fix:** `kahn init` copies the logs of a store that is in use, and is now a step of every upgrade with etcd.
+- **Not built:** A copy by each new leader, which would need no step. It would add a whole copy to every election.
+- **Cost:** One whole copy for each such `init`. If that fails, `init` warns.
