@@ -16,7 +16,8 @@ const SHARED: &str = "it is the copy of a link, and may lead to the original's f
                       a store with `cp -aL`. If the original is gone, run `kahn init --restored --take-over`";
 
 fn folders(root: &Path) -> impl Iterator<Item = PathBuf> {
-    [OBJECTS, LOG, NAMED_LOGS, MARKS].map(|name| root.join(name)).into_iter()
+    let jobs = root.join(OBJECTS).join("jobs");
+    [OBJECTS, LOG, NAMED_LOGS, MARKS].map(|name| root.join(name)).into_iter().chain([jobs])
 }
 
 /// Each folder that is a link, and whether that shows that it is a copy.

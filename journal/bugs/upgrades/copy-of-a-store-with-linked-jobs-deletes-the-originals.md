@@ -5,4 +5,5 @@
 - **Promise:** "A copy never changes the original" (docs/backups.md). "If one of a store's folders is a symbolic link, a copy of that link can only be read" (CHANGELOG.md).
 - **Cause:** `links` (crates/store/src/link.rs) looks only at the four top folders. A link at `objects/jobs`, or at one job's folder, has no note.
 - **Test:** `tests/bugs/upgrades/copy_of_a_store_with_linked_jobs_deletes_the_originals.py`.
-- **Suggested fix:** Guard `objects/jobs` and its entries too, with their notes kept where no job is listed. Or refuse to write through any other link, and say so in the manual.
+- **Fix:** `objects/jobs` is guarded too. Its note is a file, and only folders are taken for jobs.
+- **Left:** A link further down, such as one job's folder.
