@@ -139,9 +139,7 @@ impl Copies {
         drop(found);
         let (header, length) = (Slot::Snapshot(index).header(&payload), payload.len());
         let chunks = vec![header.to_vec().into(), payload];
-        self.ballast
-            .make_way_for(|| self.objects.put_unique(&name, chunks.clone(), crate::ReadBack::Later))
-            .await?;
+        self.ballast.make_way_for(|| self.put_anew_if_deleted(&name, &chunks)).await?;
         (made.revision, made.read_at) = (revision, Some(read_at));
         if since > 0 {
             made.allowance = (copies - 1, bytes.saturating_sub(length));
@@ -150,6 +148,17 @@ impl Copies {
         made.allowance = (MOST_ADDITIONS, length.max(LEAST_ADDED_BYTES));
         self.ballast.provide_for(length);
         Ok(Some((name, made)))
+    }
+
+    /// Whoever makes a whole copy deletes the earlier ones, and in a directory that fails a put which is under way.
+    async fn put_anew_if_deleted(&self, name: &str, chunks: &[Bytes]) -> Result<String> {
+        let mut repeats = if self.objects.is_directory() { 2 } else { 0 };
+        loop {
+            match self.objects.put_unique(name, chunks.to_vec(), crate::ReadBack::Later).await {
+                Err(error) if error.is_unavailable() && repeats > 0 => repeats -= 1,
+                outcome => return outcome,
+            }
+        }
     }
 
     /// As [`Copies::read_logs`]. etcd fetches a whole range before it drops the old keys, so this names only the logs that

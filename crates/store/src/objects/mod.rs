@@ -110,6 +110,10 @@ impl Objects {
         }
     }
 
+    pub fn is_directory(&self) -> bool {
+        self.directory.is_some()
+    }
+
     /// The object's name for messages.
     pub fn place(&self, name: &str) -> String {
         format!("{}/{name}", self.place)
