@@ -10,13 +10,14 @@ Machine C has 32 of a Zen 5, with AVX-512 VNNI. Each has about 125 GiB.
 antenna MB/s for each core, from the job's start to its end, generators and leader included. The store shares those cores.
 
 `bench/observation.py --blocks 192 --seed 83` covers two integrations, 20 s of sky. Each pair ran by turns on an otherwise idle EPYC of 32 virtual cores. Every run found the injected pulses, and
-runs of one commit saved the same bytes. The last pair had `--seed 41`, and packets of nine inputs, which gain about 2%.
+runs of one commit saved the same bytes. The pair of 385cc700 had `--seed 41`, and packets of nine inputs, which gain about 2%.
 
 | newer | MB/s per core | older | MB/s per core | ratio |
 | --- | --- | --- | --- | --- |
 | 1f7832cf | 56.3 (51.6) | 8dafb5f | 48.1 (41.2) | 1.17, on a noisy host |
-| 57f6ed1e | 56.0 (55.8) | d23b0ef, the last release | 53.6 (52.7) | 1.04 |
+| 57f6ed1e | 56.0 (55.8) | d23b0ef | 53.6 (52.7) | 1.04 |
 | 385cc700 | 56.9 (56.8) | 6f42679e, which froze the sky's bytes | 53.9 (53.3) | 1.06; the floor of 1.15 is **missed** |
+| b148daed | 56.5 (56.4) | 36bdd967, the last release | 56.8 (53.1) | 0.99. Both have the digest 72726ebca2f6e99e |
 
 A worker's memory peaks at 1.6 GiB. In one run each, 385cc700 made 57.2 on 8 workers of 4 threads, and 30.0 with two polarisations.
 
