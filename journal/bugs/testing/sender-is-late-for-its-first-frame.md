@@ -6,5 +6,5 @@
 - **A second cause:** A real-time process that only slept woke 29 ms late once in 13 minutes, at a load of 180. So the 25 ms are now asked only of a night that has a lost or wrong frame, which a late sender may have caused. A flawless night passes. That is a changed check.
 - **It came back:** CI failed `known/step_within_a_wandering_lag_is_saved_all_night` for a sender that was 31 ms late. That night always has a gap, so the 25 ms were always asked of it, as of three expected failures. Its verdict would have been `RIGHT`.
   No test can have its host never hold a process up, and no promise excuses a flaw by a sender's being late. So the lateness is now only printed, and each night is judged by its frames.
-- **Other such checks:** The scripts, the history check and the browser's and Python's tests were then run with all their processes frozen for 50 ms every 3 to 9 s, beside a load of 100 to 190. RESULT
+- **Other such checks:** The scripts, the history check and the browser's and Python's tests were then run with all their processes frozen for 50 ms every 3 to 9 s, beside a load of 100 to 190. All of them passed, so none other was changed. The Rust tests were not run so.
 - **Cost:** None.
