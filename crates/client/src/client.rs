@@ -149,8 +149,13 @@ impl Client {
 
     /// Reads what is new in the log.
     pub async fn refresh(&mut self) -> Result<()> {
-        let log = self.store.log();
-        self.take_in(self.patience.retry(|| log.read(self.ledger.index + 1)).await?).await
+        let (log, began) = (self.store.log(), Instant::now());
+        let tail = self.patience.retry(|| log.read(self.ledger.index + 1)).await?;
+        // The log may have been down meanwhile, for the leader too.
+        if began.elapsed() > Duration::from_nanos(LEADER_ABSENCE / 2) {
+            self.quiet_since = Instant::now();
+        }
+        self.take_in(tail).await
     }
 
     /// Until the log is next read, this is why no leader is seen.
@@ -161,10 +166,6 @@ impl Client {
     async fn take_in(&mut self, tail: Tail) -> Result<()> {
         let (beat, now) = (self.ledger.beat, Instant::now());
         self.ledger.catch_up(&LogTail { snapshot: tail.snapshot, records: tail.records })?;
-        // The log may have been down meanwhile, for the leader too.
-        if self.read_at.is_some_and(|at| now - at > Duration::from_nanos(LEADER_ABSENCE / 2)) {
-            self.quiet_since = now;
-        }
         if let Some(last_read) = self.read_at.replace(now).filter(|_| self.ledger.beat != beat) {
             // It came after the last read, which may be long ago. Only its date can tell more.
             let age = Duration::try_from_secs_f64((unix_time() - self.ledger.beat).abs()).ok();

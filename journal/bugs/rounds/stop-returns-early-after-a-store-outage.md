@@ -12,9 +12,11 @@ still running on two workers, so the export that followed was short.
 it has seen no beat for 10 s, and says no without a single read. It counts time in which it was not looking. By reading, a pause of the command does the
 same, and `stop --fill-gaps` can then [end antennas too early](stop-with-a-flag-ends-antennas-before-saved-output.md).
 
-**Fix.** `has_leader` reads the log before it says no. The count of its absence begins again if two reads are over half of that apart, since an outage
+**Fix.** `has_leader` reads the log before it says no. The count of its absence begins again if one read takes over half of that, since an outage
 of the log silences the leader too. The script shows only the first half.
 
-**Cost.** With no workers, a command that was held up for 5 s waits 10 s more. It waits for as long as every read of the log takes that long.
+**What failed.** It first went by the time between reads. With no leader each look takes two calls, so at 2.7 s a call `stop` never returned.
+
+**Cost.** With no workers, a command waits for as long as every read of the log takes over 5 s.
 
 **Test.** `tests/bugs/rounds/stop_returns_early_after_a_store_outage.py`.
