@@ -3,7 +3,7 @@ just after it has recorded the job, until that has saved its manifest. It then l
 for a sign that the job has used it.
 
 docs/promises.md: a job "whose start is gone is refused".
-Right: it is refused. With --control nothing is paused. With --unheld only the worker is, which was enough wherever it was tried.
+Right: it is refused. With --control nothing is paused. With --unheld only the worker is, which is often enough.
 """
 
 import signal
