@@ -45,12 +45,12 @@ impl Client {
         self.confirm_changes().await
     }
 
-    /// Stops and removes the job of this folder, unless it has stopped or saved anything. Returns whether it did.
+    /// Stops and removes the job of this folder, unless it has stopped or has a checkpoint beyond its live input's start.
+    /// Returns whether it did.
     pub async fn withdraw(&mut self, name: &str, folder: &str) -> Result<bool> {
         let cancel = |job: &Job| {
-            let has_saved =
-                job.checkpoint.is_some() || job.sinks.values().any(|sink| sink.position.bytes > 0);
-            let is_blank = job.submission.folder == folder && !has_saved && !job.state.has_stopped();
+            let has_used_input = job.checkpoint.iter().flat_map(|it| &it.fed).any(|&(_, offset)| offset > 0);
+            let is_blank = job.submission.folder == folder && !has_used_input && !job.state.has_stopped();
             Ok(is_blank.then(|| Change::Job(name.into(), JobChange::Cancel)))
         };
         if !self.try_to_change_job(name, cancel).await? {

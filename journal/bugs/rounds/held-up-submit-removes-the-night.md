@@ -12,11 +12,11 @@ samples", and the night was gone with all its output.
 again, and on a refusal cancels and removes the job of that name. It does not ask whether this command made that job, nor whether it has read its start
 or saved anything. By reading, one `submit` that is paused just after it has bound its job does the same, and so does `observe --submit`.
 
-**Fix.** `submit` withdraws the job only in a change that finds the same folder with no checkpoint and no saved output. Samples are released only behind a
-checkpoint, so a job that has one has used its start.
+**Fix.** `submit` withdraws the job only in a change that finds the same folder, with no checkpoint beyond its input's start. Samples are released only behind
+such a checkpoint. So a job that has one has used its start, and one that has none has made nothing from samples that are gone.
 
-**What failed.** The first fix only cancelled the job. A tester showed that the same `submit` then resumed it with no check of its start, and that it
-[kept the disks from another night](../seconds/).
+**What failed.** The first fix only cancelled the job, which the same `submit` then resumed with no check of its start. The second spared a job with any
+output, and so kept an observation for its manifest. A tester showed both, in `tests/bugs/seconds`.
 
 **Cost.** None.
 
