@@ -4,5 +4,5 @@
 - **How it showed:** A cluster's folder was copied and tried out. For a second try the original was copied over it with `cp -a`. `kahn cluster` stood for 60 s, and exited with "add --go-back", a flag that it lacks.
 - **The promise:** `kahn cluster` goes on in a folder that has a cluster, and a refusal names a step that can be taken. Deleting the copy first works.
 - **Cause:** `Cluster::serve` runs a bare `init --restored` for a copy. That went back by itself, and now asks. etcd and MinIO end with the command.
-- **Suggested fix:** A folder that has been started has its own `birth`, so another's there shows that one was copied over it. Pass `--go-back` if `init` asks, or refuse at once and say to empty the folder.
+- **Fix:** `kahn cluster` passes `--go-back` if `init` asks for it. Its etcd lies in the same folder, so it is never all that was lost.
 - **Test:** `copies/refreshed_copy_of_a_cluster_cannot_start`.

@@ -30,6 +30,7 @@ const START_WITHIN: Duration = Duration::from_secs(60);
 const POLL: Duration = Duration::from_millis(200);
 const STORE: &str = "s3://kahn/cluster";
 const BUCKET: &str = "minio/kahn";
+const GO_BACK: &str = "--go-back";
 const LAST_PORT: &str = "port";
 /// It has the [`birth`] of the directory in which the cluster last ran.
 const LAST_BIRTH: &str = "birth";
@@ -115,8 +116,12 @@ impl Cluster {
             notes.each_ref().map(|(file, now)| fs::read_to_string(file).ok().map(|last| last != *now));
         let is_copy = match is_reborn {
             Some(is_reborn) => is_reborn,
-            None => has_other_port.is_some() && site.is_younger_than_its_contents().await?,
+            None => site.has_store()? && site.is_younger_than_its_contents().await?,
         };
+        // A release that noted no port recorded no address of the bucket either, which a restore must know for its own.
+        if is_copy && has_other_port.is_none() {
+            site.until_done(&kahn, &format!("init --etcd={etcd}"), "").await?;
+        }
         let adoption = match [is_copy, has_other_port == Some(true)] {
             [true, _] => {
                 note(
@@ -283,12 +288,15 @@ impl Site {
 
     /// An etcd that was left half way to having a password cannot be taken further, and has no log yet.
     fn clear_unfinished_etcd(&self) -> Result<()> {
-        let (data, has_store) =
-            (self.directory.join("etcd"), self.directory.join("minio/kahn/cluster").try_exists()?);
+        let (data, has_store) = (self.directory.join("etcd"), self.has_store()?);
         if data.join("member").exists() && !self.directory.join(HAS_PASSWORD).try_exists()? && !has_store {
             fs::remove_dir_all(data.join("member"))?;
         }
         Ok(())
+    }
+
+    fn has_store(&self) -> Result<bool> {
+        Ok(self.directory.join(BUCKET).join("cluster").try_exists()?)
     }
 
     /// All that tells a copy of an earlier release's directory, which has no [`LAST_BIRTH`]. MinIO keeps an object's time
@@ -316,9 +324,9 @@ impl Site {
 
     /// Repeats a command while the servers start, and returns its output.
     async fn until_done(&mut self, program: &str, line: &str, input: &str) -> Result<String> {
-        let began = Instant::now();
+        let (began, mut line) = (Instant::now(), line.to_owned());
         loop {
-            let mut command = self.command(program, line);
+            let mut command = self.command(program, &line);
             let mut child =
                 command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
             _ = child.stdin.take().expect("it is piped").write_all(format!("{input}\n").as_bytes()).await;
@@ -326,6 +334,10 @@ impl Site {
             let complaint = String::from_utf8_lossy(&output.stderr);
             if output.status.success() || complaint.contains("user name already exists") {
                 return Ok(String::from_utf8_lossy(&output.stdout).into());
+            }
+            // etcd is copied with the objects, so it is never all that was lost: a cluster was copied over this one.
+            if complaint.contains(&format!("add {GO_BACK}")) && !line.ends_with(GO_BACK) {
+                line = format!("{line} {GO_BACK}");
             }
             self.tend().await?;
             ensure!(began.elapsed() < START_WITHIN, "`{program} {line}` fails: {}", complaint.trim());

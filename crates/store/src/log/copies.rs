@@ -74,13 +74,16 @@ type Keys = BTreeMap<String, Bytes>;
 #[derive(Default)]
 struct Chain {
     keys: Keys,
-    /// The revision that those are of.
+    /// The index of the cluster's log, and the revision, that those are of.
+    index: u64,
     reached: u64,
     /// What the sound additions have that follow a hole, and the name of the first.
     beyond: Keys,
     first_beyond: Option<String>,
     /// Where the logs and the count of marks ended in the whole copy.
     whole: Option<Keys>,
+    /// The index and the name of the last piece that is listed after those, and cannot be read.
+    unread: Option<(u64, String)>,
 }
 
 impl Copies {
@@ -204,9 +207,10 @@ impl Copies {
 
     /// The logs that the store has more of than etcd, the cluster's own last. It changes nothing.
     ///
-    /// It fails if there is more beyond a hole, since what the logs need before that has been deleted.
+    /// It fails if there is more beyond a hole, since what the logs need before that has been deleted. So it does if
+    /// there may be more in a piece that cannot be read.
     pub async fn lead(&self) -> Result<Lead> {
-        let ((Chain { keys: copied, beyond, first_beyond, whole, .. }, wholes), own) =
+        let ((Chain { keys: copied, beyond, first_beyond, whole, unread, .. }, wholes), own) =
             (self.newest().await?, self.home.key("last"));
         let present = keys_in(&self.read_logs(0).await?);
         let is_news = |(key, index): (&String, &Bytes)| {
@@ -225,6 +229,13 @@ impl Copies {
                  healing. To give up all that was logged and saved since, move {name} and every later piece out of this folder"
             );
             return Err(Error::refused(self.objects.place(""), cause));
+        }
+        if let Some((index, name)) = unread
+            && index >= self.end_of(&present)?.index
+        {
+            let cause = "this piece of the log's copy cannot be read. Put it back, or try again if the store is healing. To \
+                         give up all that was logged and saved since, move it out of this folder";
+            return Err(Error::refused(self.objects.place(&name), cause));
         }
         match kinship {
             Kinship::Descendant => {}
@@ -284,10 +295,14 @@ impl Copies {
     /// replaces the cluster's key, and raises the [count](crate::marks) past that history's.
     async fn newest(&self) -> Result<(Chain, Vec<Keys>)> {
         let (mut by_key, mut wholes) = (BTreeMap::<Option<Bytes>, Chain>::new(), Vec::new());
+        let mut unread = None;
         for name in self.objects.sizes("").await?.into_keys() {
             let numbers: Vec<u64> = stem(&name).split('-').filter_map(|number| number.parse().ok()).collect();
             let [index, revision, since] = numbers[..] else { continue };
-            let Some(found) = self.read(&name, index).await? else { continue };
+            let Some(found) = self.read(&name, index).await? else {
+                unread = Some((index, revision, name));
+                continue;
+            };
             let chain = by_key.entry(found.value(&self.home.key("key"))).or_default();
             if since > chain.reached {
                 chain.beyond.extend(keys_in(&found));
@@ -301,13 +316,15 @@ impl Copies {
                 *chain = Chain { whole: Some(ends), ..Chain::default() };
             }
             chain.keys.extend(keys_in(&found));
-            chain.reached = revision;
+            (chain.index, chain.reached) = (index, revision);
         }
         let age = |chain: &Chain| {
             let furthest = |key: String| chain.keys.get(&key).max(chain.beyond.get(&key)).cloned();
             (["mark", "last"].map(|name| furthest(self.home.key(name))), chain.reached)
         };
-        Ok((by_key.into_values().max_by_key(age).unwrap_or_default(), wholes))
+        let chain = by_key.into_values().max_by_key(age).unwrap_or_default();
+        let unread = unread.filter(|&(index, revision, _)| (index, revision) > (chain.index, chain.reached));
+        Ok((Chain { unread: unread.map(|(index, _, name)| (index, name)), ..chain }, wholes))
     }
 
     async fn read(&self, name: &str, index: u64) -> Result<Option<Outcome>> {
