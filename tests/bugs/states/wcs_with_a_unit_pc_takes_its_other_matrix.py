@@ -16,9 +16,18 @@ sys.path.append(str(Path(__file__).parents[1]))
 from connectors._connectors import Site, is_control, verdict
 
 HEADER = {
-    **{"CTYPE1": "RA---SIN", "CRVAL1": 30.0, "CDELT1": -0.01, "CRPIX1": 1.0},
-    **{"CTYPE2": "DEC--SIN", "CRVAL2": 45.0, "CDELT2": 0.01, "CRPIX2": 1.0},
-    **{"PC1_1": 1.0, "PC1_2": 0.0, "PC2_1": 0.0, "PC2_2": 1.0},
+    "CTYPE1": "RA---SIN",
+    "CRVAL1": 30.0,
+    "CDELT1": -0.01,
+    "CRPIX1": 1.0,
+    "CTYPE2": "DEC--SIN",
+    "CRVAL2": 45.0,
+    "CDELT2": 0.01,
+    "CRPIX2": 1.0,
+    "PC1_1": 1.0,
+    "PC1_2": 0.0,
+    "PC2_1": 0.0,
+    "PC2_2": 1.0,
     **({} if is_control() else {"CROTA2": 20.0}),
 }
 
