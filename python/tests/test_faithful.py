@@ -226,6 +226,26 @@ def test_a_scripts_choice_of_the_usual_cosmology_is_sent_and_makes_no_other_stag
         assert np.frombuffer(Instance(code).fire_apart([])[0][1])[0] == cosmology.Planck18.H0.value
 
 
+@pytest.mark.parametrize("importer", ["own", "other"])
+def test_the_usual_cosmology_waits_for_its_module(importer, tmp_path):
+    (tmp_path / "package.py").write_text(
+        "from astropy.cosmology import default_cosmology as it\nit.set('WMAP9')"
+    )
+    script = f"""
+import sys
+from kahn.stages.settings import caller
+own, other = caller({{"defaults": {{"astropy.cosmology:default_cosmology": "Planck18"}}}}), caller({{}})
+def name():
+    import package
+    return package.it.get().name
+own(list)
+assert "astropy" not in sys.modules
+{importer}(name)
+assert [own(name), other(name), own(name)] == ["Planck18", "WMAP9", "Planck18"]
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, cwd=tmp_path)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that the script has chosen it")
 def test_a_scripts_choice_of_the_usual_ephemeris_beats_a_packages(monkeypatch):
     from astropy.coordinates import solar_system_ephemeris as ephemeris
@@ -702,6 +722,45 @@ def test_memory_that_is_its_own_base_is_saved_and_shared(carried):
     assert part.tolist() == [1, 1]
 
 
+@pytest.mark.parametrize("carried", [restored, sent])
+@pytest.mark.parametrize("axes", [2, 3])
+@pytest.mark.parametrize("others", [["CROTA"], ["CD"], ["CROTA", "CD"]])
+def test_an_identity_goes_on_overriding_the_other_matrices_of_a_wcs(others, axes, carried):
+    from astropy.io import fits
+    from astropy.wcs import WCS
+
+    header = {"WCSAXES": axes, "CTYPE1": "RA---SIN", "CTYPE2": "DEC--SIN", "PC1_1": 1.0, "PC2_2": 1.0}
+    header |= {"CROTA2": 20.0} if "CROTA" in others else {}
+    header |= {"CD1_1": 0.3, "CD1_2": 0.1, "CD2_2": 0.2} if "CD" in others else {}
+    sky, pixel = WCS(fits.Header(header)), [[5.0] * axes]
+    assert carried(sky)[0].wcs_pix2world(pixel, 0).tolist() == sky.wcs_pix2world(pixel, 0).tolist()
+
+
+def test_a_table_with_a_file_or_code_for_an_attribute_is_the_stage_that_it_was(monkeypatch):
+    class Note:
+        pass
+
+    (stage := stage_of(list)).table = table = sent_table()
+    table.file, table.scale, table.notes, table.loop = sys.stdin, lambda: 2, {"first": [Note()]}, []
+    table.loop.append(table.loop)
+    table.bands = {"low": (np.float32(1), np.arange(2))}
+    assert Instance(code := pack(stage)[0]).stage.table.bands["low"][1].tolist() == [0, 1]
+    assert is_alike(packed_without_repairs(stage, monkeypatch), code)
+
+
+@pytest.mark.xfail(strict=True, raises=AttributeError, reason="it would make earlier jobs other networks")
+def test_a_stage_gets_a_function_that_is_an_attribute_of_its_table():
+    (table := sent_table()).scale = lambda: 2
+    assert sent(table)[0].scale() == 2
+
+
+def test_masked_arrays_that_come_of_a_mapped_file_are_saved(tmp_path):
+    np.save(tmp_path / "gains.npy", [1.0, 0.0, 2.0])
+    gains = np.ma.masked_equal(np.load(tmp_path / "gains.npy", mmap_mode="r"), 0, copy=False)
+    arrays = gains, gains * 2, gains.copy(), gains[1:]
+    assert [(it + 1).tolist() for it in restored(*arrays)] == [(it + 1).tolist() for it in arrays]
+
+
 def subclassed(kind, values):
     from astropy import table, units
     from astropy.utils.masked import Masked
@@ -770,6 +829,68 @@ def test_pandas_goes_on_copying_at_a_write(carried, cut):
         frame, part = carried(first, cut(first))
         part.iloc[0] = 5
         assert not frame.to_numpy().any()
+
+
+def check_frame_over_an_array(cut, is_kept):
+    import pandas as pd
+
+    frame = pd.DataFrame(counts := np.zeros((3, 2)), columns=["hits", "misses"], copy=False)
+    part = cut(frame)
+    counts, frame, parts = restored(counts, frame, [part] if is_kept else [])
+    parts.clear()
+    frame.loc[1, "hits"] = 5
+    # A part that the state has no way to drop makes the frame copy.
+    assert counts.sum() == (5 if is_kept else 0)
+
+
+@pytest.mark.parametrize("is_kept", [False, True])
+@pytest.mark.parametrize("cut", [lambda it: it["hits"], lambda it: it[1:], lambda it: [it[:], it["misses"]]])
+def test_a_frame_writes_to_its_array_once_its_parts_are_gone(cut, is_kept):
+    check_frame_over_an_array(cut, is_kept)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an index is restored as a sharer for good")
+def test_a_frame_writes_to_its_array_once_an_index_of_its_column_is_gone():
+    check_frame_over_an_array(lambda it: it.set_index("hits").index, True)
+
+
+def test_views_of_bytes_are_still_keys():
+    whole = memoryview(bytes(range(16)))
+    views = [whole[:4], whole[::2], whole[:0], whole.cast("c"), whole.cast("B", (2, 8))]
+    keys, numbers = restored(dict.fromkeys(views), whole.cast("q"))
+    assert list(keys) == views and all(it in keys for it in views) and numbers == whole.cast("q")
+
+
+def test_views_are_saved_without_a_buffer_that_nothing_else_leads_to():
+    whole = memoryview(bytearray(range(256)) * 4096)
+    views = [whole[at : at + 8].cast("q") for at in range(0, 160, 8)] + [whole[200:204].toreadonly()]
+    (instance := Instance(pack(stage_of(list))[0])).state.views = views
+    assert len(instance.save()) < 4096
+    assert [(it, it.format, it.readonly) for it in restored(*views)] == [
+        (it, it.format, it.readonly) for it in views
+    ]
+
+
+@pytest.mark.parametrize("other", [lambda it: memoryview(it)[2:], lambda it: np.frombuffer(it, "u1")[2:]])
+def test_a_memoryview_follows_another_view_of_its_buffer(other):
+    view, second = restored(memoryview(whole := bytearray(8))[:4], other(whole))
+    second[0] = 7
+    assert view.tolist() == [0, 0, 7, 0]
+
+
+def test_a_memoryview_follows_the_buffer_of_a_constant():
+    class Ring:
+        def __init__(self):
+            self.buffer = bytearray(8)
+
+    (stage := stage_of(list)).ring = Ring()
+    old, new = Instance(code := pack(stage)[0]), Instance(code)
+    for instance in old, new:
+        instance.fire_apart([])
+    old.state.ring, old.state.view = old.stage.ring, memoryview(old.stage.ring.buffer)[2:4]
+    new.restore(old.save())
+    new.state.view[0] = 7
+    assert new.state.ring.buffer[2] == 7
 
 
 @pytest.mark.parametrize("code", ["B", "c", "q", "d"])

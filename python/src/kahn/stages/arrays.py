@@ -42,7 +42,7 @@ class Arrays:
         shared = {
             key: owner
             for key, (owner, spans) in self._spans.items()
-            if key in self._changing and _overlap(spans)
+            if key in self._changing and overlap(spans)
         }
         return Arrays(shared) if shared else None
 
@@ -133,7 +133,7 @@ def _in_parts(value: Any) -> tuple[Any, ...]:
     )
 
 
-def _overlap(spans: list[tuple[int, int]]) -> bool:
+def overlap(spans: list[tuple[int, int]]) -> bool:
     return any(end > start for (_, end), (start, _) in itertools.pairwise(sorted(spans)))
 
 

@@ -26,6 +26,8 @@ def reduce(value: Any) -> Any:
         return weakref.WeakValueDictionary, ()
     if _is_a(value, "pandas.core.generic", "NDFrame") and any(lent := _lent_blocks(value)):
         return _with(refine, value.__reduce_ex__(5), (_copy_on_write, lent))
+    if _is_a(value, "pandas._libs.internals", "BlockValuesRefs"):
+        return _sharers, (type(value), sum(it() is not None for it in value.referenced_blocks))
     return NotImplemented
 
 
@@ -69,20 +71,29 @@ def _join_views(time: Any, views: object) -> None:
     time._id_cache = views
 
 
-def _lent_blocks(frame: Any) -> list[bool]:
-    """Whether each shares its memory with another of pandas' objects, until one of them is written."""
-    return [hasattr(it, "refs") and it.refs.has_reference() for it in _blocks(frame)]
+def _lent_blocks(frame: Any) -> list[object]:
+    """For each that shares its memory with other objects of pandas' until one is written, their common list."""
+    return [it.refs if hasattr(it, "refs") and it.refs.has_reference() else None for it in _blocks(frame)]
 
 
 def _blocks(frame: Any) -> Any:
     return getattr(vars(frame).get("_mgr"), "blocks", ())
 
 
-def _copy_on_write(frame: Any, lent: list[bool]) -> None:
-    """They get a sharer that never goes away."""
-    for block, is_lent in zip(_blocks(frame), lent, strict=False):
-        if is_lent:
-            block.refs.referenced_blocks.append(weakref.ref(sys))
+def _sharers(kind: Any, count: int) -> object:
+    """Each is a stand-in that never goes away, until a block of the pickle takes its place."""
+    refs = kind()
+    refs.referenced_blocks = [weakref.ref(sys)] * count
+    return refs
+
+
+def _copy_on_write(frame: Any, lent: list[Any]) -> None:
+    for block, refs in zip(_blocks(frame), lent, strict=False):
+        if refs is not None and block.refs is not refs:
+            if refs.referenced_blocks and refs.referenced_blocks[0]() is sys:
+                del refs.referenced_blocks[0]
+            block.refs = refs
+            refs.add_reference(block)
 
 
 def _unmask(array: Any, _: None) -> None:

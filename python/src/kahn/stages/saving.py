@@ -4,6 +4,7 @@ import enum
 import functools
 import gc
 import io
+import mmap
 import operator
 import pickle
 from collections.abc import Callable
@@ -12,9 +13,10 @@ from typing import Any, NamedTuple
 
 import cloudpickle
 import numpy as np
+from numpy.lib.array_utils import byte_bounds
 
 from . import nans, repairs, tables
-from .arrays import Arrays, owner_of, owning
+from .arrays import Arrays, overlap, owner_of, owning
 from .code import Code, Name
 from .constants import Attribute, Constants, Place, kind_of
 from .earlier import Earlier
@@ -34,15 +36,18 @@ class Gone(Exception):
 
 def dumps(value: object, code: Code, constants: Constants, trailer: bytes = b"") -> bytes:
     """`loads` ignores the trailer."""
-    copied: set[int] = set()
+    copied, cuts = set[int](), True
     while True:
-        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := Arrays(), copied)).dump(value)
-        if not (more := saver.copied_parts() - copied):
+        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := Arrays(), copied, cuts)).dump(value)
+        if saver.may_have_parted_a_view():
+            cuts = False
+        elif more := saver.copied_parts() - copied:
+            copied |= more
+        else:
             break
-        copied |= more
     if again := arrays.again():
         del saver
-        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := again, copied)).dump(value)
+        (saver := _Saver(file := io.BytesIO(), code, constants, arrays := again, copied, cuts)).dump(value)
     if found := saver.copying_tables:
         _check_copying_tables(value, found, _Saver(io.BytesIO(), code, constants, Arrays(), copied))
     if not (attributes := saver.shared_attributes()):
@@ -188,10 +193,19 @@ def _nan_stand_ins(code: Code, constants: Constants) -> dict[int, object]:
 
 class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(
-        self, file: io.BytesIO, code: Code, constants: Constants, arrays: Arrays, copied: set[int]
+        self,
+        file: io.BytesIO,
+        code: Code,
+        constants: Constants,
+        arrays: Arrays,
+        copied: set[int],
+        cuts: bool = False,
     ) -> None:
+        """If it `cuts`, a `memoryview` is saved without the rest of its buffer."""
         super().__init__(file)
-        self._copied = copied
+        self._copied, self._cuts = copied, cuts
+        # By the `id` of each such buffer: itself, and where those views lie.
+        self._cut: dict[int, tuple[object, list[tuple[int, int]]]] = {}
         self._nans = nans.Nans()
         self.stand_ins: dict[int, object] = {**_nan_stand_ins(code, constants), **nans.STAND_INS}
         self.copying_tables: list[object] = []
@@ -199,6 +213,14 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
         self._names, self._constants, self._arrays = code.names, constants, arrays
         self._unchanged: dict[int, tuple[Place, int | None]] | None = None
         self._sets: dict[int, Ordered] = {}
+
+    def may_have_parted_a_view(self) -> bool:
+        """Whether the state, another view or a constant may lead to what it has cut."""
+        return bool(self._cut) and (
+            self._unchanged is not None
+            or not self.objects().isdisjoint(self._cut)
+            or any(overlap(spans) for _, spans in self._cut.values())
+        )
 
     def copied_parts(self) -> set[int]:
         """What it has saved, though a function that is a constant holds it too."""
@@ -242,8 +264,7 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(value, np.ndarray | np.void):
             return tables.with_groups(value, self._arrays.reduce(value, is_state=True))
         if type(value) is memoryview:
-            # cloudpickle would save a copy of its bytes.
-            return _memoryview, (np.asarray(value), value.format)
+            return self._reduce_view(value)
         if type(value) is MappingProxyType and type(mapping := gc.get_referents(value)[0]) is dict:
             return MappingProxyType, (mapping,)
         if isinstance(value, DICT_VIEWS):
@@ -267,6 +288,18 @@ class _Saver(cloudpickle.Pickler):  # type: ignore[misc]
             attributes = {name: getattr(value, name) for name in FUNCTION_ATTRIBUTES}
             return _function, parts, attributes, None, None, _set_attributes
         return super().reducer_override(value)
+
+    def _reduce_view(self, view: memoryview) -> tuple[Any, ...]:
+        """cloudpickle would save it as `bytes`."""
+        if view.readonly and isinstance(view.obj, bytes | mmap.mmap):
+            # It can be hashed only if its object can.
+            return _view_of_bytes, (view.tobytes(), view.format, view.shape)
+        values = np.asarray(view)
+        if self._cuts and view.c_contiguous and (buffer := owner_of(values)[1]) is not None:
+            self._cut.setdefault(id(buffer), (buffer, []))[1].append(byte_bounds(values))
+            values = values.copy()
+            values.flags.writeable = not view.readonly
+        return _memoryview, (values, view.format)
 
 
 def _member(kind: type[enum.Enum], name: str) -> enum.Enum:
@@ -292,6 +325,10 @@ def _memoryview(values: Any, code: Any) -> memoryview:
     view = memoryview(values)
     can_cast = len(code) == 1 and view.c_contiguous and view.nbytes
     return view.cast("B").cast(code, view.shape or ()) if view.format != code and can_cast else view
+
+
+def _view_of_bytes(values: bytes, code: Any, shape: tuple[int, ...]) -> memoryview:
+    return memoryview(values).cast(code, shape) if values else memoryview(values).cast(code)
 
 
 def _cell() -> CellType:

@@ -137,14 +137,15 @@ def caller(settings: Settings) -> Callable[..., Any]:
     context = contextvars.Context()
     context.run(_adopt, settings)
     own = settings.get("defaults", {}) | settings.get("astropy", {})
-    for name in own:
+    # A default is only in case a package uses astropy, so it waits until its module has been imported.
+    for name in settings.get("astropy", {}):
         _state(name)
 
     def call(function: Callable[..., Any], *arguments: object) -> Any:
         # Astropy keeps its states for the whole Python. Their `get` and `set` would close an ephemeris's file each time.
         shared, load = _values(), IMPORTS._find_and_load
-        for name, value in own.items():
-            _state(name)._value = value
+        for name in _loaded(own):
+            _state(name)._value = own[name]
 
         def load_for_all(*module: object) -> object:
             """A module is imported only once, so what it sets is for every stage that has no value of its own."""
@@ -155,7 +156,10 @@ def caller(settings: Settings) -> Callable[..., Any]:
             finally:
                 for name, value in _values().items():
                     if name not in before or value is not before[name]:
-                        shared[name], _state(name)._value = value, before[name] if name in own else value
+                        shared[name], _state(name)._value = (
+                            value,
+                            (own | before)[name] if name in own else value,
+                        )
                 IMPORTS._find_and_load = load_for_all
 
         IMPORTS._find_and_load = load_for_all

@@ -1,5 +1,6 @@
 """Pickling astropy's tables so that they go on sharing memory with their slices. Their own way copies each column."""
 
+import mmap
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -58,8 +59,20 @@ def repair_of(value: Any) -> tuple[Callable[[Any, Any], None], object] | None:
     if not is_table(value):
         return (_set_groups, grouping) if (grouping := _columns_grouping(value)) else None
     hard = [name for name, it in value.columns.items() if getattr(it, "hardmask", False)]
-    details = value.primary_key, hard, *_extras(value)
+    is_masked, groups, own = _extras(value)
+    data = {name: it for name, it in own.items() if _is_data(it)}
+    details = value.primary_key, hard, is_masked, groups, data
     return (_repair, details) if any(details) else None
+
+
+def _is_data(value: Any, holders: tuple[int, ...] = ()) -> bool:
+    """Anything else may not be fit to send, or make another stage of one that an earlier release packed without it."""
+    if type(value) in (list, tuple, dict):
+        items = [*value, *value.values()] if type(value) is dict else value
+        return id(value) not in holders and all(_is_data(it, (*holders, id(value))) for it in items)
+    if type(value) is np.ndarray or isinstance(value, np.generic):
+        return not value.dtype.hasobject
+    return value is None or type(value) in (bool, int, float, complex, str, bytes)
 
 
 def _repair(table: Any, details: tuple[Any, ...]) -> None:
@@ -118,15 +131,15 @@ def own_attributes(view: Any, may_be_parted: bool = False) -> dict[str, object]:
     elif may_be_parted or view.parent_table is None or can_share(view.parent_table):
         attributes.pop("info", None)
         attributes["_parent_table"] = None
-    # A masked array that was made from a column has that one's attributes, here too.
+    # A masked array that was made from a column or a mapped file has that one's attributes, here too.
     for name in attributes.keys() & {"_optinfo", "_basedict"}:
         attributes[name] = _unlinked(attributes[name])
-    if isinstance(view, np.memmap):
-        attributes["_mmap"] = None
     return attributes
 
 
 def _unlinked(attributes: dict[str, Any]) -> dict[str, Any]:
+    if isinstance(attributes.get("_mmap"), mmap.mmap):
+        attributes = attributes | {"_mmap": None}
     if attributes.get("_parent_table") is None:
         return attributes
     return {name: it for name, it in attributes.items() if name != "info"} | {"_parent_table": None}

@@ -87,7 +87,11 @@ def fill(sky: Any, parts: bytes) -> None:
     units = {"preserve_units": True} if getattr(sky, "_preserve_units", False) else {}
     sky.wcs = package.Wcsprm(header, key=core["alt"], relax=True, warnings=False, **units)
     sky.wcs.set()
-    _write(sky.wcs, core, before := _core_of(sky.wcs))
+    before = _core_of(sky.wcs)
+    if "pc" in core and core.keys() & {"cd", "crota"}:
+        # A header leaves out an identity. It overrides the others only once it has been written.
+        sky.wcs.pc = core["pc"]
+    _write(sky.wcs, core, before)
     for name in before.keys() - core.keys():
         delattr(sky.wcs, name)
     _write(sky.wcs.aux, aux, _values(sky.wcs.aux, list(aux)))
