@@ -283,7 +283,10 @@ impl<W: World> Holder<W> {
             Heard::Route(block, noted) => {
                 // It is noted again and again, since old entries are freed.
                 let is_noted = shelf.route.is_some_and(|it| it.1 == noted && it.0.abs_diff(block) < FAR);
-                if !is_noted && state.space.has_room(self.world.capacity()) {
+                // A sender that returns is a guess again at first, but its delay still holds.
+                let knows_less =
+                    noted.sender.is_none() && shelf.route.is_some_and(|it| it.1.sender.is_some());
+                if !is_noted && !knows_less && state.space.has_room(self.world.capacity()) {
                     state.shelf(station).route = Some((block, noted));
                     state
                         .space
