@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, value_parser};
 use kahn_client::bad_input;
 use kahn_network::ByteSize;
-use kahn_store::{Patience, Store, files};
+use kahn_store::{Store, files};
 use tokio::io::AsyncWriteExt;
 use tokio::process::{Child, Command};
 use tokio::signal::unix::{SignalKind, signal};
@@ -301,10 +301,15 @@ impl Site {
 
     /// All that tells a copy of an earlier release's directory, which has no [`LAST_BIRTH`]. MinIO keeps an object's time
     /// within a file, so even a copy that keeps no times has that.
-    async fn is_younger_than_its_contents(&self) -> Result<bool> {
-        let variables = || self.settings.iter().map(|(&name, value)| (name.into(), value.clone())).collect();
-        let described =
-            Patience::BRIEF.for_object().retry(|| Store::described_at(STORE, variables())).await?;
+    async fn is_younger_than_its_contents(&mut self) -> Result<bool> {
+        let began = Instant::now();
+        let described = loop {
+            let variables = self.settings.iter().map(|(&name, value)| (name.into(), value.clone())).collect();
+            match Store::described_at(STORE, variables).await {
+                Err(error) if error.is_transient() && began.elapsed() < START_WITHIN => self.tend().await?,
+                described => break described?,
+            }
+        };
         let born = fs::metadata(self.directory.join(BUCKET))?.created().ok();
         Ok(born.zip(described).is_some_and(|(born, described)| born > described)
             || files::is_copy(&self.directory.join(LAST_PORT)))
