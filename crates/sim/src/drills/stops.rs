@@ -136,6 +136,27 @@ fn the_input_of_two_joined_streams_is_freed_though_one_is_always_ahead() {
     assert!(gathered > 8 && 4 * paired >= 3 * gathered, "{paired} trims, and {gathered} with no pairing");
 }
 
+/// For a minute, a `select` passes one live stream. So many bytes of a second wait at its other input. Both pass a stage first.
+fn beside_a_waiting_stream(waiting: u64) -> Tally {
+    let mut draft = Draft::new(vec![]);
+    let busy = (0..60).map(|second| (MILLISECOND + second * SECOND, 80 * second + 8)).collect();
+    let [busy, spare] = [busy, vec![(MILLISECOND, waiting), (60 * SECOND, waiting + 8)]].map(|arrivals| {
+        let live = draft.add("live", json!({ "size": 8 }), &[]);
+        let bytes = vec![0; arrivals.last().expect("it is fed").1 as usize];
+        draft.feeds.insert(live.clone(), Feed { bytes, arrivals });
+        draft.add("add", json!({}), &[live])
+    });
+    let which = draft.add("count", json!({ "tokens": 600, "step": 0 }), &[]);
+    let picked = draft.add("select", json!({}), &[which, busy, spare]);
+    run(1, 1, AMPLE_MEMORY, vec![draft.finish(&[picked], 1, MICROSECOND, 1)], &[])
+}
+
+#[test]
+fn a_token_that_waits_at_a_join_keeps_none_of_another_stream() {
+    let [beside, alone] = [8, 0].map(|bytes| beside_a_waiting_stream(bytes).count("trims that free input"));
+    assert!(alone > 8 && 4 * beside >= 3 * alone, "{beside} trims, and {alone} with no token waiting");
+}
+
 /// A known issue: each loop that never drains is given up on only after the one before it.
 #[test]
 #[should_panic(expected = "the stop takes over a minute")]

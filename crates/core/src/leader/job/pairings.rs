@@ -7,32 +7,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::{ChannelId, Graph, ProcessId};
-use kahn_process::Role;
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::ledger::Job;
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::DiGraph;
-use petgraph::unionfind::UnionFind;
 
 use super::joins::reads_all;
 
-/// Bytes, by live source.
-type Offsets = BTreeMap<ProcessId, u64>;
+/// By live source. Each has a wave of its own, so that a token that waits keeps only the streams that it came from.
+pub(super) struct Pairings(BTreeMap<ProcessId, Pairing>);
 
-pub(super) struct Pairings(Vec<Pairing>);
-
-/// Streams whose ways meet.
-#[derive(Default)]
+/// A stream whose way meets another's.
 struct Pairing {
-    /// The channels on those ways, upstream first, but for the sources' own.
+    /// The channels on its way, upstream first, but for the source's own.
     channels: Vec<ChannelId>,
-    /// How far each source's input has come through.
-    through: Offsets,
+    /// How many bytes of its input have come through.
+    through: u64,
     wave: Option<Wave>,
 }
 
 struct Wave {
-    offsets: Offsets,
+    offset: u64,
     /// How far each channel that it has reached must be read.
     marks: BTreeMap<ChannelId, u64>,
 }
@@ -50,7 +45,7 @@ fn feeders(job: &Job, graph: &Graph) -> BTreeMap<ProcessId, BTreeSet<ProcessId>>
     found
 }
 
-/// In lockstep, a stop ends all streams at one position.
+/// In lockstep, a stop ends all streams at one position, unless it is told to end one short.
 pub(super) fn may_pair(job: &Job) -> bool {
     !job.submission.lockstep && job.submission.live_sources.len() > 1
 }
@@ -58,7 +53,7 @@ pub(super) fn may_pair(job: &Job) -> bool {
 impl Pairings {
     pub fn new(job: &Job, graph: &Graph) -> Self {
         if !may_pair(job) {
-            return Self(vec![]);
+            return Self(BTreeMap::new());
         }
         let feeders = feeders(job, graph);
         let is_fed = |id: &&ChannelId| feeders.contains_key(&graph.channel(**id).writer);
@@ -68,49 +63,50 @@ impl Pairings {
         let is_on_the_way = |id: &&ChannelId| is_fed(id) && way.contains(&graph.channel(**id).reader);
         let outputs = |id| graph.process(id).outputs.iter().filter(is_on_the_way).copied();
 
-        let (mut groups, mut edges) = (UnionFind::new(graph.processes.len()), vec![]);
-        for channel in way.iter().copied().flat_map(outputs).map(|id| graph.channel(id)) {
-            groups.union(channel.writer, channel.reader);
-            edges.extend((!channel.feedback).then_some((channel.writer, channel.reader)));
-        }
-        let order = kosaraju_scc(&DiGraph::<(), ()>::from_edges(edges)).into_iter().flatten().rev();
-        let mut all = BTreeMap::<_, Pairing>::new();
-        for id in order.map(|node| node.index() as ProcessId).filter(|id| way.contains(id)) {
-            let pairing = all.entry(groups.find(id)).or_default();
-            if !matches!(graph.process(id).role, Role::Live { .. }) {
-                pairing.channels.extend(outputs(id));
-            } else if outputs(id).any(|own| outputs(graph.channel(own).reader).next().is_some()) {
-                pairing.through.insert(id, 0);
-            }
-        }
-        Self(all.into_values().filter(|pairing| !pairing.through.is_empty()).collect())
+        let onward =
+            way.iter().copied().flat_map(outputs).map(|id| graph.channel(id)).filter(|it| !it.feedback);
+        let edges = DiGraph::<(), ()>::from_edges(onward.map(|channel| (channel.writer, channel.reader)));
+        let order = kosaraju_scc(&edges).into_iter().flatten().rev();
+        let places = BTreeMap::from_iter(order.map(|node| node.index() as ProcessId).zip(0_usize..));
+        let pairing = |&(source, _): &(ProcessId, String)| {
+            let mut writers = Vec::from_iter(graph.downstream_of([source]));
+            writers.sort_by_cached_key(|id| places.get(id));
+            let channels = Vec::from_iter(writers.into_iter().filter(|&id| id != source).flat_map(outputs));
+            (!channels.is_empty()).then_some((source, Pairing { channels, through: 0, wave: None }))
+        };
+        Self(
+            job.submission.live_sources.iter().filter(|it| way.contains(&it.0)).filter_map(pairing).collect(),
+        )
     }
 
     /// Whether a stop can drop input that a source's own readers have taken.
     pub fn has(&self, source: ProcessId) -> bool {
-        self.0.iter().any(|pairing| pairing.through.contains_key(&source))
+        self.0.contains_key(&source)
     }
 
     /// Lowers what the sources' own readers have taken, by a checkpoint with these pieces, to what has come through.
-    pub fn limit(&mut self, job: &Job, graph: &Graph, pieces: &[PieceEntry], taken: &mut Offsets) {
+    pub fn limit(
+        &mut self,
+        job: &Job,
+        graph: &Graph,
+        pieces: &[PieceEntry],
+        taken: &mut BTreeMap<ProcessId, u64>,
+    ) {
         let mut waiting = BTreeMap::new();
         for span in pieces.iter().filter(|_| !self.0.is_empty()).filter_map(|piece| piece.tokens.as_ref()) {
             let (start, end) = waiting.entry(span.channel).or_insert((u64::MAX, 0));
             (*start, *end) = (span.indexes.start.min(*start), span.indexes.end.max(*end));
         }
-        for pairing in &mut self.0 {
+        for (source, pairing) in &mut self.0 {
             // A queue that a stop has dropped looks like one that has been read.
             if job.stopping.is_none() {
                 pairing.advance(graph, &waiting);
-                let offsets = pairing.through.keys().filter_map(|id| Some((*id, *taken.get(id)?)));
-                pairing
-                    .wave
-                    .get_or_insert_with(|| Wave { offsets: offsets.collect(), marks: BTreeMap::new() });
-                pairing.advance(graph, &waiting);
+                if pairing.wave.is_none() {
+                    pairing.wave = taken.get(source).map(|&offset| Wave { offset, marks: BTreeMap::new() });
+                    pairing.advance(graph, &waiting);
+                }
             }
-            for (source, &through) in &pairing.through {
-                taken.entry(*source).and_modify(|offset| *offset = through.min(*offset));
-            }
+            taken.entry(*source).and_modify(|offset| *offset = pairing.through.min(*offset));
         }
     }
 }
@@ -127,7 +123,8 @@ impl Pairing {
                 short.insert(channel.reader);
             }
         }
-        self.through
-            .extend(self.wave.take_if(|_| short.is_empty()).into_iter().flat_map(|wave| wave.offsets));
+        if short.is_empty() {
+            (self.through, self.wave) = (wave.offset, None);
+        }
     }
 }
