@@ -110,12 +110,15 @@ impl Stop {
             if status.state.is_final() || status.state.has_stopped() && !state.has_stopped() {
                 return Ok(Outcome::Stopped);
             } else if !can_run {
-                let is_unsettled =
-                    awaits_generators && !self.end_short && client.job(name)?.stop_positions().is_none();
+                let job = client.job(name)?;
+                let is_unsettled = job.submission.lockstep && job.awaits_fed()
+                    || awaits_generators && !self.end_short && job.stop_positions().is_none();
                 let (cause, short) =
                     (status.cause.unwrap_or(NO_WORKER).into(), client.short_sources(name).await?);
                 let shortfall = match short.first() {
-                    _ if is_unsettled => "its live sources are fed as far as its furthest source".into(),
+                    _ if is_unsettled => {
+                        "its live sources are fed up to a position that its next run chooses".into()
+                    }
                     Some(first) => {
                         format!("each short live source, such as `{first}`, is fed up to the stop's position")
                     }
