@@ -23,6 +23,16 @@ class Writer(kahn.Stage):
         self.found.write(bytes(48))
 
 
+class Caster(kahn.Stage):
+    numbers = kahn.In(np.uint64)
+
+    def __init__(self, dtype):
+        self.cast = kahn.Out(dtype)
+
+    def fire(self, state, numbers):
+        self.cast.write(numbers.tobytes())
+
+
 def network(layouts, label="", names="ab", is_earlier=False):
     """A token of the first writer waits behind a `gather` and a `fork`, since the `switch` gets no control token."""
     made = kahn.Network("job")
@@ -64,8 +74,39 @@ def test_waiting_tokens_keep_their_layout(empty, start_worker, is_earlier, old, 
     empty.mend(network(old, names="cd"))
 
 
-def test_the_code_tells_the_layouts_that_are_stored_beside_it():
+@pytest.mark.parametrize("name", ["make", "renamed"])
+@pytest.mark.parametrize("is_reversed", [False, True])
+def test_numbers_and_records_are_not_read_as_each_other(empty, start_worker, is_reversed, name):
+    def network(dtype, name):
+        made = kahn.Network("job")
+        maker = made.add(name, "map", size=48) if dtype is None else made.add(name, Caster(dtype))
+        made.chain(
+            made.add("in", "live", size=48),
+            made.add("first", "map", size=48),
+            maker,
+            made.add("split", "fork"),
+        )
+        made.chain(made.add("go", "live"), made.add("gate", "switch"), made.add("out", "sink"))
+        made.connect("split.0", "gate.1")
+        made.connect("split.1", made.add("seen", "sink"))
+        return made
+
+    old, new = (FIELDS, None) if is_reversed else (None, FIELDS)
+    start_worker("--allow-programs")
+    job = empty.submit(network(old, "make"))
+    with job.feed("in", keep_open=True) as feeder:
+        feeder.write(bytes(48))
+    wait_until(lambda: job.read("seen").size)
+    with pytest.raises(kahn.BadInput, match="its old type"):
+        empty.mend(network(new, name), afresh=[name])
+    if old is None:
+        empty.mend(network(np.uint8, name), afresh=[name])
+
+
+@pytest.mark.parametrize("scalar", [np.void, np.record])
+def test_the_code_tells_the_layouts_that_are_stored_beside_it(scalar):
     nested = np.dtype([("flag", "?"), ("at", "M8[s]"), ("place", FIELDS, (2,)), ("name", "U3")], align=True)
+    nested = np.dtype((scalar, nested))
 
     class Several(kahn.Stage):
         plain, turned = kahn.Out(">f4", (3, -1), most=4), kahn.Out(*WIDE)

@@ -10,13 +10,16 @@ use kahn_process::{Declaration, Element, OutputDeclaration, Size};
 
 use super::{Difference, Version};
 
+/// What `layout_of` in the Python package sums for a row of bytes.
+const PLAIN_BYTES: &[u8] = b"uint8 (-1,)";
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Side {
     Old,
     New,
 }
 
-/// What an output declares of its tokens. Plain bytes have neither.
+/// What an output declares of its tokens. Plain bytes have no element.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Layout {
     /// As [`kahn_network::GraphChannel::element`].
@@ -26,11 +29,17 @@ struct Layout {
 }
 
 impl Layout {
+    /// Whether it is of a type that has no name, such as records, and not plain bytes.
+    fn is_unnamed(self) -> bool {
+        self.element.is_none() && self.detail.is_some_and(|it| it != crc32fast::hash(PLAIN_BYTES))
+    }
+
     fn contradicts(self, other: Self) -> bool {
-        [self.element.zip(other.element), self.detail.zip(other.detail)]
-            .into_iter()
-            .flatten()
-            .any(|(own, other)| own != other)
+        let is_only_named = |it: Self| it.element.is_some() && it.detail.is_none();
+        let pairs = [self.element.zip(other.element), self.detail.zip(other.detail)];
+        pairs.into_iter().flatten().any(|(own, other)| own != other)
+            || is_only_named(self) && other.is_unnamed()
+            || is_only_named(other) && self.is_unnamed()
     }
 }
 
@@ -111,18 +120,13 @@ impl<'a> Layouts<'a> {
             }
             let (channel, output) = (graph.channel(id), self.output(side, id));
             let writer = graph.process(channel.writer);
-            if let Some(OutputDeclaration { size: Size::LikeInputs { first }, element: u8::TYPE, .. }) =
-                output
-            {
-                pending.extend(writer.inputs.iter().skip(first));
-            }
             // Only the stored graph knows what another build has declared.
             let [then, now] = [side, Side::New].map(|side| {
                 let submission = self.version(side).submission;
                 (submission.kinds.get(&writer.kind), submission.code.get(&writer.kind))
             });
             let is_of_this_build = then == now || now.0.is_none() && then.1.is_none();
-            let layout = match output.filter(|_| is_of_this_build) {
+            let layout = match output.as_ref().filter(|_| is_of_this_build) {
                 Some(output) => Layout {
                     element: (output.element != u8::TYPE).then(|| crc32fast::hash(output.element.as_bytes())),
                     detail: output.layout.or_else(|| {
@@ -135,6 +139,12 @@ impl<'a> Layouts<'a> {
                 },
                 None => Layout { element: channel.element, detail: None },
             };
+            if let Some(OutputDeclaration { size: Size::LikeInputs { first }, element: u8::TYPE, .. }) =
+                output
+                && !layout.is_unnamed()
+            {
+                pending.extend(writer.inputs.iter().skip(first));
+            }
             found.insert(id, layout);
         }
         found

@@ -122,6 +122,8 @@ def _data(node: _Node) -> Any:
         dtype = np.dtype(*_data(node.parts[1]))
         dtype.__setstate__(_data(node.parts[2].parts[0]))
         return dtype
+    if _global(node) == ["numpy", "record"]:
+        return np.record
     if node.step == "EMPTY_DICT":
         return {key: _data(value) for key, value in _items(node).items()}
     if "TUPLE" in node.step:
