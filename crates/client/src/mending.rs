@@ -97,7 +97,7 @@ impl Client {
         let graph = network.resolve(registry).map_err(bad_input)?;
         let folder = format!("{}/mends/{:016x}", old.folder, fastrand::u64(..));
         let mut new = Submission::new(folder, &network, &json, &graph, registry);
-        if (old.network.crc, &old.kinds, &old.code) == (new.network.crc, &new.kinds, &new.code)
+        if old.has_the_sums_of(&new)
             && afresh.is_empty()
             && !(0..).zip(&graph.processes).any(|(id, process)| is_put_back(&job, id, process))
             && self.read_extent(&old.network).await? == json

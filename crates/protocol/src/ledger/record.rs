@@ -343,6 +343,11 @@ impl Submission {
         };
         changed.or(self.kinds.keys().find(is_replaced)).map(String::as_str)
     }
+
+    /// Whether both have the same network, by its checksum, and the same kinds with the same code.
+    pub fn has_the_sums_of(&self, other: &Self) -> bool {
+        (self.network.crc, &self.kinds, &self.code) == (other.network.crc, &other.kinds, &other.code)
+    }
 }
 
 /// A sink's wait on something that doesn't move.

@@ -31,8 +31,8 @@ fn gives(process: &GraphProcess, key: &str, value: &serde_json::Value) -> bool {
     value_of(process, key).is_some_and(|own| own == value || own.is_f64() && own.as_f64() == value.as_f64())
 }
 
-/// Whether a mend with these parameters changes the job's process of this id even if it has had them before, since they put back
-/// a value that was set, as a `set` that came too late has asked.
+/// Whether a mend that changes nothing else changes the job's process of this id, since these parameters put back a value that was
+/// set, as a `set` that came too late has asked.
 pub fn is_put_back(job: &Job, id: ProcessId, process: &GraphProcess) -> bool {
     let has_ended = job.settings_reached.get(&id) == Some(&u64::MAX);
     let made = job.settings.iter().filter(|change| change.applies_to(&process.name));
@@ -78,7 +78,9 @@ impl Difference<'_> {
         let mut keys = own.clone().filter(|it| it.applies_to(&new.name)).flat_map(|it| it.values.keys());
         own.any(|change| !change.applies_to(&new.name))
             && keys.any(|key| value_of(old, key) != value_of(new, key))
-            || is_put_back(job, before, new)
+            || self.old.submission.has_the_sums_of(self.new.submission)
+                && self.afresh.is_empty()
+                && is_put_back(job, before, new)
     }
 
     /// That a process can take the last values of these changes, and that the network gives it no others.
