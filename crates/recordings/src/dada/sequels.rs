@@ -1,5 +1,6 @@
 //! The files that follow one, as their names tell.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -16,11 +17,6 @@ pub(super) fn later_files(
     observation_offset: u64,
     selection: &Selection,
 ) -> Result<Vec<PathBuf>> {
-    let pinned = Vec::from_iter(selection.pinned_sequels.iter().map(|name| path.with_file_name(name)));
-    // Otherwise they have been renamed with the first, or the job knows only how many there are.
-    if !pinned.is_empty() && pinned.iter().all(|path| path.exists()) {
-        return Ok(pinned);
-    }
     let name = path.file_name().and_then(|name| name.to_str());
     let digits = format!("{observation_offset:0OFFSET_DIGITS$}");
     let Some((before, after)) = name.and_then(|name| name.rsplit_once(&digits)) else {
@@ -34,6 +30,12 @@ pub(super) fn later_files(
         {
             family.push((offset, rest == after, path.with_file_name(&name)));
         }
+    }
+    let pinned = Vec::from_iter(selection.pinned_sequels.iter().map(|name| path.with_file_name(name)));
+    let paths = BTreeSet::from_iter(family.iter().map(|(.., path)| path));
+    // Otherwise they have been renamed with the first, or the job knows only how many there are.
+    if !pinned.is_empty() && pinned.iter().all(|path| paths.contains(path)) {
+        return Ok(pinned);
     }
     family.sort();
     // If two files have one offset, their numbers tell streams apart, and do not count files.

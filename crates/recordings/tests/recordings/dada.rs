@@ -93,6 +93,10 @@ fn a_job_keeps_to_its_parts_whatever_comes_beside_them() {
         part(offset, number);
         assert_eq!(real_parts(&first, &pinned), [1, 0, 13]);
     }
+    let [renamed, _] = [0, 2].map(|offset| {
+        folder.file(&format!("u{}", name(offset, 0)), &dada(&format!("OBS_OFFSET {offset}"), &[50 + offset]))
+    });
+    assert_eq!(real_parts(&renamed, &pinned), [50, 0, 52]);
 }
 
 #[test]
