@@ -6,3 +6,4 @@
 - **Cause:** `choose` makes a change in none if one process answers `Held::MISSED`, though its command has long exited 0. Whether one does seems to depend on whether its input's end has come again by the time of the hold.
 - **Suggested fix:** Refuse for all only while a command waits for the answer. Otherwise make the change where it can be made, and log the processes that it missed.
 - **Test:** `tests/bugs/repairs/recorded_set_misses_a_lane_whose_header_has_ended.py`.
+- **Open:** The log does not say whether a command waits, and the lane whose input has ended would miss the change either way. No fix was tried. 47d5728b stays, since the old bug was worse: it missed that lane in a running job too, with exit 0.

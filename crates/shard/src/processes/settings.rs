@@ -139,10 +139,14 @@ impl Processes {
         };
         settable.hold = Some((hold, number));
         let never_comes = settable.schedule.ends_before(hold, &process.ports, queues);
+        let may_go_on = process.ports.inputs.iter().enumerate().any(|(input, port)| {
+            let queue = &queues[port.queue];
+            input != settable.schedule.input() && (queue.ending().is_none() || !queue.is_empty())
+        });
         process.note_next_setting();
         match never_comes {
             false => hold,
-            true if process.is_open() && process.ports.inputs.len() > 1 => Held::MISSED,
+            true if process.is_open() && may_go_on => Held::MISSED,
             true => u64::MAX,
         }
     }
