@@ -26,8 +26,8 @@ use crate::packets::HIGHEST_SAMPLE_RATE;
 use crate::{Journal, Refused};
 
 const LOOK_AT_INBOX_EVERY: Duration = Duration::from_millis(50);
-/// What it takes to put a question in the store, and afterwards to journal the frames that have waited.
-const ASK_AND_JOURNAL: Duration = Duration::from_secs(1);
+/// What it takes to put a question in the store, and afterwards to journal the frames that have waited, with a margin.
+const ASK_AND_JOURNAL: Duration = Duration::from_millis(1500);
 
 /// How to turn VDIF packets into the journals of live sources, as 8+8-bit samples.
 ///

@@ -280,13 +280,14 @@ impl<W: World> Holder<W> {
             }
             Heard::Believed(belief) => shelf.note_belief(belief),
             Heard::Confirmed(is_so) => shelf.is_confirmed = is_so,
-            Heard::Route(block, noted) => {
+            Heard::Route(block, mut noted) => {
+                // A sender that returns is a guess again at first, but its delay still holds.
+                if let Some((_, last)) = shelf.route.filter(|_| noted.sender.is_none()) {
+                    (noted.sender, noted.delay) = (last.sender, last.delay);
+                }
                 // It is noted again and again, since old entries are freed.
                 let is_noted = shelf.route.is_some_and(|it| it.1 == noted && it.0.abs_diff(block) < FAR);
-                // A sender that returns is a guess again at first, but its delay still holds.
-                let knows_less =
-                    noted.sender.is_none() && shelf.route.is_some_and(|it| it.1.sender.is_some());
-                if !is_noted && !knows_less && state.space.has_room(self.world.capacity()) {
+                if !is_noted && state.space.has_room(self.world.capacity()) {
                     state.shelf(station).route = Some((block, noted));
                     state
                         .space
