@@ -5,5 +5,5 @@
 - **The promise:** An antenna whose clock steps by over 30 ms gives a gap until it is right again.
 - **Cause:** `Senders::kept` is `None` until a sender has had a second's head start, which begins anew after 10 s of silence. In a listener's first life `recalled` is `None` too. No note was written then. Now `Assembler::to_note` gives `Noted { sender: None, delay: None, taken_on_trust }`, which replaces the disk's note of the sender and its delay. That lasts for the second, or until the antenna next sends for as long.
 - **Fix:** A note with no sender keeps the last one's sender and delay. It costs nothing.
-- **What failed:** Writing no such note passed the script too, but did not renew a note before its entry was freed. With it, the holders' seed 53 was `Stuck` on small, full disks whose holders kept changing. That looks like the open `a_job_catches_up_in_time_though_holders_keep_filling`, reached by another order of events, and was not traced further.
+- **What failed:** Writing no such note passed the script too, but did not renew a note before its entry was freed. Both forms led the holders' seed 53 to [an older bug](full-listener-keeps-ending-epochs.md).
 - **Test:** `votes/short_return_of_an_antenna_wipes_its_noted_delay`.

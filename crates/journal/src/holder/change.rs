@@ -123,6 +123,7 @@ impl<W: World> Holder<W> {
         };
         let history = self.world.amend(station, append).await?;
         if history.iter().any(|it| it.id == id) {
+            self.lock().shelf(station).has_left_itself_out = !holders.contains(&self.me);
             self.world.notice(station, Notice::Changed(epoch.into()));
         }
         if history.len() > MOST_EPOCHS {

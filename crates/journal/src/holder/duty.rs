@@ -62,7 +62,8 @@ impl<W: World> Holder<W> {
                         () = self.tend_history(station, rank) => unreachable!("it never returns"),
                     },
                     None => {
-                        let was_left_out = history.iter().flat_map(|it| it.holders).any(|it| it == self.me);
+                        let was_left_out = history.iter().flat_map(|it| it.holders).any(|it| it == self.me)
+                            || self.lock().shelf(station).has_left_itself_out;
                         if was_left_out || last.is_some() && self.lock().is_starved() {
                             if returned_at.elapsed() > LONGEST_EXILE {
                                 exile.reset();

@@ -107,6 +107,8 @@ pub struct Shelf {
     beliefs: BTreeMap<Block, Belief>,
     /// See [`Origin::is_confirmed`].
     pub is_confirmed: bool,
+    /// Whether the last epoch that this life began is without it, as when its disk is full.
+    pub has_left_itself_out: bool,
     /// The last that was noted on the disk, and at which block.
     pub route: Option<(Block, Noted)>,
     /// Each [`Entry::Aside`] by its position, with its checksum.
