@@ -8,6 +8,8 @@
 - **Cost:** The store keeps more of these streams: for up to two checkpoints for each channel on the way, and all that follows a token which waits for a quiet stream. A stopped job keeps its last stretch until `rm`, even if it was used.
   The simulator's check that a finished job frees what its first readers took now excuses stopped jobs with several live sources outside lockstep. The first drill holds that to the paired ones.
 
+**What failed.** At first a stream was kept even when all others had ended, so a standing backlog was never freed. CI showed that in `faults/sink_stands_still_after_a_restart_with_nothing_to_replay`, which is unchanged.
+
 **Rejected on paper.** To ask for the user's word, `stop` would have to leave the streams open until the leader has seen that no join drops anything, also when the job is not running. Streams that are being fed are never level, so it would nearly always ask.
 
 **Not covered.** A feeder that ends the shorter stream before any stop ends the join, and the rest is dropped, as the network asks. What a stage holds in its state counts as passed.

@@ -97,9 +97,16 @@ impl Pairings {
             let (start, end) = waiting.entry(span.channel).or_insert((u64::MAX, 0));
             (*start, *end) = (span.indexes.start.min(*start), span.indexes.end.max(*end));
         }
+        let fed = job.checkpoint.iter().flat_map(|it| &it.fed);
+        let ended = BTreeSet::from_iter(fed.filter(|it| it.1 == u64::MAX).map(|it| it.0));
         for (source, pairing) in &mut self.0 {
             // A queue that a stop has dropped looks like one that has been read.
             if job.stopping.is_none() {
+                // No stop can cut the others short any more.
+                if job.submission.live_sources.iter().all(|(id, _)| id == source || ended.contains(id)) {
+                    (pairing.through, pairing.wave) =
+                        (taken.get(source).copied().unwrap_or(pairing.through), None);
+                }
                 pairing.advance(graph, &waiting);
                 if pairing.wave.is_none() {
                     pairing.wave = taken.get(source).map(|&offset| Wave { offset, marks: BTreeMap::new() });
