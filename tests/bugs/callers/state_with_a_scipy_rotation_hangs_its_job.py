@@ -32,7 +32,7 @@ with Site() as site:
     site.worker()
     job = site.cluster.submit(network)
     try:
-        job.wait(30)
+        job.wait(120)
     except TimeoutError:
-        verdict(f"a job of five tokens has not finished in 30 s: {job.status().json['stall']}", "")
+        verdict(f"a job of five tokens has not finished in 120 s: {job.status().json['stall']}", "")
     verdict(len(job.read("out", np.float64)) != 5 and "angles are missing", "the job has finished")

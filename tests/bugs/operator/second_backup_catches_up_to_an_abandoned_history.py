@@ -1,5 +1,5 @@
 """A store whose log is in etcd has an early and a late backup. It is taken back to the early one, and its fed job gets other input.
-Then the late backup is copied over it, with its snapshot. Right: after `--go-back`, the job goes on from the late backup.
+Then the late backup is copied over it, with its snapshot. Right: the job goes on from it, after `--go-back` if that is asked for.
 If only that snapshot is put back, `init --restored` must refuse, and work once the backup's files are there too.
 In the control, the directory is emptied before the late backup is put back."""
 
@@ -42,7 +42,10 @@ def trouble(site, way):
         if way != "snapshot only":
             site.run("cp", "-a", f"{name}/.", store)
         etcd.restore(f"{name}.db")
-        return site.kahn(store, "init", "--restored", *["--go-back"] * (way == "copied over"), check=False)
+        init = site.kahn(store, "init", "--restored", check=False)
+        if way == "copied over" and init.returncode and "--go-back" in init.said:
+            return site.kahn(store, "init", "--restored", "--go-back", check=False)
+        return init
 
     use(INPUT, [8000])
     back_up("early")

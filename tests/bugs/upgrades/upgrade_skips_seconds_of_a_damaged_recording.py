@@ -49,7 +49,7 @@ with Site() as site:
     site.binary = KAHN
     site.launch_worker("--allow-programs")
     site.call("feed", "night", "turns", input=turns, check=False)
-    code = site.call("wait", "night", check=False, may_time_out=True, timeout=40).returncode
+    code = site.call("wait", "night", check=False, timeout=120).returncode
     saved = site.call("cat", "night", "out").stdout
     pieces = (piece for at in range(0, len(new), 2000) if any(piece := new[at : at + 2000]))
     missing = sum(piece not in saved for piece in pieces)
