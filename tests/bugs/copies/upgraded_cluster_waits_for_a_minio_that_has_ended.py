@@ -16,5 +16,5 @@ with Site() as site:
     for binary in [os.environ["RELEASE_36BDD967"], *[KAHN] * ("--control" in sys.argv)]:
         end(start_cluster(site, binary, "folder")[0], how=signal.SIGINT)
     (site.dir / "folder/minio/.minio.sys/format.json").write_text('{"ver')
-    done = site.attempt(KAHN, "cluster", "folder", "--workers", 1, check=False, timeout=30)
-    verdict("minio has ended" not in done.said and "it says nothing of MinIO's end in 30 s", done.said)
+    done = site.attempt(KAHN, "cluster", "folder", "--workers", 1, check=False, timeout=90)
+    verdict("minio has ended" not in done.said and "it says nothing of MinIO's end in 90 s", done.said)

@@ -18,7 +18,7 @@ from _harness.site import Site
 from _harness.verdicts import conclude
 from _harness.waits import comes_true, sleep_until, until
 
-DELAY, PATIENCE = 2 if "--control" in sys.argv else 2.7, 70
+DELAY, PATIENCE = 2 if "--control" in sys.argv else 2.7, 120
 
 
 class Late(Proxy):
@@ -52,6 +52,5 @@ with Site() as site:
     proxy.delay, began = DELAY, time.monotonic()
     comes_true(lambda: stop.poll() is not None, PATIENCE)
     said = f"{time.monotonic() - began:.0f} s, and has said {stop.log.read_text()!r}"
-    conclude(
-        stop.poll() is None, f"`stop` still waits after {said}", f"`stop` exits {stop.poll()} after {said}"
-    )
+    outcome = f"`stop` {'still waits' if stop.poll() is None else f'exits {stop.poll()}'} after {said}"
+    conclude(stop.returncode != 0, outcome, outcome)

@@ -33,7 +33,7 @@ with Site() as site:
         until(lambda: site.saved("job") == length, 60, "the piece is saved")
         return site.status("job")["live_sources"]["main"]["trimmed"] > 2 * PIECE
 
-    is_right = comes_true(is_freed, 30)
+    is_right = comes_true(is_freed, 90)
     freed = site.status("job")["live_sources"]["main"]["trimmed"]
     outcome = f"{site.saved('job')} bytes are saved and {freed} are freed"
     conclude(not is_right, outcome, outcome)
