@@ -228,6 +228,9 @@ Most folders are named after those of the scripts in [`tests/bugs`](../tests/bug
 | [feeds](bugs/feeds) | Python stages, stops and recordings |
 | [chores](bugs/chores), [backups](bugs/backups) | backups, restores and copies |
 | [halts](bugs/halts), [plans](bugs/plans), [endings](bugs/endings) | what the fixes for stopped jobs, planning and `stop` broke or left |
+| [rounds](bugs/rounds), [finals](bugs/finals) | what checks of recorded histories found |
+| [callers](bugs/callers), [upgrades](bugs/upgrades) | Python objects, captures, upgrades and links |
+| [seconds](bugs/seconds), [ends](bugs/ends), [repairs](bugs/repairs), [states](bugs/states), [copies](bugs/copies), [votes](bugs/votes) | what the fixes for `submit`, `stop`, mends, pickles, restores and clocks broke or left |
 | [regression](bugs/regression) | what other fixes broke |
 | [known](bugs/known) | any area, from [the list at df82f81](bugs/known/known-bugs.md) |
 | [leads](bugs/leads) | feeds, restores, mends and mounts |
