@@ -5,7 +5,7 @@ The testers were models that had written none of the code.
 
 | check | result |
 | --- | --- |
-| Clients' histories, in two seeds of seven loads. One load has 104 workers and 32 live antennas of 100 kB/s | 442 faults, 409 jobs and 1.9 million frames. No output was wrong, and nothing saved or acknowledged was lost. 1,142 frames became gaps [as all workers started](../bugs/finals/listener-whose-store-hangs-as-it-starts-hears-nothing.md) |
+| Clients' histories, in two seeds of seven loads. One load has 104 workers and 32 live antennas of 100 kB/s | 442 faults, 409 jobs and 1.9 million frames. No output was wrong, and nothing saved or acknowledged was lost. 1,142 frames became gaps [as all workers started](../bugs/finals/listener-whose-store-hangs-as-it-starts.md) |
 | Stores, disks and unfinished jobs of df82f81, 665b144, d23b0ef, 36bdd967 and 354aa458 | 36 of 36 trials were right. The tests open stores of 4945f33 and 82c55b8 too. No store of 8dafb5f or 81c6357 was made |
 | The 171 scripts that were written against 36bdd967, unchanged | 160 passed. Six are open bugs. Four fail at a refusal that came later, and have been replaced in `tests/bugs`. One showed the fault of loans |
 | The 66 earlier cases, the 19 of conformance and 200 random networks | All passed |
