@@ -1,4 +1,4 @@
-"""V1. In `producer | kahn feed JOB SOURCE` the producer is killed, in the middle of a number. It is then run again.
+"""V1. In `producer | kahn feed JOB SOURCE` the producer is killed, in the middle of a number, before `feed` has started. It is then run again.
 
 Right: the job can still get the whole input, and saves no number that was never sent.
 Control: the producer is run as `kahn feed JOB SOURCE -- producer`.
@@ -21,11 +21,10 @@ with Site() as site:
     site.call("submit", site.network_file(network("sums", processes, ["in>copy", "copy>out"])))
 
     producer, feed = "sh -c 'head -c 4003 numbers; kill -KILL $$'", f"{KAHN} feed sums in"
+    # `feed` notices a producer that it has seen alive.
+    piped = f"{{ {producer}; touch died; }} | {{ until [ -e died ]; do sleep 0.01; done; {feed}; }}"
     first = site.execute(
-        "sh",
-        "-c",
-        f"{feed} -- {producer}" if "--control" in sys.argv else f"{producer} | {feed}",
-        check=False,
+        "sh", "-c", f"{feed} -- {producer}" if "--control" in sys.argv else piped, check=False
     )
     again = site.call("feed", "sums", "in", "--", "cat", "numbers", check=False)
     waited, saved = site.call("wait", "sums", check=False), site.call("cat", "sums", "out").stdout
