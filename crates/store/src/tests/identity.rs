@@ -380,7 +380,13 @@ async fn a_hole_in_the_copy_of_the_logs_is_passed_only_on_the_users_word() {
         fs::write(path(lost), "damaged").unwrap();
         assert_says(restore().await, "missing or damaged");
 
-        if is_put_back { fs::write(path(lost), sound) } else { fs::remove_file(path(2)) }.unwrap();
+        if is_put_back {
+            fs::write(path(lost), sound).unwrap();
+        } else {
+            fs::remove_file(path(2)).unwrap();
+            assert_says(restore().await, "cannot be read");
+            fs::remove_file(path(lost)).unwrap();
+        }
         let records = restore().await.unwrap().log().read(1).await.unwrap().records;
         assert_eq!(records, if is_put_back { &["1", "2", "3", "restored"][..] } else { &["1", "restored"] });
     }
