@@ -21,14 +21,18 @@ class Arrivals:
     def __init__(self, store: str, job: str, sink: str, record_bytes: int) -> None:
         self.times: list[float] = []
         command = [KAHN, "cat", job, sink, "--follow", "--store", store]
-        self.thread = threading.Thread(target=self.follow, args=(command, record_bytes), daemon=True)
+        self.cat = subprocess.Popen(command, stdout=subprocess.PIPE)
+        self.thread = threading.Thread(target=self.follow, args=(record_bytes,), daemon=True)
         self.thread.start()
 
-    def follow(self, command: list[str], record_bytes: int) -> None:
-        with subprocess.Popen(command, stdout=subprocess.PIPE) as cat:
+    def follow(self, record_bytes: int) -> None:
+        with self.cat as cat:
             assert cat.stdout
             while len(cat.stdout.read(record_bytes)) == record_bytes:
                 self.times.append(time.time())
+
+    def stop(self) -> None:
+        self.cat.kill()
 
     def wait_for(self, records: int) -> None:
         while len(self.times) < records:

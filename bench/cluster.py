@@ -16,9 +16,9 @@ KAHN = os.environ.get("KAHN", str(Path(__file__).resolve().parents[1] / "target/
 Json = dict[str, Any]
 
 
-def kahn(*words: object) -> str:
+def kahn(*words: object, timeout: float | None = None) -> str:
     """Runs a command that must succeed, and returns what it printed."""
-    return subprocess.run([KAHN, *map(str, words)], stdout=subprocess.PIPE, text=True, check=True).stdout
+    return subprocess.check_output([KAHN, *map(str, words)], text=True, timeout=timeout)
 
 
 def percentile(values: Sequence[float], percent: float) -> float:

@@ -80,7 +80,7 @@ def network_usage() -> list[int]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("report", type=Path)
-    parser.add_argument("name", help="the program's role, such as worker")
+    parser.add_argument("name", help="the program's role, such as worker, or worker-2 for one of several")
     parser.add_argument("--period", type=float, default=4, help="seconds between samples")
     parser.add_argument(
         "--restart-after", type=float, default=1, help="seconds; a program that exits 0 is done"

@@ -1,6 +1,7 @@
 """Runs one observation on the cluster of $KAHN_STORE, follows its lag, and prints its figures and digest.
 
-Flags that aren't listed here go to `kahn observe`. The report folder gets NAME.json, for `fleet.report`.
+Flags that aren't listed here go to `kahn observe`. The report folder gets NAME.json, for `fleet.table` and
+`fleet.report`, even if the job hangs or this program is ended.
 """
 
 from __future__ import annotations
@@ -11,8 +12,10 @@ import itertools
 import json
 import os
 import re
+import signal
 import statistics
 import subprocess
+import sys
 import time
 from collections import Counter
 from pathlib import Path
@@ -20,12 +23,15 @@ from pathlib import Path
 from arrivals import Arrivals
 from cluster import Json, digest, kahn, percentile
 from fleet.live import gaps, report_gaps, unplaced_bytes
+from fleet.puts import Puts
 from observation import BEAM_BLOCK_BYTES, BLOCK_BYTES, BLOCK_SECONDS, report_growths
 
 # Capacities that no deadlock needs more than, by a pattern of the channel's name.
 GENEROUS = {"raw_fork_.*->gate_": "90MiB", "->(station_rfi_|rfi_merge)": "1MiB"}
 # Events may come after the job's end.
 GAP_EVENTS_WITHIN = 40
+# The longest wait for a command, and for a cancelled job to stop.
+PATIENCE = 30
 
 
 def arguments() -> tuple[argparse.Namespace, list[str]]:
@@ -58,6 +64,11 @@ def first_sample(status: Json) -> float:
     return float(status.get("antennas_start") or status["origin"])
 
 
+def end_of(run: Json) -> float:
+    """When the job stopped, or else when it was left."""
+    return float(run["status"]["stopped_at"] or run["left"])
+
+
 def beam_lags(run: Json) -> list[tuple[float, float]]:
     """For each block of a beam: how far into the run it was saved, and how long after its last sample."""
     saved = [at - first_sample(run["status"]) for at in run["arrivals"]]
@@ -79,11 +90,14 @@ def is_life(event: Json) -> bool:
 
 def sample(job: str) -> tuple[Json, Json]:
     """Returns the job's status, and what is worth keeping of it."""
-    status, listing = json.loads(kahn("status", job, "--json")), json.loads(kahn("workers", "--json"))
+    asked = time.time()
+    status = json.loads(kahn("status", job, "--json", timeout=PATIENCE))
+    listing = json.loads(kahn("workers", "--json", timeout=PATIENCE))
     kinds = listing["jobs"].get(job, {}).get("kinds", {})
     live = (status.get("live_sources") or {}).values()
     return status, {
         "time": round(time.time(), 2),
+        "took": round(time.time() - asked, 2),
         "state": status["state"],
         "lag": max((kind["lag_nanoseconds"] / 1e9 for kind in kinds.values()), default=None),
         "judged": round(status["sinks"]["verdicts"]["saved_bytes"] * BLOCK_SECONDS, 1),
@@ -99,37 +113,44 @@ def sample(job: str) -> tuple[Json, Json]:
 
 
 def events_of(job: str) -> list[Json]:
-    events = (json.loads(line) for line in kahn("events", job, "--json").splitlines())
+    events = map(json.loads, kahn("events", job, "--json", timeout=PATIENCE).splitlines())
     return [{key: value for key, value in event.items() if key not in ("cycle", "waits")} for event in events]
 
 
-def follow(job: str, options: argparse.Namespace) -> tuple[Json, list[Json]]:
-    samples, deadline = [], time.time() + options.give_up
+def follow(job: str, options: argparse.Namespace, run: Json) -> None:
+    """Adds to the record until the job has stopped, or has not obeyed its cancel."""
+    deadline = time.time() + options.give_up
     with (options.report / f"{job}.progress").open("w", buffering=1) as progress:
-        while True:
+        while time.time() < deadline + PATIENCE:
             try:
-                status, kept = sample(job)
-                samples.append(kept)
-                print(*(value for key, value in kept.items() if key != "hops"), file=progress)
-                if status["stopped_at"] is not None:
-                    return status, samples
                 if time.time() > deadline:
-                    kahn("cancel", job)
-            except subprocess.CalledProcessError:
+                    kahn("cancel", job, timeout=PATIENCE)
+                run["status"], kept = sample(job)
+                run["samples"].append(kept)
+                print(*(value for value in kept.values() if not isinstance(value, dict)), file=progress)
+                if run["status"]["stopped_at"] is not None:
+                    return
+            except subprocess.SubprocessError:
                 # Nobody answers for the workers between two leaders.
-                if time.time() > deadline + 60:
-                    raise
+                run["failed_looks"] += 1
             time.sleep(options.period)
+
+
+def add_events(job: str, options: argparse.Namespace, run: Json) -> None:
+    run["events"], deadline = events_of(job), time.time() + GAP_EVENTS_WITHIN
+    while options.live and unplaced_bytes(run["status"], run["events"]) and time.time() < deadline:
+        time.sleep(1)
+        run["events"] = events_of(job)
 
 
 def summarize(run: Json) -> None:
     status, samples, events = run["status"], run["samples"], run["events"]
     print(
-        f"{status['state']} ({status['cause']}), digest {run['digest']}, {samples[-1]['saved'] / 1e9:.2f} GB saved"
+        f"{status['state']} ({status['cause']}), digest {digest(status)}, {samples[-1]['saved'] / 1e9:.2f} GB saved"
     )
     if status["origin"] is None:
         return
-    seconds = status["stopped_at"] - first_sample(status)
+    seconds = end_of(run) - first_sample(status)
     speed = run["inputs"] * samples[-1]["judged"] / BLOCK_SECONDS * BLOCK_BYTES / 1e6 / seconds
     print(
         f"started {status['origin'] - run['submitted']:.1f} s after submission; {samples[-1]['judged']} s of sky in "
@@ -175,28 +196,29 @@ def main() -> None:
         "flags": flags,
         "pace": pace,
         "submitted": time.time(),
+        "samples": [],
+        "failed_looks": 0,
+        "events": [],
     }
     workers = ["--workers", options.workers] if options.workers else []
     switches = ["--no-balancing"] * options.no_balancing + ["--no-detection"] * options.generous
     kahn("submit", network, *workers, *switches)
     beam = Arrivals(os.environ["KAHN_STORE"], job, "beam_0", BEAM_BLOCK_BYTES)
+    puts = Puts()
     network.unlink()
-    status, samples = follow(job, options)
-    beam.thread.join(30)
-    events, deadline = events_of(job), time.time() + GAP_EVENTS_WITHIN
-    while options.live and unplaced_bytes(status, events) and time.time() < deadline:
-        time.sleep(1)
-        events = events_of(job)
-    run |= {
-        "status": status,
-        "samples": samples,
-        "events": events,
-        "arrivals": beam.times,
-        "digest": digest(status),
-    }
-    (options.report / f"{job}.json").write_text(json.dumps(run))
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("ended by a signal"))
+    try:
+        follow(job, options, run)
+        puts.stop()
+        beam.thread.join(PATIENCE)
+        with contextlib.suppress(subprocess.SubprocessError):
+            add_events(job, options, run)
+    finally:
+        beam.stop()
+        run |= {"left": time.time(), "arrivals": beam.times, "puts": puts.seconds}
+        (options.report / f"{job}.json").write_text(json.dumps(run))
     summarize(run)
-    if other and other["digest"] != run["digest"]:
+    if other and digest(other["status"]) != digest(run["status"]):
         raise SystemExit(f"the bytes differ from those of {options.same_as}")
     if other:
         print(f"the bytes are those of {options.same_as}")

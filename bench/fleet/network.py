@@ -1,4 +1,7 @@
-"""Measures what the network alone allows: every machine sends zeros to every other, as in the corner turn."""
+"""Measures what the network alone allows: every machine sends zeros to every other, as in the corner turn.
+
+The report folder gets `network`, which has the bytes that this machine took in each second, for `fleet.table`.
+"""
 
 from __future__ import annotations
 
@@ -6,6 +9,7 @@ import argparse
 import selectors
 import socket
 import time
+from pathlib import Path
 
 from fleet.keep import machine_usage
 
@@ -18,6 +22,7 @@ def addresses(hosts: str) -> list[str]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("report", type=Path)
     parser.add_argument("hosts", type=addresses, help="the other machines, with commas between")
     parser.add_argument("--start", type=float, required=True, help="a Unix second by which all are listening")
     parser.add_argument("--seconds", type=float, default=6)
@@ -51,6 +56,7 @@ def main() -> None:
         f"{received / 1e6 / options.seconds:.1f} MB/s in, {busy:.2f} cores busy, {stolen:.2f} stolen",
         flush=True,
     )
+    (options.report / "network").write_text(f"{received / options.seconds:.0f}\n")
     # Those that began later are still sending.
     time.sleep(3)
 

@@ -116,4 +116,5 @@ for fault in ${faults//,/ }; do
 done
 wait $measuring
 python3 -m fleet.report "$report/m0/run.json" "$report"
+python3 -m fleet.table "$report" "$report/m0/run.json"
 ((senders == 0)) || on 0 python3 -m fleet.measure "$report/m0" generators --same-as run "$@" | tail -1

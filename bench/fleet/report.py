@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import argparse
-import csv
 import itertools
 import json
 import math
@@ -13,7 +12,8 @@ from pathlib import Path
 
 from arrivals import fault_costs
 from cluster import Json
-from fleet.measure import beam_lags, first_sample, lag_figures, restarts, summarize
+from fleet.machines import rows_between
+from fleet.measure import beam_lags, end_of, first_sample, lag_figures, restarts, summarize
 
 # A worker is lost once it has been silent for this many seconds.
 SILENCE = 3
@@ -26,9 +26,7 @@ LOADS = ("cpu", "machine_cpu", "stolen_cpu", "segments", "resent", "bytes_in", "
 
 def usage(file: Path, start: float, end: float) -> Json | None:
     """A program's mean load between two times, in cores, and its peak memory so far."""
-    with file.open() as lines:
-        rows = [{key: float(value) for key, value in row.items()} for row in csv.DictReader(lines)]
-    rows = [row for row in rows if start <= row["time"] <= end]
+    rows = rows_between(file, start, end)
     if len(rows) < 2:
         return None
     rise = {key: rows[-1][key] - rows[0][key] for key in rows[0]}
@@ -84,7 +82,7 @@ def all_faults(run: Json, files: list[Path]) -> list[tuple[float, str]]:
     for at, what in sorted((float(at), what) for at, what in lines):
         if faults and at < faults[-1][0] + TOGETHER:
             faults[-1] = (faults[-1][0], f"{faults[-1][1]} and {what}")
-        elif first_sample(run["status"]) <= at <= run["status"]["stopped_at"]:
+        elif first_sample(run["status"]) <= at <= end_of(run):
             faults.append((at, what))
     for at, cause in noticed_faults(run):
         if not any(-SILENCE <= at - known <= EXPLAINS for known, _ in faults):
@@ -159,7 +157,7 @@ def main() -> None:
     report_hops(run, min((at for at, _ in faults), default=math.inf))
     roles = defaultdict(list)
     for file in sorted(options.machines.glob("*/*.csv")):
-        if program := usage(file, run["status"]["origin"] + options.since, run["status"]["stopped_at"]):
+        if program := usage(file, run["status"]["origin"] + options.since, end_of(run)):
             roles[file.stem.partition("-")[0]].append(program)
     for role, programs in roles.items():
         report_role(role, programs)
