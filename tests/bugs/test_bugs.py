@@ -18,14 +18,18 @@ from side_by_side import Plan, measure
 HERE = Path(__file__).parent
 ROOT = HERE.parents[1]
 SERVICES = Path(os.environ.get("KAHN_SERVICES_DIR", ROOT / "target/services")).resolve()
-# `operator/_own_kinds.py` fills it, with earlier releases too.
+# `operator/_own_kinds.py` fills both.
 BUILDS = Path(os.environ.get("KAHN_BUILDS", ROOT / "target/own-builds")).resolve()
-RELEASE = BUILDS / "source-df82f81"
+RELEASES = Path(os.environ.get("KAHN_RELEASES", BUILDS)).resolve()
+RELEASE = RELEASES / "source-df82f81"
 # Each has its own ports and mounts, and leaves no process behind.
 ISOLATE = ["unshare", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 START = ["sh", "-c", 'ip link set lo up && "$@"; exit $?', "sh"]
-# Most scripts use a tenth of this, but far more at times. Those in science/ compute all the time.
-CORES_EACH, CORES_EACH_TIMED = 2, 8
+# Most scripts use a fifth of a core, but far more at times. Those in science/ compute all the time.
+CORES_EACH, CORES_EACH_LIVE, CORES_EACH_TIMED = 2 / 3, 2, 8
+# A script with one of these words has packets that cannot wait, or servers that are slow to start.
+LIVE = re.compile("antenna|observe|capture|station|listener|night|sender|minio", re.IGNORECASE)
+RUNS_EACH = int(os.environ.get("KAHN_RUNS", "1"))
 LONGEST_SECONDS = 1000
 # Folders for temporary files, one to a line, which the scripts take in turn. On one disk they queue for their syncs.
 DISKS = cycle(os.environ.get("KAHN_TEST_DISKS", "").splitlines() or [None])
@@ -33,11 +37,13 @@ DISKS = cycle(os.environ.get("KAHN_TEST_DISKS", "").splitlines() or [None])
 ENVIRONMENT = {
     "OLD": str(RELEASE / "target/quick/kahn"),
     "OLD_PYTHON": str(RELEASE / "python/src"),
-    "D23B0EF": str(BUILDS / "source-d23b0ef/target/quick/kahn"),
-    "RELEASE_36BDD967": str(BUILDS / "source-36bdd967/target/quick/kahn"),
+    "D23B0EF": str(RELEASES / "source-d23b0ef/target/quick/kahn"),
+    "RELEASE_36BDD967": str(RELEASES / "source-36bdd967/target/quick/kahn"),
+    "RELEASE_FBD7538B": str(RELEASES / "source-fbd7538b/target/quick/kahn"),
     **os.environ,
     "PYTHONPATH": str(HERE),
     "KAHN_BUILDS": str(BUILDS),
+    "KAHN_RELEASES": str(RELEASES),
     "CARGO_NET_OFFLINE": "true",
     "KAHN": os.path.abspath(os.environ.get("KAHN", ROOT / "target/release/kahn")),
     "KAHN_SOURCE": str(ROOT),
@@ -66,21 +72,22 @@ def run(name):
 def needs_missing_history(name):
     shallow = subprocess.check_output(["git", "rev-parse", "--is-shallow-repository"], cwd=ROOT)
     return shallow.strip() == b"true" and re.search(
-        r'"OLD"|"D23B0EF"|"RELEASE_36BDD967"|"82c55b8"', (HERE / f"{name}.py").read_text()
+        r'"OLD"|"D23B0EF"|"RELEASE_\w+"|"82c55b8"', (HERE / f"{name}.py").read_text()
     )
 
 
 def planned(name):
     seconds, cpu = COSTS.get(name, (1, 0))
     is_science = name.startswith("science/")
-    least = CORES_EACH_TIMED if name in TIMED else CORES_EACH
+    is_live = is_science or LIVE.search((HERE / f"{name}.py").read_text())
+    least = CORES_EACH_TIMED if name in TIMED else CORES_EACH_LIVE if is_live else CORES_EACH
     plan = Plan(partial(run, name), max(least, 2 * cpu / seconds), seconds, is_apart=name in TIMED)
     # Each kind has its own place in the schedule of .ci/run.
     kind = "apart" if name in TIMED else "computes" if is_science else "lasts" if seconds > 600 else "waits"
     return pytest.param(name, marks=[pytest.mark.program(plan=plan), getattr(pytest.mark, kind)])
 
 
-@pytest.mark.parametrize("name", [planned(name) for name in SCRIPTS])
+@pytest.mark.parametrize("name", [planned(name) for name in SCRIPTS for _ in range(RUNS_EACH)])
 def test_script(name, outcome):
     if outcome.returncode and needs_missing_history(name):
         pytest.xfail("it builds an earlier release, which a shallow clone lacks")

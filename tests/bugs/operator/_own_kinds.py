@@ -1,7 +1,8 @@
 """Builds a user's own binary against the repository at $KAHN_SOURCE (default: this one), or against a release in its history.
 
-A first build takes minutes, so they are kept in $KAHN_BUILDS (default: target/own-builds). Run by itself, this file builds
-what all the scripts need, which takes the network. For that, it runs each script that imports `build` or `binaries` as far
+A first build takes minutes, so they are kept in $KAHN_BUILDS (default: target/own-builds). Those of releases never change, so
+checkouts can share them in $KAHN_RELEASES (default: the same).
+Run by itself, this file builds what all the scripts need, which takes the network. For that, it runs each script that imports `build` or `binaries` as far
 as its first call of one. So a script asks for all its binaries at once, and before it starts anything."""
 
 import fcntl
@@ -16,6 +17,7 @@ from pathlib import Path
 
 SOURCE = Path(os.environ.get("KAHN_SOURCE") or Path(__file__).resolve().parents[3]).resolve()
 BUILDS = Path(os.environ.get("KAHN_BUILDS", SOURCE / "target/own-builds")).resolve()
+RELEASES = Path(os.environ.get("KAHN_RELEASES", BUILDS)).resolve()
 MANIFEST = """
 [package]
 name = "own"
@@ -36,11 +38,13 @@ debug = false
 def source_of(release):
     if not release:
         return SOURCE
-    folder = BUILDS / f"source-{release}"
+    folder = RELEASES / f"source-{release}"
     if not folder.exists():
         files = subprocess.run(["git", "archive", release], cwd=SOURCE, capture_output=True, check=True)
-        folder.mkdir(parents=True)
-        subprocess.run(["tar", "x"], cwd=folder, input=files.stdout, check=True)
+        part = folder.with_suffix(".part")
+        part.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["tar", "x"], cwd=part, input=files.stdout, check=True)
+        part.rename(folder)
     return folder
 
 
@@ -59,10 +63,9 @@ def build(site, name, main, release=None):
 
 
 def compiled(main, release=None, radio=True):
-    crate = BUILDS / f"crate-{release or 'now'}"
-    binary = (
-        BUILDS / "binaries" / hashlib.sha256(f"{release} {radio} {main}".encode()).hexdigest()[:16] / "own"
-    )
+    home = RELEASES if release else BUILDS
+    crate = home / f"crate-{release or 'now'}"
+    binary = home / "binaries" / hashlib.sha256(f"{release} {radio} {main}".encode()).hexdigest()[:16] / "own"
     for folder in crate / "src", binary.parent:
         folder.mkdir(parents=True, exist_ok=True)
     with open(crate / "turn", "w") as turn:
@@ -81,7 +84,10 @@ def compiled(main, release=None, radio=True):
 def build_release(release):
     """The binary of a release is then in `source-RELEASE/target/quick`."""
     line = ["cargo", "build", "--quiet", "--profile", "quick", "--bin", "kahn", "--target-dir", "target"]
-    subprocess.run(line, cwd=source_of(release), check=True)
+    source = source_of(release)
+    if not (source / "target/quick/kahn").exists():
+        subprocess.run(line, cwd=source, check=True)
+        shutil.rmtree(source / "target/quick/deps")
 
 
 def build_for_scripts():
@@ -97,6 +103,7 @@ if __name__ == "__main__":
         builds = [pool.submit(build_for_scripts), pool.submit(compiled, "fn main() {}")]
         if shallow.strip() == b"false":
             builds.append(pool.submit(compiled, "fn main() {}", "82c55b8"))
-            builds += [pool.submit(build_release, release) for release in ("df82f81", "d23b0ef", "36bdd967")]
+            releases = "df82f81", "d23b0ef", "36bdd967", "fbd7538b"
+            builds += [pool.submit(build_release, release) for release in releases]
     for done in builds:
         done.result()
