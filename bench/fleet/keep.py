@@ -64,23 +64,25 @@ def thread_usage(pid: int, seen: dict[str, dict[str, float]]) -> list[float]:
     return [sums[duty] for duty in ("computing", "sockets", "disks", "lanes_ready")]
 
 
-def network_usage() -> list[int]:
-    """The machine's TCP segments sent and sent again, its IP bytes in and out, and its datagrams in."""
-    text = Path("/proc/net/snmp").read_text() + Path("/proc/net/netstat").read_text()
-    lines = [line.split() for line in text.splitlines()]
+def network_usage(interface: str) -> list[int]:
+    """The machine's TCP segments sent and sent again, an interface's bytes in and out, and the datagrams in."""
+    devices = dict(line.strip().split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    bytes_in, bytes_out = devices[interface].split()[::8]
+    lines = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines()]
     counts = {
         names[0] + name: count
         for names, values in zip(lines[::2], lines[1::2], strict=True)
         for name, count in zip(names, values, strict=True)
     }
-    keys = ("Tcp:OutSegs", "Tcp:RetransSegs", "IpExt:InOctets", "IpExt:OutOctets", "Udp:InDatagrams")
-    return [int(counts[key]) for key in keys]
+    figures = counts["Tcp:OutSegs"], counts["Tcp:RetransSegs"], bytes_in, bytes_out, counts["Udp:InDatagrams"]
+    return [int(figure) for figure in figures]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("report", type=Path)
     parser.add_argument("name", help="the program's role, such as worker, or worker-2 for one of several")
+    parser.add_argument("--interface", default="eth0", help="the one that carries the cluster's traffic")
     parser.add_argument("--period", type=float, default=4, help="seconds between samples")
     parser.add_argument(
         "--restart-after", type=float, default=1, help="seconds; a program that exits 0 is done"
@@ -105,7 +107,7 @@ def main() -> None:
                 busy, stolen = machine_usage()
                 row = f"{time.time():.1f},{starts},{earlier_cpu + cpu:.2f},{resident},{peak},{busy:.2f},{stolen:.1f}"
                 seconds = (f"{it:.2f}" for it in (*idle_usage(), *thread_usage(program.pid, threads)))
-                print(row, *network_usage(), *seconds, sep=",", file=samples)
+                print(row, *network_usage(options.interface), *seconds, sep=",", file=samples)
                 time.sleep(options.period)
             print(f"{time.time():.1f}: exited with {program.returncode}", file=log, flush=True)
             if program.returncode == 0:
