@@ -74,8 +74,8 @@ def test_pyuvdata_calibrates_the_scan_with_its_own_gains(calibrator):
     assert table.flag_array[:, 1:].mean() < 0.1
     data.flag_array[:] = data.nsample_array == 0
     assert abs(fluxes(data, 1) - 1).max() > 0.4
-    data.telescope.set_feeds_from_x_orientation("east", polarization_array=data.polarization_array)
-    data.telescope.mount_type = table.telescope.mount_type
+    assert data.telescope.get_x_orientation_from_feeds() == "east"
+    assert (data.telescope.feed_array == table.telescope.feed_array).all()
     with pytest.warns(UserWarning, match="gain_scale|pol_convention"):
         assert abs(fluxes(uvcalibrate(data, table, inplace=False), 1) - 1).max() < 0.03
 

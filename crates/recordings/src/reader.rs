@@ -65,6 +65,9 @@ pub struct Description {
     pub sideband: Option<Sideband>,
     /// What a VDIF file says has made it.
     pub maker: Option<Maker>,
+    /// The station that a VDIF file's frames name.
+    #[serde(skip)]
+    pub station: Option<u16>,
     /// Why what the file says of its band or its time makes no sense. Those are then left out.
     pub objection: Option<String>,
     /// How the file was cut short, if it was. All that is whole is read.

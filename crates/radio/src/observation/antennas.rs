@@ -4,7 +4,10 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::path::Path;
 
+use kahn_kinds::Live;
+use kahn_process::Params;
 use kahn_process::prelude::*;
+use kahn_recordings::Recording;
 use serde::de::{self, value::SeqAccessDeserializer};
 use serde_json::Value;
 
@@ -94,16 +97,15 @@ impl Antenna {
         }
     }
 
-    /// `usual` is the `input` of an antenna that has none.
+    /// `usual` is the array's `input`.
     pub fn inputs(&self, band: Band, usual: Option<&Value>, directory: &Path) -> Result<Vec<Input>> {
         let Some(given) = self.input.as_ref().or(usual) else {
             return Ok((0..band.polarisations).map(|_| Input::Generator {}).collect());
         };
         let input = |(polarisation, table): (usize, &Value)| {
-            let input = Input::parse(
-                table.as_object().context("an `input` is a table with a `kind`")?.clone(),
-                directory,
-            )?;
+            let table = table.as_object().context("an `input` is a table with a `kind`")?;
+            let usual = usual.and_then(|usual| usual.get(polarisation).unwrap_or(usual).as_object());
+            let input = Input::parse(completed(table, usual), directory)?;
             if given.is_array() || band.polarisations == 1 {
                 Ok(input)
             } else {
@@ -132,6 +134,27 @@ impl Antenna {
             .map(seconds)
             .collect()
     }
+}
+
+/// An antenna's `input`, with the keys that it lacks from the array's. One of another kind stands alone, as does a bare
+/// `live`, which is fed, and one that has a sender or file in place of the array's.
+fn completed(own: &Params, usual: Option<&Params>) -> Params {
+    let is_part_of = |usual: &&Params| {
+        let is_replaced = |key: &&str| own.contains_key(*key) && usual.contains_key(*key);
+        let is_known =
+            [Live::NAME, Recording::NAME].iter().any(|kind| own.get("kind").is_some_and(|it| it == kind));
+        is_known
+            && own.get("kind") == usual.get("kind")
+            && own.len() > 1
+            && !["sender", "path"].iter().any(is_replaced)
+    };
+    usual
+        .filter(is_part_of)
+        .into_iter()
+        .flatten()
+        .chain(own)
+        .map(|(key, value)| (key.clone(), value.clone()))
+        .collect()
 }
 
 fn by_polarisation<'a>(band: Band, key: &str, given: &'a Value) -> Result<Vec<&'a Value>> {

@@ -1,7 +1,7 @@
 //! Where each antenna's raw blocks come from.
 
 use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use kahn_kinds::{Live, Slice};
 use kahn_network::{ByteSize, Network, ProcessHandle};
@@ -9,8 +9,8 @@ use kahn_process::Params;
 use kahn_process::prelude::*;
 use kahn_recordings::Recording;
 
+use super::Plan;
 use super::live::Sending;
-use super::{Plan, RecordingFormat};
 use crate::antenna::channelizer::LEAST_GAP;
 use crate::antenna::generator::Generator;
 use crate::elements::BLOCK_BYTES;
@@ -109,40 +109,4 @@ impl Input {
         network.connect(endless.output_at(0), limit.input(Slice::IN));
         limit
     }
-}
-
-/// The recordings `antenna_0`, `antenna_1` and so on in a directory.
-pub fn recordings_in(directory: &Path) -> Result<Vec<PathBuf>> {
-    let shown = directory.display();
-    let directory = directory.canonicalize().with_context(|| format!("cannot open {shown}"))?;
-    let path_of = |antenna| {
-        let paths =
-            [RecordingFormat::Vdif, RecordingFormat::Dada].map(|format| format.path(&directory, antenna));
-        paths.into_iter().find(|path| path.exists())
-    };
-    let paths: Vec<_> = (0..).map_while(path_of).collect();
-    ensure!(!paths.is_empty(), "{shown} has no antenna_0.vdif or antenna_0.dada");
-    for entry in directory.read_dir()? {
-        let path = entry?.path();
-        ensure!(
-            paths.contains(&path)
-                || path
-                    .extension()
-                    .is_none_or(|end| !end.eq_ignore_ascii_case("vdif") && !end.eq_ignore_ascii_case("dada")),
-            "{} would not be played: number the recordings from antenna_0, once each and with none left out",
-            path.display()
-        );
-    }
-    Ok(paths)
-}
-
-/// The inputs from a file for each of them, or for each antenna with both polarisations in it.
-pub fn from_recordings(paths: Vec<PathBuf>, inputs: usize, polarisations: usize) -> Result<Vec<Input>> {
-    let (found, antennas) = (paths.len(), inputs / polarisations);
-    ensure!(found == inputs || found == antennas, "--input has {found} recordings, for {antennas} antennas");
-    let streams = inputs / found;
-    let input = |number: usize| {
-        Input::Recording(Box::new(Recording::new(&paths[number / streams]))).of_polarisation(number % streams)
-    };
-    (0..inputs).map(input).collect()
 }

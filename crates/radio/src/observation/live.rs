@@ -34,8 +34,7 @@ pub struct Sending {
 impl Sending {
     /// Its VDIF station, if the workers listen to it.
     pub(super) fn station(&self, antenna: usize) -> Result<Option<u16>> {
-        if self.sender.is_none() {
-            ensure!(*self == Self::default(), "give its `sender`: the host that its packets come from");
+        if *self == Self::default() {
             return Ok(None);
         }
         let text = |it: &serde_json::Value| it.as_str().map_or_else(|| it.to_string(), String::from);
@@ -73,6 +72,9 @@ pub(super) fn heard(
             Input::Generator {} if is_played => (Some(number as u16), Sending::default()),
             _ if is_played => {
                 bail!("only a simulated sky can be played, and antenna {number} is no generator")
+            }
+            Input::Live(sending) if sending.sender.is_none() && *sending != Sending::default() => {
+                bail!("antenna {number}: give its `sender`: the host that its packets come from")
             }
             Input::Live(sending) => (
                 sending.station(number).with_context(|| format!("antenna {number}"))?,

@@ -15,6 +15,7 @@ mod inputs;
 mod live;
 mod manifest;
 mod recordings;
+mod replay;
 mod rulings;
 mod site;
 mod steering;
@@ -407,12 +408,12 @@ impl Observation {
 
     /// Each polarisation of each antenna.
     fn inputs(&self, file: Option<&ArrayFile>, division: Band) -> Result<Vec<Input>> {
-        let recordings = self.input.as_deref().map(inputs::recordings_in).transpose()?;
+        let recordings = self.input.as_deref().map(replay::Folder::open).transpose()?;
         let mut inputs = match file {
             Some(file) => self.in_array_file(file.inputs(division))?,
             None => {
-                let antennas =
-                    self.antennas.or(recordings.as_ref().map(Vec::len)).unwrap_or(DEFAULT_ANTENNAS);
+                let found = recordings.as_ref().map(replay::Folder::by_place).transpose()?;
+                let antennas = self.antennas.or(found.map(<[_]>::len)).unwrap_or(DEFAULT_ANTENNAS);
                 (0..count_inputs(division, antennas, 1)?).map(|_| Input::Generator {}).collect()
             }
         };
@@ -423,7 +424,7 @@ impl Observation {
                 number / division.polarisations
             );
         }
-        inputs::from_recordings(recordings, inputs.len(), division.polarisations)
+        recordings.inputs(&inputs, division.polarisations)
     }
 
     fn in_array_file<T>(&self, result: Result<T>) -> Result<T> {

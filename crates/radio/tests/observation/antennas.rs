@@ -147,3 +147,17 @@ fn a_table_gives_each_polarisation_its_own_station_and_route() {
         );
     }
 }
+
+#[test]
+fn a_tables_columns_complete_the_arrays_input() {
+    let directory = tempfile::tempdir().unwrap();
+    let keys = "centre_frequency = 60e6\nbeams = [{ ra = 1, dec = 2 }]\nantennas = 'a.csv'\n\
+                input = { kind = 'live', sender = 'a', group = '239.0.0.1:5' }";
+    std::fs::write(directory.path().join("array.toml"), format!("{SITE}{keys}")).unwrap();
+    std::fs::write(directory.path().join("a.csv"), "number,e,n,u,station,sender\n11,0,0,0,7,\n12,9,0,0,8,b")
+        .unwrap();
+    let array = Some(directory.path().join("array.toml"));
+    let (heard, _) = Observation { array, ..Observation::default() }.heard().unwrap();
+    let found = heard.iter().map(|it| (it.station, it.sending.sender.as_deref(), it.sending.group.is_some()));
+    assert_eq!(Vec::from_iter(found), [(7, Some("a"), true), (8, Some("b"), false)]);
+}

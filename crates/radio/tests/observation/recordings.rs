@@ -4,10 +4,11 @@ use std::path::Path;
 
 use kahn_dsp::CHANNELS;
 use kahn_network::Network;
+use kahn_process::Result;
 use kahn_radio::elements::BLOCK_BYTES;
 use kahn_radio::{Observation, RecordingFormat, Sideband, Tuning};
 use kahn_recordings::vdif::FrameHeader;
-use kahn_recordings::{Sample, Writer};
+use kahn_recordings::{Maker, Sample, Writer};
 use num_complex::Complex32;
 
 use crate::{Night, registry, seconds};
@@ -246,4 +247,45 @@ fn a_short_recording_costs_the_others_no_block() {
     let longer = std::fs::File::options().write(true).open(directory.path().join("antenna_1.dada")).unwrap();
     longer.set_len(4096 + 7 * BLOCK_BYTES as u64 / 4).unwrap();
     assert!(Night::of(&array(directory.path(), "channels = 64")).sinks["verdicts"].len() >= 7);
+}
+
+/// The files that three live antennas with these stations play, from files with these names, stations and makers.
+fn replayed(stations: [&str; 3], files: &[(&str, u16, Maker)]) -> Result<Vec<String>> {
+    let directory = tempfile::tempdir()?;
+    for &(name, station, maker) in files {
+        let writer = Writer::create(&directory.path().join(format!("antenna_{name}.vdif")), 500_000)?;
+        let mut writer = writer.made_by(maker).of_station(station).starting_at(1_800_000_000, 0)?;
+        writer.write(&[Sample { re: 1, im: 1 }; 20_000])?;
+        writer.finish()?;
+    }
+    let antenna =
+        |station| format!("{{ position = [0, 0, 0], input = {{ kind = 'live', station = {station} }} }}");
+    let text = format!(
+        "latitude = 0\nlongitude = 0\ncentre_frequency = 60e6\nbeams = [{{ ra = 0, dec = 0 }}]\n\
+         input = {{ kind = 'live', sender = 'a' }}\nantennas = [{}]",
+        stations.map(antenna).join(", ")
+    );
+    std::fs::write(directory.path().join("array.toml"), text)?;
+    let (array, input) = (Some(directory.path().join("array.toml")), Some(directory.path().to_owned()));
+    let name = |path: &Path| path.file_stem().unwrap().to_string_lossy().replace("antenna_", "");
+    Observation { array, input, ..Observation::default() }.survey()?.map(|it| Ok(name(&it?.1))).collect()
+}
+
+#[test]
+fn a_stations_file_is_played_for_the_antenna_of_that_station() {
+    let dumped = [("0", 0), ("1", 1), ("2", 2), ("Ef", 0x4566)].map(|(name, id)| (name, id, Maker::Unnamed));
+    assert_eq!(replayed(["2", "0", "1"], &dumped[..3]).unwrap(), ["2", "0", "1"]);
+    assert_eq!(replayed(["'Ef'", "2", "0"], &dumped).unwrap(), ["Ef", "2", "0"]);
+    let refusal = format!("{:#}", replayed(["0", "1", "5"], &dumped[..3]).unwrap_err());
+    assert!(refusal.contains("no recording of station 5, which is antenna 2"), "{refusal}");
+}
+
+#[test]
+fn files_that_tell_no_station_of_the_array_are_played_in_order() {
+    for (stations, maker) in
+        [([0, 1, 2], Maker::Antenna), ([0; 3], Maker::Unnamed), ([7, 8, 9], Maker::Unnamed)]
+    {
+        let files = [0, 1, 2].map(|place| (["0", "1", "2"][place], stations[place], maker));
+        assert_eq!(replayed(["2", "0", "1"], &files).unwrap(), ["0", "1", "2"]);
+    }
 }

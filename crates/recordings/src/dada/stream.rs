@@ -102,6 +102,7 @@ impl Stream {
             centre_frequency: tuning.centre_of(channel, &layout),
             sideband: tuning.sideband(),
             maker: None,
+            station: None,
             objection: this.first.tuning.clone().err(),
             truncation: this.truncation.take(),
             checksum,

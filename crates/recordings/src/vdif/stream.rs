@@ -58,6 +58,7 @@ impl Stream {
             centre_frequency: None,
             sideband: thread.sideband(),
             maker: Some(thread.maker),
+            station: Some(thread.origin.station),
             unrounded_rate: None,
             objection: None,
             truncation,

@@ -26,7 +26,7 @@ const MOST_FRAMES_PER_SECOND: i64 = 1 << 24;
 /// What a thread's frames have in common, besides their format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Origin {
-    station: u16,
+    pub station: u16,
     pub sample_rate: Option<u64>,
     is_upper: Option<bool>,
 }

@@ -9,7 +9,7 @@ from ..binary import PathLike
 from ..errors import BadInput
 from . import astrometry, freed
 from .files import replacing
-from .manifest import GAIN_QUALITY, Manifest, is_solved
+from .manifest import FEED_ANGLES, GAIN_QUALITY, Manifest, is_solved
 from .observation import Observation
 from .uvh5_header import PRODUCTS
 
@@ -153,9 +153,9 @@ def _antennas(manifest: Manifest) -> fits.BinTableHDU:
         "ANTARR": ("D", manifest.numbers),
         "ANTXYZ": ("3D", manifest.positions @ astrometry.earth_axes(manifest.site)),
         "POLTYA": ("1A", [feeds[0]] * count),
-        "POLAA": ("1E", [90.0] * count),
+        "POLAA": ("1E", [FEED_ANGLES["x"]] * count),
         "POLTYB": ("1A", [feeds[1:]] * count),
-        "POLAB": ("1E", [0.0] * count),
+        "POLAB": ("1E", [FEED_ANGLES["y"]] * count),
         "DELAYNS": ("2D", delays),
     }
     described = [fits.Column(name, form, array=np.array(values)) for name, (form, values) in columns.items()]

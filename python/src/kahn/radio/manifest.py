@@ -20,6 +20,9 @@ SAMPLE_BYTES = 2
 GOOD_ERROR = np.float32(0.1)
 """A gain with a greater error does not calibrate."""
 
+FEED_ANGLES = {"x": 90.0, "y": 0.0}
+"""In degrees from north through east. All products take X to point east."""
+
 DISPERSION = 4.148808e15
 """A pulse reaches `f` hertz this times its dispersion measure over `f^2` seconds late."""
 

@@ -8,7 +8,7 @@ import h5py
 import numpy as np
 
 from . import astrometry
-from .manifest import Manifest
+from .manifest import FEED_ANGLES, Manifest
 from .observation import Observation
 
 PRODUCTS = [-5, -6, -7, -8]
@@ -51,6 +51,7 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
             "lon": lon,
             "lat": lat,
         }
+    feeds = list(FEED_ANGLES)[: manifest.polarisations]
     fields = {
         "version": "1.2",
         "history": history,
@@ -65,6 +66,9 @@ def write(header: h5py.Group, observation: Observation, integrations: range, tel
         "antenna_numbers": np.array(manifest.numbers),
         "antenna_names": np.array(manifest.ascii_names, "S"),
         "antenna_positions": manifest.positions @ astrometry.earth_axes(site),
+        "Nfeeds": manifest.polarisations,
+        "feed_array": np.array([feeds] * manifest.antennas, "S"),
+        "feed_angle": np.radians([[FEED_ANGLES[feed] for feed in feeds]] * manifest.antennas),
         "Nbls": manifest.baselines,
         "Ntimes": len(integrations),
         "Nblts": len(integrations) * manifest.baselines,
