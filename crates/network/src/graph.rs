@@ -48,6 +48,9 @@ pub struct GraphProcess {
     pub cost: f64,
     /// What it saves, if it is a sink.
     pub saved: Option<SavedOutput>,
+    /// As [declared](kahn_process::Declaration::may_wait). Earlier releases stored none.
+    #[serde(default)]
+    pub may_wait: f64,
 }
 
 impl GraphProcess {
@@ -120,6 +123,9 @@ pub struct GraphChannel {
     /// A checksum of the type of its tokens, unless they are plain bytes. Earlier releases stored none.
     #[serde(default)]
     pub element: Option<u32>,
+    /// Whether `traffic` is only estimated. Earlier releases did not store this.
+    #[serde(default)]
+    pub is_traffic_guessed: bool,
 }
 
 impl GraphChannel {

@@ -128,6 +128,9 @@ pub struct Declaration {
     pub scratch_bytes: usize,
     /// Estimated CPU seconds for each second of the stream, if known. It guides placement.
     pub cost: Option<f64>,
+    /// The seconds of the stream by which it may fall behind before anything misses its output. Its thread then runs
+    /// other processes first, and its inputs get room for that backlog if there is memory.
+    pub may_wait: f64,
     /// Parameters that are added when a job is submitted, by a kind that is given the name of a file. With a
     /// checksum among them, it can refuse another file that has taken that name.
     pub pinned: Params,

@@ -275,7 +275,10 @@ impl Shard {
     #[inline]
     pub(crate) fn block_if_overfull(&mut self, process: ProcessIndex) -> bool {
         let overfull = self.processes.first_overfull(process, |queue| self.channels.is_overfull(queue));
-        overfull.inspect(|&queue| self.block(process, Wait::Write(queue))).is_some()
+        let Some(queue) = overfull else { return false };
+        self.block(process, Wait::Write(queue));
+        self.channels[queue].reader.inspect(|&reader| self.agenda.note_full_input(reader));
+        true
     }
 
     /// Ends processes, or leaves them stuck, and then any whose every reader is over. One that is still open

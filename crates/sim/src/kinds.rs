@@ -90,6 +90,8 @@ impl Pace {
 struct Timed<K> {
     /// The job's index, and the process's in its graph.
     id: [usize; 2],
+    #[serde(default)]
+    may_wait: f64,
     #[serde(flatten)]
     kind: K,
 }
@@ -117,6 +119,7 @@ impl<K: Kind> Kind for Timed<K> {
     type Input = K::Input;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
+        declare.may_wait = self.may_wait;
         self.kind.declare(declare)
     }
 

@@ -1,6 +1,7 @@
 //! How the leader makes each worker's part of a run.
 
 mod backlogs;
+mod depths;
 mod memory;
 mod packing;
 mod planner;

@@ -13,6 +13,7 @@ use kahn_protocol::ledger::Job;
 use kahn_protocol::plan::{Beyond, Contact, EndPlan, Place, ProcessPlan, ShardPlan, WorkerPlan};
 use kahn_protocol::usage::StageId;
 
+use super::depths::{self, Depths};
 use super::memory::{
     END_BYTES, PEER_BYTES, certain_memory, footprint, lasting_memory, outside_footprint, passing_bytes,
     process_bytes, reservations, transient_memory,
@@ -253,8 +254,9 @@ impl Planner<'_> {
     ) -> Result<(Layout, Vec<WorkerPlan>), Unfit> {
         let (mut shards, places) = self.shards(slots, restored, seats.filter(|_| !windows.is_empty()));
         let (mut plans, ports) = (self.worker_plans(&places, &shards), self.port_limits());
+        let depths = Depths::new(self, slots);
         for (plan, host) in plans.iter_mut().zip(self.hosts) {
-            let own: Vec<_> = on_worker(&mut shards, plan.index).collect();
+            let mut own: Vec<_> = on_worker(&mut shards, plan.index).collect();
             let (needed, promised) = self.needed(plan, &own);
             plan.transient = transient_memory(self.graph, &own);
             plan.overdraft = needed.saturating_sub(host.memory);
@@ -272,7 +274,9 @@ impl Planner<'_> {
                     self.advice(needed)
                 )));
             }
-            self.size_queues(own, &ports, host.memory.saturating_sub(needed));
+            let room = host.memory.saturating_sub(needed);
+            let given = self.size_queues(&mut own, &ports, room);
+            depths.deepen(&mut own, depths::allowance(host.memory, room, given));
         }
         agree_on_windows(&mut shards, windows);
         for shard in shards.into_values() {
@@ -285,6 +289,19 @@ impl Planner<'_> {
 
     pub(super) fn channel(&self, id: ChannelId) -> &GraphChannel {
         &self.graph.channels[id as usize]
+    }
+
+    /// As [`ShardPlan::pace`].
+    pub(super) fn pace(&self) -> Option<f64> {
+        match self.job.submission.live_sources.is_empty() {
+            true => kahn_network::slowest_pace(self.graph.processes.iter().map(|process| &process.params)),
+            false => Some(1.0),
+        }
+    }
+
+    /// As [`ShardPlan::keeps`].
+    pub(super) fn keeps(&self) -> bool {
+        self.workers.len() > 1 && !self.audit && self.job.may_follow_clock()
     }
 
     /// The weight of the tokens that each process starts with, on each of its channels.
@@ -313,10 +330,7 @@ impl Planner<'_> {
         seats: Option<&[u32]>,
     ) -> (BTreeMap<Slot, ShardPlan>, Vec<Place>) {
         let (detect, audit) = (self.job.options.detect, self.audit);
-        let pace = match self.job.submission.live_sources.is_empty() {
-            true => kahn_network::slowest_pace(self.graph.processes.iter().map(|process| &process.params)),
-            false => Some(1.0),
-        };
+        let pace = self.pace();
         let empty = |slot: Slot| ShardPlan {
             pace,
             folder: self.job.submission.folder.clone(),
@@ -331,7 +345,7 @@ impl Planner<'_> {
             audit,
             grows_largest: self.grows_largest,
             is_live: !self.job.submission.live_sources.is_empty(),
-            keeps: self.workers.len() > 1 && !audit && self.job.may_follow_clock(),
+            keeps: self.keeps(),
         };
         let is_meant = |slot: &&Slot| seats.is_none_or(|seats| seats.contains(&slot.worker));
         let meant = BTreeSet::from_iter(slots.iter().filter(is_meant));
@@ -363,6 +377,7 @@ impl Planner<'_> {
                 changes: changes.of(&process.name),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 heap_bytes: process.state_bytes + process.table_bytes + process.scratch_bytes,
+                may_wait: process.may_wait > 0.0,
                 inputs,
                 outputs,
             });

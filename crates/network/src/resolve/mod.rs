@@ -193,6 +193,7 @@ impl<'a> Resolver<'a> {
                     .element(index)
                     .or(Some(input.element).filter(|&read| read != u8::TYPE))
                     .map(|name| crc32fast::hash(name.as_bytes())),
+                is_traffic_guessed: output.traffic.is_none(),
             }
         };
         let process = |&index: &usize| {
@@ -218,6 +219,7 @@ impl<'a> Resolver<'a> {
                     sizes: flows.saved(index),
                     write_tokens: declaration.outputs[0].tokens,
                 }),
+                may_wait: declaration.may_wait,
             }
         };
         Ok(Graph {

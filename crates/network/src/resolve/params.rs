@@ -112,6 +112,9 @@ fn check_declaration(declaration: &Declaration) -> Result<(), String> {
     if let Some(bytes) = sizes.chain(fed).find(|&bytes| bytes as u64 > limits::TOKEN_BYTES) {
         return Err(format!("tokens of {bytes} bytes; the most is {}", ByteSize(limits::TOKEN_BYTES)));
     }
+    if !(0.0..f64::INFINITY).contains(&declaration.may_wait) {
+        return Err(format!("a wait of {} s", declaration.may_wait));
+    }
     let mut estimates =
         declaration.outputs.iter().filter_map(|output| output.traffic).chain(declaration.cost);
     match estimates.find(|estimate| !(0.0..f64::INFINITY).contains(estimate)) {

@@ -128,6 +128,8 @@ pub struct ProcessPlan {
     pub state_bytes: u64,
     /// All the memory that it declared.
     pub heap_bytes: u64,
+    /// Whether its thread runs other processes first.
+    pub may_wait: bool,
     /// Indexes of ends, by port.
     pub inputs: Vec<u32>,
     /// Indexes of ends, by port.

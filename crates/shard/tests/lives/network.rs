@@ -242,6 +242,7 @@ impl Network {
                 changes: vec![],
                 state_bytes: 1024,
                 heap_bytes: 1 << 20,
+                may_wait: id % 3 == 2,
                 inputs,
                 outputs,
             });

@@ -27,6 +27,7 @@ mod planted;
 mod recovery;
 mod replays;
 mod rescues;
+mod slack;
 mod spreads;
 mod standing;
 mod stops;

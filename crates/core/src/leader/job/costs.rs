@@ -319,6 +319,7 @@ mod tests {
             scratch_bytes: 0,
             cost: 0.0,
             saved: None,
+            may_wait: 0.0,
         };
         let channel = |id| GraphChannel {
             writer: id,
@@ -335,6 +336,7 @@ mod tests {
             on_cycle: true,
             port_names: None,
             element: None,
+            is_traffic_guessed: false,
         };
         let processes = (0..4).map(|id| GraphProcess { outputs: vec![id], ..process.clone() }).collect();
         let mut graph = Graph { name: String::new(), processes, channels: (0..4).map(channel).collect() };
