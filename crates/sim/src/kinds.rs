@@ -92,6 +92,9 @@ struct Timed<K> {
     id: [usize; 2],
     #[serde(default)]
     may_wait: f64,
+    /// Only the planner reads this.
+    #[serde(default)]
+    pace: Option<f64>,
     #[serde(flatten)]
     kind: K,
 }

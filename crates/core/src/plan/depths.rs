@@ -1,6 +1,7 @@
 //! Queues that start with room for seconds of their stream, so that one late process does not stop all others.
 //!
-//! The inputs of a process that [may wait](kahn_process::Declaration::may_wait) get as long as it declares. Two things
+//! The inputs of a process that [may wait](kahn_process::Declaration::may_wait) get as long as it declares. The channels
+//! of an *exchange*, in which every reader needs many writers and every writer feeds many readers, get 7 s. Two things
 //! come first, and make them shallower:
 //!
 //! - **Floors.** A token that waits in a queue is also kept by the writers before it. So all queues of a job are cut by
@@ -18,8 +19,12 @@ use kahn_protocol::plan::{Beyond, EndPlan, ShardPlan, largest_where};
 use kahn_protocol::time::SECOND;
 
 use super::Planner;
-use super::sizing::LARGEST_CAPACITY;
+use super::sizing::{LARGEST_CAPACITY, PORT_TOKENS};
 
+/// An exchange's writers and readers each have at least so many ports.
+const EXCHANGE_PORTS: usize = 8;
+/// Most slow spells of a shared machine cost it less than this.
+const EXCHANGE_SECONDS: f64 = 7.0;
 /// Loans leave floors one of so many parts of a worker's budget.
 const FLOOR_PARTS: f64 = 4.0;
 /// With no backlog, a token is kept until its reader's next floor, and then until the release has come back.
@@ -51,26 +56,40 @@ impl<'a> Depths<'a> {
 
     fn part_that_can_be_kept(&self, slots: &[Slot]) -> f64 {
         let Planner { graph, hosts, .. } = self.planner;
-        let deepest = graph.channels.iter().map(|channel| self.for_waiting(channel)).fold(0.0, f64::max);
+        let longest = |sort: fn(&Self, &GraphChannel) -> f64| {
+            graph.channels.iter().map(|channel| sort(self, channel)).fold(0.0, f64::max)
+        };
+        // On its way a token may wait in one queue of each sort.
+        let deepest = longest(Self::for_waiting) + longest(Self::for_exchange);
         let always = KEPT_SECONDS * self.planner.pace().unwrap_or(1.0);
         // By worker: the bytes that it has left for deep queues, and those that they would have it keep.
         let mut kept = Vec::from_iter(hosts.iter().map(|host| (host.memory as f64 / FLOOR_PARTS, 0.0)));
         for channel in &graph.channels {
             let [from, to] = [channel.writer, channel.reader].map(|process| slots[process as usize]);
-            let own = self.for_waiting(channel);
+            let (waiting, own) = (self.for_waiting(channel), self.seconds(channel));
             // A guess can be a hundred times too high, and would cut every queue of the job.
             if from != to && (own > 0.0 || !channel.is_traffic_guessed) {
                 let (left, wanted) = &mut kept[from.worker as usize];
                 *left -= channel.traffic * always;
-                *wanted += channel.traffic * if own > 0.0 { own } else { deepest };
+                *wanted += channel.traffic * if waiting > 0.0 { own } else { deepest };
             }
         }
         let parts = kept.into_iter().filter(|&(_, wanted)| wanted > 0.0).map(|(left, wanted)| left / wanted);
         parts.fold(1.0, f64::min).max(0.0)
     }
 
+    fn seconds(&self, channel: &GraphChannel) -> f64 {
+        self.for_waiting(channel) + self.for_exchange(channel)
+    }
+
     fn for_waiting(&self, channel: &GraphChannel) -> f64 {
         self.planner.graph.process(channel.reader).may_wait
+    }
+
+    fn for_exchange(&self, channel: &GraphChannel) -> f64 {
+        let [writer, reader] = [channel.writer, channel.reader].map(|id| self.planner.graph.process(id));
+        let is_exchange = writer.outputs.len().min(reader.inputs.len()) >= EXCHANGE_PORTS;
+        if is_exchange && self.planner.workers.len() > 1 { EXCHANGE_SECONDS } else { 0.0 }
     }
 
     /// The share that an end would like, or the window if it is a writer's.
@@ -81,10 +100,11 @@ impl<'a> Depths<'a> {
         let channel = self.planner.channel(end.channel);
         let weight = |seconds: f64| LARGEST_CAPACITY.min((self.part * seconds * channel.traffic) as u64);
         let backlog = weight(self.for_waiting(channel));
+        let exchanged = weight(self.for_exchange(channel)).min(PORT_TOKENS * channel.sizes.heaviest());
         match end.beyond {
-            // A shard takes tokens while their reader waits.
-            Beyond::Reader(_) => backlog.min(2 * end.footprint.write_weight()),
-            _ => backlog,
+            // A shard takes tokens while their reader waits, but not while its machine is late.
+            Beyond::Reader(_) => backlog.min(2 * end.footprint.write_weight()).max(exchanged),
+            _ => backlog + exchanged,
         }
     }
 

@@ -203,3 +203,52 @@ fn a_seat_that_is_planned_alone_has_the_plan_that_it_has_among_all() {
         }
     });
 }
+
+/// The fewest tenths of a second that the full array's corner turn holds, and a correlator's queue. With `owners`, each packer
+/// has a worker of its own, as in a live night.
+fn full_array_depths(pace: Option<f64>, owners: bool, hosts: &[Host]) -> [u64; 2] {
+    const OWNED: [&str; 7] =
+        ["antenna", "raw_fork", "gate", "channelizer", "rfi_filter", "weigher", "calibrator"];
+    let mut registry = kahn_kinds::registry();
+    kahn_radio::register(&mut registry);
+    let night = kahn_radio::Observation { antennas: Some(1200), pace, ..Default::default() };
+    let mut graph = night.network().unwrap().resolve(&registry).unwrap();
+    for process in graph.processes.iter_mut().filter(|_| owners) {
+        process.group = match process.name.rsplit_once('_') {
+            Some(("packer", number)) => Some(number.into()),
+            Some((stage, number)) if OWNED.contains(&stage) => {
+                Some((number.parse::<u32>().unwrap() / 3).to_string())
+            }
+            _ => None,
+        };
+    }
+    let (layout, plans) =
+        with_planner(&graph, hosts.len() as u64, |planner| Planner { hosts, ..planner }.plan(None).unwrap());
+    for ((plan, reserved), host) in plans.iter().zip(layout.reserved).zip(hosts) {
+        let ends = plan.shards.iter().flat_map(|shard| &shard.ends);
+        let shares = ends.map(|end| end.footprint.grant(end.share)).sum::<u64>();
+        let windows = plan.shards.iter().map(|shard| shard.windows).sum::<u64>();
+        assert!(shares + windows <= discretionary(host.memory) && reserved + shares <= host.memory / 2);
+    }
+    ["beamformer", "correlator"].map(|kind| {
+        let ends = plans.iter().flat_map(|plan| &plan.shards).flat_map(|shard| &shard.ends);
+        let ends = ends.filter(|end| matches!(end.beyond, Beyond::Nothing | Beyond::Writer { .. }));
+        let channels = ends.map(|end| (graph.channel(end.channel), end.share));
+        let packets = channels.filter(|(it, _)| graph.process(it.reader).kind == kind && !it.feedback);
+        packets.map(|(channel, share)| (10.0 * share as f64 / channel.traffic).round() as u64).min().unwrap()
+    })
+}
+
+#[test]
+fn the_full_array_gets_the_seconds_that_its_floors_leave() {
+    let hosts = |count, threads, set_aside, memory, crossing| {
+        let budget = Budget::setting_aside(set_aside, memory, threads).limit();
+        vec![Host { crossing, ..Host::new(threads, budget, 1.0) }; count]
+    };
+    let (many, few) = (hosts(400, 2, 256 << 20, 2 << 30, 8e-9), hosts(32, 1, 0, 3 << 30, 0.4e-9));
+    let shapes =
+        [(None, false, &many), (Some(1.0), true, &many), (Some(1.0), false, &many), (None, false, &few)];
+    let depths = shapes.map(|(pace, owners, hosts)| full_array_depths(pace, owners, hosts));
+    // A worker of nine paced antennas can keep little more than it must, and one of 37 has no memory to spare.
+    assert!(matches!(depths, [[70, 50], [55..=70, 40..=50], [22..30, 5..20], [8..20, 5..20]]), "{depths:?}");
+}

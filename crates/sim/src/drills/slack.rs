@@ -3,16 +3,18 @@
 use std::ops::Range;
 
 use fastrand::Rng;
+use kahn_network::ByteSize;
 use kahn_protocol::ledger::JobOptions;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use serde_json::{Value, json};
 
-use super::{scenario, seeds, simulate};
+use super::{after, scenario, seeds, simulate};
 use crate::Summary;
 use crate::backlogs::Draft;
+use crate::faults::Fault;
 use crate::kinds::REGISTRY;
-use crate::scenario::{AMPLE_MEMORY, Scenario};
+use crate::scenario::{AMPLE_MEMORY, Scenario, Workload};
 use crate::world::World;
 
 /// Tokens in a second of the stream, as a channel is taken to carry if its writer does not say.
@@ -93,4 +95,52 @@ fn one_that_may_wait_has_an_eighth_of_a_busy_thread() {
     let saves = summary.saves.values().next().unwrap();
     let took = (saves[saves.len() - 1].0 - saves[0].0) / MILLISECOND;
     assert!((1200..1800).contains(&took), "{took} ms");
+}
+
+/// Eight sources feed each of eight readers. The sources are in these groups, and reader `n` is in group `n`.
+fn exchange(source: Value, groups: [u32; 8], capacity: Option<u64>) -> Workload {
+    let in_order = groups.into_iter().flat_map(|it| [it; 2]).chain((0..8).flat_map(|it| [it; 2]));
+    let mut draft = Draft::new(in_order.rev().map(|group| Some(group.to_string())).collect());
+    draft.network.capacity = capacity.map(ByteSize);
+    let forks = groups.map(|_| {
+        let source = draft.add("count", source.clone(), &[]);
+        draft.add("fork", json!({}), &[source])
+    });
+    let inputs = |reader: u32| forks.each_ref().map(|fork| format!("{fork}.{reader}"));
+    for reader in 0..7 {
+        let zip = draft.add("zip", json!({}), &inputs(reader));
+        draft.add("sink", json!({}), &[zip]);
+    }
+    draft.finish(&inputs(7), 1, MICROSECOND, 8)
+}
+
+/// Each machine in turn loses 1.5 s of the 10 that the job needs.
+#[test]
+fn an_exchange_runs_at_the_mean_pace_of_machines_that_are_slow_in_turn() {
+    let spells = Vec::from_iter((0..8).map(|it| (it as usize, 1 + 2 * it..3 + 2 * it, 0.25)));
+    let [deep, shallow] = [None, Some(512 << 10)].map(|capacity| {
+        let source = json!({ "tokens": 20 * RATE, "size": 64 << 10 });
+        let mut workload = exchange(source, [0, 1, 2, 3, 4, 5, 6, 7], capacity);
+        (0..8).for_each(|source| workload.paces[2 * source].firing_time = 50 * MILLISECOND);
+        with_spells(scenario(8, (AMPLE_MEMORY, 0), vec![workload], &[]), &spells)
+            .tally
+            .count("virtual seconds")
+    });
+    assert!(deep <= 12 && shallow >= 15, "{deep} s against {shallow}");
+}
+
+/// One source stands still for 9 s. The other seven share a worker, which cannot keep 7 s of their tokens.
+#[test]
+fn deep_queues_leave_a_death_as_cheap_as_it_was() {
+    let tallies = seeds(6).into_par_iter().map(|seed| {
+        let source = json!({ "tokens": 14 * RATE, "rate": RATE, "pace": 1, "size": 64 << 10 });
+        let mut workload = exchange(source, [0, 0, 0, 0, 0, 0, 0, 1], None);
+        workload.paces[14].firing_time = MILLISECOND;
+        workload.paces[14].nap = Some((RATE, 9 * SECOND));
+        workload.options.balance = false;
+        simulate(seed, &scenario(9, (550 << 20, 0), vec![workload], &[after(9, Fault::SeatCrash, 1)]))
+    });
+    for tally in tallies.collect::<Vec<_>>() {
+        assert_eq!(["restarts", "lives"].map(|count| tally.count(count)), [0, 1], "{tally}");
+    }
 }
