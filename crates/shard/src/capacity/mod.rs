@@ -149,8 +149,8 @@ pub(crate) struct Raise<'a> {
 pub(crate) struct Capacity {
     grants: IndexVec<QueueIndex, Grant>,
     account: Account,
-    /// The queues that have had no [loan](loans) since they last grew.
-    grown: BTreeSet<QueueIndex>,
+    /// The queues that have had no [loan](loans) since they last grew, or were found [tight](slack).
+    borrowers: BTreeSet<QueueIndex>,
     /// What placement reserved for restored tokens, until they have it.
     for_restored: u64,
     /// The job has run out of memory, and tries another order. Cycles then take turns to grow, and queues don't start
@@ -172,7 +172,7 @@ impl Capacity {
         Self {
             grants: grants.collect(),
             account,
-            grown: BTreeSet::new(),
+            borrowers: BTreeSet::new(),
             for_restored: plan.restored,
             is_retrying: plan.grows_largest,
             filling: None,
@@ -266,7 +266,7 @@ impl Capacity {
         let share = footprint.affordable(grant.base, held + budget.room());
         let share = share.max(footprint.affordable(grown, held + budget.room_for(Claim::Spare) / 2));
         grant.remembered = if share < grown { grown } else { 0 };
-        self.grown.extend((grown > 0).then_some(index));
+        self.borrowers.extend((grown > 0).then_some(index));
         self.account.note_granted(0, held);
         if !self.set_share(channels, index, share, None) {
             self.set_share(channels, index, 0, None);
@@ -366,7 +366,7 @@ impl Capacity {
         grant.watch_from(now);
         (grant.slack, grant.refused) = (0, None);
         grant.contest.enter(now, channels.queue(index), share);
-        self.grown.insert(index);
+        self.borrowers.insert(index);
         self.recount(now, index);
         true
     }
@@ -498,6 +498,7 @@ impl Capacity {
                 && slack::is_underused(idle, elapsed)
             {
                 grant.was_tight = true;
+                self.borrowers.extend((rank == Rank::Branch && !grant.has_loan).then_some(index));
                 wishes.entry(rank).or_default().push((index, wish));
             }
             self.decay(now, channels, index);

@@ -144,3 +144,26 @@ fn deep_queues_leave_a_death_as_cheap_as_it_was() {
         assert_eq!(["restarts", "lives"].map(|count| tally.count(count)), [0, 1], "{tally}");
     }
 }
+
+/// Three forks' branches wait for a verdict that comes 6 s after their first token. The clock that gives it never blocks, so
+/// there is no deadlock, and doubling once a second would hold the forks' other branches up for most of that time.
+#[test]
+fn like_branches_borrow_as_soon_as_they_are_tight() {
+    let mut draft = Draft::new(vec![]);
+    let clock = draft.add("count", json!({ "tokens": 16 * RATE, "rate": RATE }), &[]);
+    let late = draft.add("slice", json!({ "skip": 6 * RATE }), &[clock]);
+    let verdicts = draft.add("fork", json!({}), &[late]);
+    let (mut beams, mut gates) = (vec![], vec![]);
+    for antenna in 0..3 {
+        let source = draft.add("count", json!({ "tokens": 10 * RATE, "rate": RATE, "size": 64 << 10 }), &[]);
+        let fork = draft.add("fork", json!({}), &[source]);
+        beams.push(format!("{fork}.0"));
+        gates.push(draft.add("zip", json!({}), &[format!("{verdicts}.{antenna}"), format!("{fork}.1")]));
+    }
+    let beam = draft.add("zip", json!({}), &beams);
+    draft.add("sink", json!({}), &[beam]);
+    let workload = draft.finish(&gates, 1, MICROSECOND, 1);
+    let summary = with_spells(scenario(1, (AMPLE_MEMORY, 0), vec![workload], &[]), &[]);
+    let worst = lags(&summary).into_iter().max().unwrap() / MILLISECOND;
+    assert!(worst < 1000, "{worst} ms");
+}
