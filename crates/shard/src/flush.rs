@@ -11,11 +11,15 @@
 //! made to wait while the shard is idle, so that a paced job gathers too. That is right only if more keeps coming.
 //! In a loop nothing does, since the next token depends on this one, and the channel then stops waiting.
 //!
+//! If a channel's tokens follow the job's clock, that wait ends with each *round* of so many tokens. Like writers then all
+//! send the same tokens together, so a reader that needs them all waits once, and not for whichever began its wait last.
+//!
 //! To the rest of the protocol a held message is already on its way, over a slow network.
 //!
-//! The design is explained in `journal/decisions/flush.md`.
+//! The design is explained in `journal/decisions/flush.md` and `rounds.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use index_vec::IndexVec;
 use kahn_network::placement::Slot;
@@ -69,6 +73,8 @@ struct Sender {
     destination: usize,
     /// The longest wait, if all the destinations of channels between the same two stages are in use.
     longest_wait: Time,
+    /// The tokens in a round, or 0 if it has none.
+    round: u64,
     /// The index of its last held message.
     last_message: Option<usize>,
     /// The weight of its held tokens.
@@ -260,6 +266,21 @@ impl Flush {
         }
     }
 
+    /// Gives rounds to a channel that has a token in each such period. They are as long as its longest wait allows, and a
+    /// power of two, so that writers with a few destinations more or less still end theirs together.
+    pub fn set_period(&mut self, queue: QueueIndex, period: Time) {
+        let sender = &mut self.senders[queue];
+        sender.round = 1 << (sender.longest_wait.min(LONGEST_WAIT) / period.max(1)).max(1).ilog2();
+    }
+
+    /// If these tokens of a channel end a round, they wait only while the shard has other work.
+    pub fn note_tokens(&mut self, queue: QueueIndex, tokens: Range<u64>) {
+        let Sender { round, destination, .. } = self.senders[queue];
+        if round > 0 && tokens.start / round < tokens.end / round {
+            (self.destinations[destination].idle_due, self.next_idle_due) = (0, 0);
+        }
+    }
+
     /// Sends at once whatever a channel has held.
     pub fn hurry(&mut self, queue: QueueIndex) {
         if self.senders[queue].last_message.is_some() {
@@ -416,6 +437,25 @@ mod tests {
             }
             stream(&mut rig, 105);
             assert!(rig.writes < 600 * 256 / 4, "{} writes", rig.writes / 256);
+        }
+    }
+
+    #[test]
+    fn writers_that_began_at_other_tokens_send_in_the_same_rounds() {
+        for (workers, first) in [(256, 0), (255, 3), (230, 13)] {
+            let (mut rig, mut sent_after) = (Rig::new(workers), vec![]);
+            let queues = rig.flush.senders.indices();
+            queues.clone().for_each(|queue| rig.flush.set_period(queue, 105 * MILLISECOND));
+            for token in first..200 {
+                let before = rig.writes;
+                rig.send_to_all(6 << 10);
+                queues.clone().for_each(|queue| rig.flush.note_tokens(queue, token..token + 1));
+                rig.release();
+                sent_after.extend((token >= 40 && !rig.holds_any()).then_some(token + 1));
+                rig.idle_until(rig.now + 105 * MILLISECOND);
+                assert!(token < 40 || rig.writes == before || token % 8 == 7, "{token} of {workers}");
+            }
+            assert_eq!(sent_after, Vec::from_iter((48..=200).step_by(8)));
         }
     }
 

@@ -95,6 +95,8 @@ struct Timed<K> {
     /// Only the planner reads this.
     #[serde(default)]
     pace: Option<f64>,
+    #[serde(default)]
+    step_seconds: Option<f64>,
     #[serde(flatten)]
     kind: K,
 }
@@ -153,6 +155,10 @@ impl<K: Kind> Kind for Timed<K> {
     fn due(&self, state: &K::State) -> Option<Duration> {
         check_thread();
         self.kind.due(state)
+    }
+
+    fn step(&self) -> Option<f64> {
+        self.step_seconds
     }
 
     fn is_cheap_to_save(&self, state: &K::State) -> bool {

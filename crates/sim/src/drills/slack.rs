@@ -167,3 +167,8 @@ fn like_branches_borrow_as_soon_as_they_are_tight() {
     let worst = lags(&summary).into_iter().max().unwrap() / MILLISECOND;
     assert!(worst < 1000, "{worst} ms");
 }
+
+#[test]
+fn rounds_break_no_promise() {
+    in_any_network("step_seconds", json!(0.001));
+}
