@@ -23,6 +23,9 @@ use crate::leader::members::Member;
 use crate::leader::scope::Scope;
 use crate::plan::Planner;
 
+/// Leading so many takes about as much as a seat does, so the leader's worker counts as half a worker.
+const BUSY_LEADER_SEATS: usize = 100;
+
 /// What an earlier run has shown that the job lacks.
 #[derive(Clone, Default)]
 pub(super) enum Lack {
@@ -166,6 +169,8 @@ impl Placement {
         let shared_disk = scope.members.shared_disks(false);
         let host = |(&(link, member), speed): (&(Link, &Member), f64)| {
             let memory = self.memory_on(scope, link, member);
+            let is_busy = link == Link::Own && chosen.len() >= BUSY_LEADER_SEATS;
+            let speed = if is_busy { speed / 2.0 } else { speed };
             self.costs.host(
                 member.contact().id,
                 Host {
