@@ -1,0 +1,37 @@
+//! Charges whichever thread reads or writes, by taking the place of the C library's functions.
+//!
+//! Files cost as sockets do, since the store would be across the network.
+
+use std::ffi::{c_int, c_void};
+
+use libc::{iovec, msghdr};
+
+use crate::clock::original;
+use crate::machine;
+
+/// No more than this is a wake-up within the process.
+const WAKE_BYTES: isize = 8;
+
+macro_rules! charged {
+    ($($name:ident($($argument:ident: $type:ty),*);)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name($($argument: $type),*) -> isize {
+            // SAFETY: the arguments are the caller's.
+            let bytes = unsafe { original!($name: fn($($type),*) -> isize)($($argument),*) };
+            if bytes > WAKE_BYTES {
+                machine::charge_call(bytes as usize);
+            }
+            bytes
+        }
+    )*};
+}
+
+charged! {
+    read(file: c_int, into: *mut c_void, most: usize);
+    readv(file: c_int, into: *const iovec, pieces: c_int);
+    recv(socket: c_int, into: *mut c_void, most: usize, flags: c_int);
+    write(file: c_int, from: *const c_void, most: usize);
+    writev(file: c_int, from: *const iovec, pieces: c_int);
+    send(socket: c_int, from: *const c_void, most: usize, flags: c_int);
+    sendmsg(socket: c_int, message: *const msghdr, flags: c_int);
+}
