@@ -13,10 +13,12 @@ record, second by second. All times are the workers', whose clocks run `--dilati
 from __future__ import annotations
 
 import argparse
+import contextlib
 import json
 import mmap
 import os
 import random
+import signal
 import statistics
 import struct
 import subprocess
@@ -26,12 +28,12 @@ from collections import Counter
 from dataclasses import dataclass
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
-os.environ.setdefault("KAHN", str(HERE.parent / "target/release/kahn-hollow"))
+os.environ.setdefault("KAHN", str(Path(__file__).resolve().parents[1] / "target/release/kahn-hollow"))
 
-from arrivals import Arrivals  # noqa: E402
-from cluster import KAHN, Cluster, Json, kahn, percentile  # noqa: E402
+from arrivals import Arrivals
+from cluster import KAHN, Cluster, Json, kahn, percentile
 
+RECORD = Path(__file__).parent / "hollow/speeds.txt"
 JOB, BLOCK_SECONDS, BEAM_BYTES = "observation", 262144 / 2.5e6, 65536
 CORES, WORKERS_OF_A_MACHINE, MACHINES_OF_A_DOMAIN, SPARES = 4, 2, 8, 4
 # The seconds of the record at which each kind of run began.
@@ -47,8 +49,8 @@ COSTS = {
     "period": 0.05,
     "fixed": 0.14,
 }
-# A quarter of the array has a sixteenth of the baselines and of the connections. These keep a machine as busy.
-SMALL_COSTS = {"stage_cost": 3.0, "call_cost": 250e-6}
+# A quarter of the array has a sixteenth of the baselines. These keep a machine about as busy.
+SMALL_COSTS = {"stage_cost": 3.0, "call_cost": 50e-6}
 
 
 @dataclass
@@ -86,11 +88,10 @@ class Machine:
 
 def chosen_speeds(options: argparse.Namespace, start: int) -> dict[int, list[float]]:
     """By the machines' numbers in the record, in the order in which they join."""
-    lines = [line for line in (HERE / "hollow/speeds.txt").read_text().splitlines() if line[0] != "#"]
+    lines = [line for line in RECORD.read_text().splitlines() if line[0] != "#"]
     record = [[(int(line[at : at + 2]) or 100) / 100 for at in range(0, len(line), 2)] for line in lines]
     record = [speeds[start:] + speeds[:start] for speeds in record]
-    # As on the cluster, they are judged by another time than that of the run.
-    ranked = sorted(range(len(record)), key=lambda number: sum(record[number][-40:]))
+    ranked = sorted(range(len(record)), key=lambda number: sum(record[number]))
     numbers = ranked[options.without :: 4 if options.small else 1]
     random.Random(options.seed).shuffle(numbers)
     even = [options.even] if options.even else None
@@ -218,6 +219,14 @@ class Run:
         ]
 
 
+def end_children() -> None:
+    """A client that follows an unfinished job would wait for ever."""
+    for children in Path("/proc/self/task").glob("*/children"):
+        with contextlib.suppress(OSError):
+            for child in children.read_text().split():
+                os.kill(int(child), signal.SIGKILL)
+
+
 def measure(options: argparse.Namespace, kind: str) -> None:
     with tempfile.TemporaryDirectory(prefix="kahn-spells-", dir=options.folder) as folder:
         run = Run(options, kind, Path(folder))
@@ -231,6 +240,7 @@ def measure(options: argparse.Namespace, kind: str) -> None:
         finally:
             for worker in run.cluster.workers:
                 worker.kill()
+            end_children()
             for worker in run.cluster.workers:
                 worker.wait()
             if options.log:
@@ -242,12 +252,18 @@ def main() -> None:
     add = parser.add_argument
     add("kinds", nargs="*", default=list(STARTS), metavar="unpaced|paced")
     add("--small", action="store_true", help="every fourth machine by speed, and 300 antennas")
-    add("--without", type=int, default=0, metavar="N", help="leave out the slowest N of the 202 machines")
+    add(
+        "--without",
+        type=int,
+        default=0,
+        metavar="N",
+        help="leave out the N machines that are slowest over the record",
+    )
     add("--even", type=float, metavar="SPEED", help="give every machine this speed, such as 0.75")
     add("--seconds", type=float, default=41, help="of sky")
     add("--seed", type=int, default=1, help="decides which machines get which seats")
     add("--start", type=int, metavar="SECOND", help="where in the record to begin")
-    add("--dilation", type=float, default=1, help="real seconds in each of the workers'")
+    add("--dilation", type=float, default=1.3, help="real seconds in each of the workers'")
     add("--limit", type=float, default=120, help="give up after so many of the workers' seconds")
     add("--memory", default="2GiB", help="of each worker")
     add("--no-balancing", action="store_true")
@@ -261,6 +277,7 @@ def main() -> None:
     add("--log", metavar="FILE", help="keep the workers' log")
     add("--folder", default="/dev/shm", help="for the store")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     for kind in options.kinds:
         measure(options, kind)
 
