@@ -15,6 +15,7 @@
 mod address;
 mod checks;
 mod commands;
+mod deletion;
 mod ending;
 mod exit;
 mod floor_status;

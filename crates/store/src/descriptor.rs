@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
+/// The file or object that makes a directory or a prefix a store.
 pub const NAME: &str = "kahn-store.json";
 
 /// Covers the descriptor, the layout of the store, and the framing of the log.

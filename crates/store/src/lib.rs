@@ -58,6 +58,7 @@ mod tests;
 mod tls;
 mod turn;
 
+pub use descriptor::NAME as DESCRIPTOR;
 pub use error::{Error, Result};
 pub use init::{Adoption, InitOptions};
 pub use log::{Direction, FLEETING_LOGS, Log, Share, Tail};

@@ -20,6 +20,7 @@ use super::live::{Rehearsal, Sources};
 use super::run::Switches;
 use super::setup::WorkerSize;
 use crate::checks::machine::cores;
+use crate::deletion::store_deleted;
 use crate::exit::{self, Exit};
 use crate::local_workers::LocalWorkers;
 use crate::progress::{Progress, Seen};
@@ -201,8 +202,10 @@ impl LocalCluster {
             if let Some((rehearsal, sources)) = rehearsal.as_ref().zip(Sources::of(network)?) {
                 rehearsal.begin(&sources, &folder).await?;
             }
+            let store = client.store().clone();
             seen = tokio::select! {
                 seen = watch(&mut client, name, &mut workers) => seen?,
+                error = store_deleted(&store) => return Err(error),
                 _ = interrupts.recv() => {
                     note("interrupted; the same command resumes the job");
                     return Ok(Outcome { exit: Exit::Interrupted, client, was_resumed });
