@@ -81,6 +81,16 @@ impl Client {
         .await
     }
 
+    /// Ends live streams in lockstep where they are, before the stop's position. The job keeps what the others have beyond.
+    pub async fn end_streams_short(&mut self, name: &str, sources: &Shortfalls) -> Result<()> {
+        self.change_job(name, |job| {
+            let is_news = job.stopping.as_ref().is_some_and(|it| !it.ends_short) && !job.state.is_final();
+            Ok(is_news.then(|| Change::Job(name.into(), JobChange::EndShort)))
+        })
+        .await?;
+        self.end_streams_at(name, &sources.keys().map(|source| (source.clone(), 0)).collect()).await
+    }
+
     /// Ends the live streams of a job that has been asked to stop. One with a position ends once it is there;
     /// those that no feeder brings there stay open, and are returned.
     ///

@@ -163,8 +163,8 @@ impl Stop {
     }
 
     /// Zeros have no weight in an observation, but any other network would take them for data. Ending short may
-    /// leave the other sources' input unused. Neither can be undone, so the user chooses.
-    async fn end_silent_streams(&self, client: &Client, shortfalls: &Shortfalls) -> Result<()> {
+    /// leave the other sources' input unused, though it is kept. Neither can be undone, so the user chooses.
+    async fn end_silent_streams(&self, client: &mut Client, shortfalls: &Shortfalls) -> Result<()> {
         let (name, journal) = (&self.job.name, Journal::new(client.store().clone()));
         // A capture that was ended has not told of its last gaps.
         let sources = Vec::from_iter(client.job(name)?.submission.live_sources.iter().map(|it| it.1.clone()));
@@ -183,9 +183,11 @@ impl Stop {
             "job `{name}` waits for those bytes. Feed them and run `kahn stop {name}` again; or add --fill-gaps to \
              put zeros in their place, or --end-short to do without them"
         );
-        let lengths =
-            shortfalls.iter().map(|(source, short)| (source.clone(), if fills { short.position } else { 0 }));
-        client.end_streams_at(name, &lengths.collect()).await?;
+        let lengths = shortfalls.iter().map(|(source, short)| (source.clone(), short.position));
+        match fills {
+            true => client.end_streams_at(name, &lengths.collect()).await?,
+            false => client.end_streams_short(name, shortfalls).await?,
+        }
         report_gaps(
             &mut client.clone(),
             (name, &sources),

@@ -399,6 +399,7 @@ impl Job {
                 }
             }
             JobChange::DropInput => self.stopping.iter_mut().for_each(|stopping| stopping.drops_input = true),
+            JobChange::EndShort => self.stopping.iter_mut().for_each(|stopping| stopping.ends_short = true),
             JobChange::AskToSet(changes) if !self.state.is_final() => {
                 self.settings.extend_from_slice(changes)
             }

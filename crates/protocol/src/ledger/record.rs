@@ -83,6 +83,8 @@ pub enum JobChange {
     },
     /// As in [`Stopping::drops_input`].
     DropInput,
+    /// As in [`Stopping::ends_short`].
+    EndShort,
     /// A user asks for these changes of settings.
     AskToSet(Vec<SettingChange>),
     /// A user asks it to stand still, so that these processes can be changed.
@@ -390,6 +392,9 @@ pub struct Stopping {
     /// The user lets the generators end all the same.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub drops_input: bool,
+    /// The user ends a live stream in lockstep before the others.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ends_short: bool,
 }
 
 /// Where a source ends.

@@ -14,7 +14,7 @@ use kahn_protocol::limits::STORE_OVERDUE;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::manifests::Manifests;
-use super::pairings::{Pairings, may_pair};
+use super::pairings::{Pairings, is_cut_unevenly};
 use super::placement::Placement;
 use crate::io::{Io, Reply, Request, Requests, Ticket};
 use crate::leader::scope::Scope;
@@ -221,7 +221,7 @@ impl Cleanup {
         let used = |(source, name): &(ProcessId, String)| Some((*source, *job.taken.get(name)?));
         let mut used: BTreeMap<_, _> =
             job.submission.live_sources.iter().filter(|_| is_finished).filter_map(used).collect();
-        if job.stopping.is_some() && may_pair(job) && job.antenna_token_bytes.is_none() {
+        if is_cut_unevenly(job) && job.antenna_token_bytes.is_none() {
             // A leader that has only just taken over may lack the graph.
             let pairings = placement.and_then(|placement| self.pairings(scope, placement));
             used.retain(|&source, _| pairings.as_ref().is_some_and(|it| !it.has(source)));
