@@ -194,6 +194,7 @@ def test_a_set_whose_position_cannot_come_is_refused(empty, start_worker):
             self.out.write(int(values[0]) * self.gain)
 
     network = kahn.Network("joined")
+    network.document["lockstep"] = True
     network.chain(network.add("stage", Joined()), network.add("out", "sink"))
     network.connect(network.add("keys", "count", tokens=2), "stage.keys")
     network.connect(network.add("input", "live", size=8), "stage.values")
@@ -213,6 +214,7 @@ def test_a_mend_puts_a_value_back_only_if_a_late_set_has_asked_for_it(empty, sta
             self.out.write([self.gain, self.offset])
 
     network = kahn.Network("joined")
+    network.document["lockstep"] = True
     network.chain(network.add("keys", "live"), network.add("stage", Joined()), network.add("out", "sink"))
     network.connect(network.add("input", "live", size=8), "stage.values")
     start_worker("--allow-programs")

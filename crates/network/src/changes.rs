@@ -21,6 +21,9 @@ pub struct SettingChange {
     /// The processes of that name or stage that a mend has added since it was asked for.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub except: BTreeSet<String>,
+    /// Its positions count the tokens of all inputs. That is the same for all the changes of a job.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub counts_all: bool,
 }
 
 /// How many tokens a process has read when a change takes effect. [`Settings::input`] says which.
@@ -36,7 +39,7 @@ pub enum Positions {
 impl SettingChange {
     /// A change for all the processes of this name or stage.
     pub fn new(processes: String, values: Params, at: Option<Positions>) -> Self {
-        Self { processes, values, at, except: BTreeSet::new() }
+        Self { processes, values, at, except: BTreeSet::new(), counts_all: false }
     }
 
     /// Whether it is for the process with this name.
@@ -153,7 +156,8 @@ pub fn schedule(process: &GraphProcess, registry: &Registry, changes: &[SettingC
     for change in changes {
         let Some(position) = change.position(&process.name) else { continue };
         let settings = registry.get(&process.kind)?.settings;
-        let fresh = || Schedule::new(settings, serde_json::Value::from(process.params.clone()).to_string());
+        let params = || serde_json::Value::from(process.params.clone()).to_string();
+        let fresh = || Schedule::new(settings, change.counts_all, params());
         schedule.get_or_insert_with(fresh).push(position, change.values.clone());
     }
     schedule

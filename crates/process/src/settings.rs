@@ -7,6 +7,7 @@
 //! The design is explained in `journal/decisions/settings.md`.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use anyhow::{Context, Result, bail};
 use serde_json::Value;
@@ -20,7 +21,8 @@ pub struct Settings {
     /// Their names. A dot goes into a table, as in `search.threshold`. A table's name stands for all that is in it.
     pub names: &'static [&'static str],
     /// A change takes effect once the process has read some number of tokens from the input with this number, so it
-    /// should be one that is read steadily. A source counts what it has written to its first output.
+    /// should be one that is read steadily. Outside lockstep, 0 stands for all inputs together. A source counts what it has
+    /// written to its first output.
     pub input: usize,
 }
 
@@ -28,7 +30,7 @@ impl Settings {
     /// A kind that has none.
     pub const NONE: Self = Self::named(&[]);
 
-    /// These, timed by the first input.
+    /// These, timed by all inputs, or in lockstep by the first.
     pub const fn named(names: &'static [&'static str]) -> Self {
         Self { names, input: 0 }
     }
@@ -59,16 +61,18 @@ impl Settings {
 /// One process's parameters, and the changes that it has yet to reach.
 #[derive(Clone, Debug)]
 pub struct Schedule {
-    input: usize,
+    /// Those whose tokens are counted.
+    inputs: Range<usize>,
     /// As JSON, which is far smaller.
     params: String,
     changes: VecDeque<(u64, Params)>,
 }
 
 impl Schedule {
-    /// For a process that starts with these parameters, as JSON.
-    pub fn new(settings: Settings, params: String) -> Self {
-        Self { input: settings.input, params, changes: VecDeque::new() }
+    /// For a process that starts with these parameters, as JSON, in a job that `counts_all` inputs or only one.
+    pub fn new(Settings { input, .. }: Settings, counts_all: bool, params: String) -> Self {
+        let inputs = if counts_all && input == 0 { 0..usize::MAX } else { input..input + 1 };
+        Self { inputs, params, changes: VecDeque::new() }
     }
 
     /// Adds a change, at no lower position than the last.
@@ -83,7 +87,7 @@ impl Schedule {
 
     /// How far the process has come, and the most by which one firing can add to that.
     pub fn position(&self, ports: &Ports, queues: &[Queue]) -> (u64, u64) {
-        ports.position_by(self.input, queues)
+        ports.position_by(self.counted(&ports.inputs), queues)
     }
 
     /// The fewest firings that could bring the process to a position. It is 0 from there on.
@@ -92,15 +96,22 @@ impl Schedule {
         position.saturating_sub(present).div_ceil(step.max(1))
     }
 
-    /// As in [`Settings::input`].
-    pub fn input(&self) -> usize {
-        self.input
+    /// Those of a process's inputs whose tokens are counted.
+    pub fn counted<'a, T>(&self, inputs: &'a [T]) -> &'a [T] {
+        inputs.get(self.inputs.start..self.inputs.end.min(inputs.len())).unwrap_or_default()
     }
 
-    /// Whether the input that counts has ended before this position, which the process then never reaches.
-    pub fn ends_before(&self, position: u64, ports: &Ports, queues: &[Queue]) -> bool {
-        let input = ports.inputs.get(self.input).map(|port| &queues[port.queue]);
-        input.is_some_and(|queue| queue.ending().is_some() && queue.pushed() < position)
+    /// The last position that the process can reach, once the inputs that count have ended.
+    pub fn end(&self, ports: &Ports, queues: &[Queue]) -> Option<u64> {
+        let counted = self.counted(&ports.inputs);
+        let length = |sum: u64, queue: &Queue| queue.ending().map(|_| sum.saturating_add(queue.pushed()));
+        counted.iter().map(|port| &queues[port.queue]).try_fold(0, length).filter(|_| !counted.is_empty())
+    }
+
+    /// Whether an input that does not count may yet give it a token.
+    pub fn may_outlast(&self, ports: &Ports, queues: &[Queue]) -> bool {
+        let others = ports.inputs.iter().enumerate().filter(|(number, _)| !self.inputs.contains(number));
+        others.map(|(_, port)| &queues[port.queue]).any(|queue| queue.ending().is_none() || !queue.is_empty())
     }
 
     /// Passes all the changes up to a position, and returns the parameters there.

@@ -47,7 +47,9 @@ pub struct Snapshot {
 impl Snapshot {
     /// How far its process had come, as changes of its settings count that.
     pub fn position_in(&self, schedule: &kahn_process::Schedule) -> u64 {
-        self.inputs.get(schedule.input()).or(self.outputs.first()).map_or(0, |port| port.position)
+        let read =
+            schedule.counted(&self.inputs).iter().map(|port| port.position).reduce(u64::saturating_add);
+        read.or(self.outputs.first().map(|port| port.position)).unwrap_or(0)
     }
 }
 

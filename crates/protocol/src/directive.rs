@@ -278,8 +278,10 @@ pub struct Replaying {
 /// How some processes stand, that are held for changes of settings or are downstream of such.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Held {
-    /// Where they are held. One that is over has `u64::MAX`, and some have [`Held::MISSED`].
+    /// Where they are held, if they can get there.
     pub holds: BTreeMap<ProcessId, u64>,
+    /// The last position of each whose counted input has ended, and that may go on with its others.
+    pub ends: BTreeMap<ProcessId, u64>,
     /// How much they have yet to repeat of what is saved or has been read, in bytes and tokens alike.
     pub left: u64,
     /// One has come to its hold.
@@ -289,12 +291,10 @@ pub struct Held {
 }
 
 impl Held {
-    /// For a process that has read all of the input that counts, and may go on with its others.
-    pub const MISSED: u64 = u64::MAX - 1;
-
     /// Takes in another shard's.
     pub fn add(&mut self, other: Self) {
         self.holds.extend(other.holds);
+        self.ends.extend(other.ends);
         self.left = self.left.saturating_add(other.left);
         self.is_waiting |= other.is_waiting;
         self.is_busy |= other.is_busy;

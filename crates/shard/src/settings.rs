@@ -70,8 +70,7 @@ impl Shard {
         for (id, change) in processes {
             let Some(index) = self.processes.find(id) else { continue };
             if let Some(change) = change {
-                let hold = self.processes.hold_for_setting(index, change, further, self.channels.queues());
-                held.holds.insert(id, hold);
+                self.processes.hold_for_setting(index, change, further, self.channels.queues(), &mut held);
                 if self.processes[index].wait == Wait::Timer && further > 0 {
                     self.wake_later(index);
                 }

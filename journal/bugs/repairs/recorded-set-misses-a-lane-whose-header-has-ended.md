@@ -4,6 +4,5 @@
 - **How it showed:** One of two lanes had outlasted its first input. A `set` of the cancelled job exited 0, to be "made when the job next runs". After the resume neither lane had it. In some runs the sound lane had it, as it always did before 47d5728b.
 - **Promise:** `set` records the change for the job's next run (docs/changes.md).
 - **Cause:** `choose` makes a change in none if one process answers `Held::MISSED`, though its command has long exited 0. Whether one does seems to depend on whether its input's end has come again by the time of the hold.
-- **Suggested fix:** Refuse for all only while a command waits for the answer. Otherwise make the change where it can be made, and log the processes that it missed.
+- **Fix:** Outside lockstep a position [counts all inputs](../../decisions/settings.md#which-inputs-count), so no process that goes on is missed. In lockstep this is still open.
 - **Test:** `tests/bugs/repairs/recorded_set_misses_a_lane_whose_header_has_ended.py`.
-- **Open:** The log does not say whether a command waits, and the lane whose input has ended would miss the change either way. No fix was tried. 47d5728b stays, since the old bug was worse: it missed that lane in a running job too, with exit 0.

@@ -1,5 +1,5 @@
 """A Python stage reads a header from its first input, and then only its second. `gain` and `offset` are set while the first is open.
-Once it has ended, `set` says "use `--mend`".
+The job is in lockstep, so once it has ended, `set` says "use `--mend`".
 
 Right: a mend gives `gain` another value, and does not put `offset` back unasked."""
 
@@ -44,7 +44,10 @@ def submit(*flags, **parameters):
     processes["scale"] = {"kind": "python", "file": "scale.py", "parameters": parameters}
     channels = ["header>scale.0", "numbers>scale.1", "scale>out"]
     return site.call(
-        "submit", site.network_file(network("job", processes, channels)), *flags, check=not flags
+        "submit",
+        site.network_file(network("job", processes, channels, lockstep=True)),
+        *flags,
+        check=not flags,
     )
 
 

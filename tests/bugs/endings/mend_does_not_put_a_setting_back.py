@@ -1,7 +1,7 @@
 """A Python stage reads a header from its first input, and then only its second. Its file has the gain 1, and `set` makes that 2.
-Once the header has ended, `set gain=1` says "use `--mend`".
+The job is in lockstep, so once the header has ended, `set gain=1` says "use `--mend`".
 
-docs/changes.md: if `set` "comes too late, since the first input has ended, a mend is then taken". Right: the mend puts the gain back,
+docs/changes.md: if `set` "comes too late, since in lockstep the first input has ended, a mend is then taken". Right: the mend puts the gain back,
 or is refused. With --control the gain is to be 3."""
 
 import numpy as np
@@ -43,7 +43,8 @@ ONE, GAIN = np.ones(1, "<u8").tobytes(), 3 if CONTROL else 1
 def submit(gain, *flags):
     processes = {name: {"kind": "live"} for name in ("header", "numbers")} | {"out": {"kind": "sink"}}
     processes["scale"] = {"kind": "python", "file": "scale.py", "parameters": {"gain": gain}}
-    path = site.network_file(network("job", processes, ["header>scale.0", "numbers>scale.1", "scale>out"]))
+    channels = ["header>scale.0", "numbers>scale.1", "scale>out"]
+    path = site.network_file(network("job", processes, channels, lockstep=True))
     return site.call("submit", path, *flags, check=not flags)
 
 

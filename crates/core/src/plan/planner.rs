@@ -375,6 +375,7 @@ impl Planner<'_> {
                 stage: self.stages[id as usize],
                 params: serde_json::to_string(&process.params).expect("parameters are JSON"),
                 changes: changes.of(&process.name),
+                counts_all_inputs: self.job.counts_all_inputs(),
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 heap_bytes: process.state_bytes + process.table_bytes + process.scratch_bytes,
                 may_wait: process.may_wait > 0.0,

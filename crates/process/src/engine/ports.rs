@@ -157,13 +157,12 @@ impl Ports {
         self.due
     }
 
-    /// The tokens that have been read from an input, or with no such input written to the first output; and the most
+    /// The tokens that have been read from these inputs, or with none written to the first output; and the most
     /// by which one firing can add to that.
-    pub(crate) fn position_by(&self, input: usize, queues: &[Queue]) -> (u64, u64) {
-        match self.inputs.get(input) {
-            Some(port) => (queues[port.queue].head(), port.quota.most.into()),
-            None => (queues[self.outputs[0].queue].pushed(), self.outputs[0].quota.most.into()),
-        }
+    pub(crate) fn position_by(&self, inputs: &[InputPort], queues: &[Queue]) -> (u64, u64) {
+        let each = inputs.iter().map(|port| (queues[port.queue].head(), u64::from(port.quota.most)));
+        each.reduce(|sum, one| (sum.0.saturating_add(one.0), sum.1 + one.1))
+            .unwrap_or_else(|| (queues[self.outputs[0].queue].pushed(), self.outputs[0].quota.most.into()))
     }
 
     /// The tokens written to the first output, even in the middle of a burst.

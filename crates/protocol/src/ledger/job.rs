@@ -348,6 +348,12 @@ impl Job {
         self.stopping.as_ref()?.positions.as_ref()
     }
 
+    /// Whether its changes of settings count the tokens of all of a process's inputs, and so come with its next firing whatever
+    /// that reads. In lockstep a position is a time, which one input tells. Its first change settles that for good.
+    pub fn counts_all_inputs(&self) -> bool {
+        self.settings.first().map_or(!self.submission.lockstep, |change| change.counts_all)
+    }
+
     pub(super) fn apply(&mut self, change: &JobChange, time: f64) {
         let is_live = !self.state.has_stopped();
         match change {

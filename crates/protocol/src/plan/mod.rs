@@ -124,6 +124,8 @@ pub struct ProcessPlan {
     pub params: String,
     /// The changes to them that are in the log: each one's number, its position, and its values as JSON.
     pub changes: Vec<(u32, u64, String)>,
+    /// As in [`Job::counts_all_inputs`](crate::ledger::Job::counts_all_inputs).
+    pub counts_all_inputs: bool,
     /// The most that its serialized state may take.
     pub state_bytes: u64,
     /// All the memory that it declared.

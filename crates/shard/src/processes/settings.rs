@@ -38,8 +38,8 @@ impl Maker {
 
 impl Settable {
     pub fn new(kind: &KindEntry, plan: &ProcessPlan) -> Option<Box<Self>> {
-        let mut schedule =
-            (!kind.settings.names.is_empty()).then(|| Schedule::new(kind.settings, plan.params.clone()))?;
+        let mut schedule = (!kind.settings.names.is_empty())
+            .then(|| Schedule::new(kind.settings, plan.counts_all_inputs, plan.params.clone()))?;
         for (_, position, values) in &plan.changes {
             schedule.push(*position, serde_json::from_str(values).expect("the leader sends a JSON object"));
         }
@@ -70,7 +70,7 @@ impl Process {
     pub fn setting_bound(&self, queues: &[Queue]) -> Option<u64> {
         let (position, step) = self.settable.as_ref()?.schedule.position(&self.ports, queues);
         let unwritten = if self.wait == Wait::Firing && self.ports.inputs.is_empty() { step } else { 0 };
-        Some(if self.is_open() { position + unwritten + 1 } else { u64::MAX })
+        Some(if self.is_open() { position.saturating_add(unwritten + 1) } else { u64::MAX })
     }
 
     pub fn is_at_hold(&self, queues: &[Queue]) -> bool {
@@ -120,17 +120,18 @@ impl Processes {
         scope.enter(|| self.open_instance(index))
     }
 
-    /// Holds it until the change with this number is made, and returns where, as in [`Held::holds`]. A hold that it has is moved `further` on.
+    /// Holds it until the change with this number is made, and notes where. A hold that it has is moved `further` on.
     pub fn hold_for_setting(
         &mut self,
         index: ProcessIndex,
         number: u32,
         further: u64,
         queues: &[Queue],
-    ) -> u64 {
+        held: &mut Held,
+    ) {
         let process = &mut self.all[index];
         let (Some(bound), Some(settable)) = (process.setting_bound(queues), &mut process.settable) else {
-            return u64::MAX;
+            return;
         };
         let hold = match settable.hold {
             None => bound,
@@ -138,17 +139,14 @@ impl Processes {
             Some((hold, _)) => hold.max(bound.saturating_add(further - 1)),
         };
         settable.hold = Some((hold, number));
-        let never_comes = settable.schedule.ends_before(hold, &process.ports, queues);
-        let may_go_on = process.ports.inputs.iter().enumerate().any(|(input, port)| {
-            let queue = &queues[port.queue];
-            input != settable.schedule.input() && (queue.ending().is_none() || !queue.is_empty())
-        });
-        process.note_next_setting();
-        match never_comes {
-            false => hold,
-            true if process.is_open() && may_go_on => Held::MISSED,
-            true => u64::MAX,
+        let end = settable.schedule.end(&process.ports, queues);
+        if bound < u64::MAX && settable.schedule.may_outlast(&process.ports, queues) {
+            held.ends.extend(end.map(|end| (process.id, end)));
         }
+        if hold < u64::MAX && end.is_none_or(|end| hold <= end) {
+            held.holds.insert(process.id, hold);
+        }
+        process.note_next_setting();
     }
 
     /// Ends its hold, unless that is for a later change too. With no position, the change is not for it after all.

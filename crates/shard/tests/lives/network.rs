@@ -235,6 +235,7 @@ impl Network {
             }
             let (kind, params) = (Script::NAME.into(), serde_json::to_string(&process.script).unwrap());
             processes.push(ProcessPlan {
+                counts_all_inputs: true,
                 id,
                 kind,
                 stage: 0,
