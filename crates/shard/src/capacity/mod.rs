@@ -13,6 +13,8 @@
 //!   ms of its traffic within a thread, up to 128 KiB, and otherwise 30 ms, up to 16 MiB. If together they would pass
 //!   half of the discretionary part, or an eighth of what is free, those times are shortened, and then the largest get
 //!   less.
+//! - Before a process that may wait, and in an exchange: seconds of traffic, in three quarters of what the others leave of
+//!   that part, while half of the budget stays free.
 //! - A stated capacity: As stated, while together they fit in three quarters of what is left of that part. The largest
 //!   start smaller, and get the rest when a deadlock or a starved sink needs it, with no `grow` event. With
 //!   `--no-detection` nothing could grow them, so placement counts them in full, and a job is refused if they do not
