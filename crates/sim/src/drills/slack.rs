@@ -129,16 +129,16 @@ fn an_exchange_runs_at_the_mean_pace_of_machines_that_are_slow_in_turn() {
     assert!(deep <= 12 && shallow >= 15, "{deep} s against {shallow}");
 }
 
-/// One source stands still for 9 s. The other seven share a worker, which cannot keep 7 s of their tokens.
+/// One source stands still for 11 s. The other seven share a worker, which cannot keep 7 s of their tokens.
 #[test]
 fn deep_queues_leave_a_death_as_cheap_as_it_was() {
     let tallies = seeds(6).into_par_iter().map(|seed| {
         let source = json!({ "tokens": 14 * RATE, "rate": RATE, "pace": 1, "size": 64 << 10 });
         let mut workload = exchange(source, [0, 0, 0, 0, 0, 0, 0, 1], None);
         workload.paces[14].firing_time = MILLISECOND;
-        workload.paces[14].nap = Some((RATE, 9 * SECOND));
+        workload.paces[14].nap = Some((RATE, 11 * SECOND));
         workload.options.balance = false;
-        simulate(seed, &scenario(9, (550 << 20, 0), vec![workload], &[after(9, Fault::SeatCrash, 1)]))
+        simulate(seed, &scenario(9, (500 << 20, 0), vec![workload], &[after(11, Fault::SeatCrash, 1)]))
     });
     for tally in tallies.collect::<Vec<_>>() {
         assert_eq!(["restarts", "lives"].map(|count| tally.count(count)), [0, 1], "{tally}");
