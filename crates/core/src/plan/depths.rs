@@ -25,6 +25,9 @@ use super::sizing::{LARGEST_CAPACITY, PORT_TOKENS};
 const EXCHANGE_PORTS: usize = 8;
 /// Most slow spells of a shared machine cost it less than this.
 const EXCHANGE_SECONDS: f64 = 7.0;
+/// An unpaced job keeps its queues full, which takes memory and makes checkpoints rarer. That pays only among so many
+/// workers that one is often late.
+const FEWEST_UNPACED_WORKERS: usize = 8;
 /// Loans leave floors one of so many parts of a worker's budget.
 const FLOOR_PARTS: f64 = 4.0;
 /// With no backlog, a token is kept until its reader's next floor, and then until the release has come back.
@@ -44,13 +47,15 @@ pub(super) struct Depths<'a> {
 impl<'a> Depths<'a> {
     pub fn new(planner: &'a Planner, slots: &[Slot]) -> Self {
         let whole = Self { planner, part: 1.0 };
-        // Every first run keeps tokens until it is found to follow no clock. One that states no pace is taken not to.
-        let has_floors = planner.keeps() && (planner.job.is_paced || planner.pace().is_some());
-        match (planner.grows_largest, has_floors) {
-            // It has run out of memory once.
-            (true, _) => Self { part: 0.0, ..whole },
-            (false, true) => Self { part: whole.part_that_can_be_kept(slots), ..whole },
-            (false, false) => whole,
+        // A job that states no pace is taken to have none, until a run has found otherwise.
+        let is_paced = planner.job.is_paced || planner.pace().is_some();
+        let has_run_out = planner.grows_largest;
+        if has_run_out || !is_paced && planner.workers.len() < FEWEST_UNPACED_WORKERS {
+            Self { part: 0.0, ..whole }
+        } else if is_paced && planner.keeps() {
+            Self { part: whole.part_that_can_be_kept(slots), ..whole }
+        } else {
+            whole
         }
     }
 

@@ -65,7 +65,11 @@ fn processes_that_may_wait_break_no_promise() {
 fn a_branch_that_may_wait_does_not_delay_the_other_on_a_slow_machine() {
     let [patient, plain] = [5, 0].map(|may_wait| {
         let mut draft = Draft::new(vec![]);
-        let source = draft.add("count", json!({ "tokens": 15 * RATE, "rate": RATE, "size": 32 << 10 }), &[]);
+        let source = draft.add(
+            "count",
+            json!({ "tokens": 15 * RATE, "rate": RATE, "pace": 1, "size": 32 << 10 }),
+            &[],
+        );
         let fork = draft.add("fork", json!({}), &[source]);
         let light = draft.add("zip", json!({}), &[format!("{fork}.0")]);
         draft.add("sink", json!({}), &[light]);
