@@ -49,6 +49,7 @@ fn a_worker_joins_the_standby_on_the_link_that_it_kept() {
             is_able: true,
             has_log: true,
             standby: Some(standby),
+            has_store: true,
             tries_store: false,
             output_gap: kahn_protocol::limits::SHORTEST_OUTPUT_GAP,
         })

@@ -115,7 +115,9 @@ pub struct Heartbeat {
     pub has_log: bool,
     /// The worker that takes over first. Every other keeps a link to it.
     pub standby: Option<Contact>,
-    /// Whether this worker should try the store, to show whether another's trouble is its own.
+    /// Whether the store answers it or its standby.
+    pub has_store: bool,
+    /// Whether it is this worker's turn to try the store.
     pub tries_store: bool,
     /// How long this worker holds output that doesn't fill an object.
     pub output_gap: Time,
@@ -149,8 +151,14 @@ pub struct Status {
 pub struct StoreAccess {
     /// Whether it has had an answer lately.
     pub is_served: bool,
-    /// Whether it has had none for seconds, though it tries fresh keys.
+    /// Whether that came at once.
+    pub is_prompt: bool,
+    /// Whether it has waited for one for seconds.
     pub is_unanswered: bool,
+    /// How long it has wanted to try fresh keys, if it does.
+    pub waited: Option<Time>,
+    /// How long it has tried them in vain.
+    pub tried: Time,
     /// How long an answer usually takes.
     pub latency: Time,
     /// The number of the last [`Control::TryRead`] that worked.

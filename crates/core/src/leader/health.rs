@@ -95,22 +95,24 @@ impl Health {
     pub fn review(&mut self, now: Time, members: &Members) {
         self.paths.retain(|_, blame| now < blame.clean_since() + 10 * BLAME_MEMORY);
         let accesses = || members.iter().map(|(_, member)| (member.contact().id, member.status.store));
-        let unanswered: Vec<_> =
-            accesses().filter(|(_, access)| access.is_unanswered).map(|(id, _)| id).collect();
+        let unanswered = Vec::from_iter(accesses().filter(|(_, access)| access.is_unanswered));
         let served = accesses().filter(|(_, access)| access.is_served && !access.is_unanswered);
         let mut latencies: Vec<Time> = served.map(|(_, access)| access.latency).collect();
         latencies.sort_unstable();
         self.store_latency = latencies.get(latencies.len() / 2).copied().unwrap_or(self.store_latency);
 
-        let is_alone = unanswered.iter().filter(|&&id| !self.is_cut_off(id)).count() <= latencies.len();
+        let is_alone = unanswered.iter().filter(|&&(id, _)| !self.is_cut_off(id)).count() <= latencies.len();
         let timeout = STORE_CUT_OFF.max(4 * self.store_latency);
-        let trouble = |id: WorkerId| match self.store.get(&id) {
+        let trouble = |id: WorkerId, tried: Time| match self.store.get(&id) {
             Some(StoreTrouble::CutOff) => Some(StoreTrouble::CutOff),
             _ if !is_alone => None,
-            Some(StoreTrouble::AloneSince(since)) if now >= since + timeout => Some(StoreTrouble::CutOff),
+            Some(StoreTrouble::AloneSince(since)) if tried.min(now - since) >= timeout => {
+                Some(StoreTrouble::CutOff)
+            }
             known => Some(known.copied().unwrap_or(StoreTrouble::AloneSince(now))),
         };
-        self.store = unanswered.into_iter().filter_map(|id| Some((id, trouble(id)?))).collect();
+        self.store =
+            unanswered.into_iter().filter_map(|(id, it)| Some((id, trouble(id, it.tried)?))).collect();
     }
 }
 

@@ -426,12 +426,12 @@ impl Members {
                 .is_some_and(|silence| (LEADER_DOUBT..LEADER_DOUBT + SILENCE).contains(&silence))
     }
 
-    /// Sends them if they are due, or there is a new standby. That worker and the leader's own try the store
-    /// if `heartbeat` asks for that.
+    /// Sends them if they are due, or there is a new standby. Those with `turns` are told to try the store.
     pub fn send_heartbeats(
         &mut self,
         io: &mut Io,
         heartbeat: Heartbeat,
+        turns: &BTreeSet<Link>,
         is_unfit: impl Fn(&Profile) -> bool,
     ) {
         // A spare has a core to lead with. Every worker dials a new standby, so it changes only for a better.
@@ -460,7 +460,7 @@ impl Members {
         self.heartbeat_at = io.now;
         let standby = self.standby();
         for &link in self.by_link.keys() {
-            let tries_store = heartbeat.tries_store && (link == Link::Own || Some(link) == best);
+            let tries_store = turns.contains(&link);
             io.send(link, Control::Heartbeat(Heartbeat { standby, tries_store, ..heartbeat }));
         }
     }

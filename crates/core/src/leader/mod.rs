@@ -18,6 +18,7 @@ mod log;
 mod members;
 mod output_gap;
 mod scope;
+mod tries;
 mod unsaved;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -40,6 +41,7 @@ use self::log::Log;
 use self::members::{Members, Share};
 use self::output_gap::OutputGap;
 use self::scope::{OwnWorker, Scope};
+use self::tries::Tries;
 use self::unsaved::Unsaved;
 use crate::election::{Loss, Victory};
 use crate::io::{Action, Closing, Io, Link, Reply, Ticket};
@@ -314,6 +316,7 @@ impl Leader {
             is_able: self.is_able(now),
             has_log: self.log.is_answering(now),
             standby,
+            has_store: false,
             tries_store: false,
             output_gap: self.output_gap.get(),
         }
@@ -333,13 +336,12 @@ impl Leader {
             }
             self.health.review(io.now, &self.members);
             self.drop_needless_floors(io);
-            // A leader that runs no process learns only from its own requests that it has lost the store.
-            let tries_store = self.members.iter().any(|(_, member)| member.status.store.is_unanswered)
-                || self.jobs.values().any(|job| job.is_freeing_overdue(io.now));
+            let doubt = self.jobs.values().any(|job| job.is_freeing_overdue(io.now));
+            let Tries { turns, has_store } = Tries::deal(&self.members, &self.health, doubt);
             self.output_gap.allow_for(self.log.ledger(), io.unix);
-            let heartbeat = Heartbeat { tries_store, ..self.heartbeat(io.now) };
+            let heartbeat = Heartbeat { has_store, ..self.heartbeat(io.now) };
             let needed = self.jobs.values().map(Job::memory_lacked_to_lead).max().unwrap_or(0);
-            self.members.send_heartbeats(io, heartbeat, |worker| {
+            self.members.send_heartbeats(io, heartbeat, &turns, |worker| {
                 self.health.is_cut_off(worker.contact.id) || worker.memory < needed
             });
         }

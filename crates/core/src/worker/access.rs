@@ -2,15 +2,17 @@
 //!
 //! One slow request says nothing of that, as some server of a store is always slow. So a worker that waits
 //! tries small objects under fresh keys, and goes on trying after its runs have gone, until one is answered.
+//! It does so only in the turns that the leader gives it.
 //! If those pass while a put keeps failing, it tries objects of that size, since a path may drop only large packets.
 //! It also makes the reads that others fail, so that the leader knows whether a move would help.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
-use kahn_protocol::control::{Read, StoreAccess};
+use kahn_protocol::control::{Heartbeat, Read, StoreAccess};
 use kahn_protocol::ledger::WorkerId;
-use kahn_protocol::limits::{PATH_TIMEOUT, STORE_OVERDUE};
+use kahn_protocol::limits::{PATH_TIMEOUT, SILENCE, STORE_OVERDUE};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Latency;
 
@@ -27,10 +29,15 @@ pub(super) struct Access {
     worker: WorkerId,
     latency: Latency<Time>,
     answered_at: Option<Time>,
-    /// Since when the answers have come without a break.
-    served_since: Time,
-    /// Since when it has tried in vain.
+    was_prompt: bool,
+    /// When the answers have come without a break. While it waits for a turn, those to the leader count too.
+    served: Range<Time>,
+    /// Since when it has wanted an answer, and since when it has tried in vain for that.
+    waiting_since: Option<Time>,
     trying_since: Option<Time>,
+    turn_until: Time,
+    /// Whether the store answers the leader.
+    is_up: bool,
     tried_at: Time,
     /// The size of a put that has just failed, until the next answer shows whether an outage was beginning.
     failed_bytes: Option<usize>,
@@ -38,8 +45,8 @@ pub(super) struct Access {
     failing_bytes: Option<usize>,
     /// When such an object last passed.
     cleared_at: Option<Time>,
-    /// The tries under way, with their sizes.
-    open: BTreeMap<Ticket, usize>,
+    /// The tries under way, with their sizes and starts.
+    open: BTreeMap<Ticket, (usize, Time)>,
     /// The read under way for the leader, with its number, and the number of the last that worked.
     reading: Option<(Ticket, u64)>,
     has_read: Option<u64>,
@@ -66,8 +73,12 @@ impl Access {
             worker,
             latency,
             answered_at: None,
-            served_since: 0,
+            was_prompt: false,
+            served: 0..0,
+            waiting_since: None,
             trying_since: None,
+            turn_until: 0,
+            is_up: true,
             tried_at: 0,
             failed_bytes: None,
             failing_bytes: None,
@@ -83,14 +94,18 @@ impl Access {
     }
 
     pub fn served_for(&self, now: Time) -> Time {
-        if self.is_served(now) { now - self.served_since } else { 0 }
+        if self.served.contains(&now) { now - self.served.start } else { 0 }
     }
 
     pub fn status(&self, now: Time) -> StoreAccess {
-        let is_unanswered = self.trying_since.is_some_and(|since| now >= since + SHORTEST_GAP);
+        let (is_served, waited) = (self.is_served(now), self.waiting_since.map(|since| now - since));
+        let tried = self.trying_since.map_or(0, |since| now - since);
         StoreAccess {
-            is_served: self.is_served(now),
-            is_unanswered,
+            is_served,
+            is_prompt: is_served && self.was_prompt,
+            is_unanswered: tried >= SHORTEST_GAP || !is_served && waited >= Some(SHORTEST_GAP),
+            waited,
+            tried,
             latency: self.latency.mean(),
             has_read: self.has_read,
         }
@@ -99,23 +114,38 @@ impl Access {
     /// The store has done what it was asked to at this time.
     pub fn note_answer(&mut self, now: Time, asked_at: Option<Time>) {
         let failed_bytes = self.failed_bytes.take();
-        if !self.is_served(now) {
-            self.served_since = now;
+        if !self.served.contains(&now) {
+            self.served.start = now;
         } else if failed_bytes.is_some() {
             self.failing_bytes = failed_bytes;
-            self.trying_since.get_or_insert(now);
+            self.waiting_since.get_or_insert(now);
         }
-        self.answered_at = Some(now);
-        self.trying_since.take_if(|_| self.failing_bytes.is_none());
+        (self.answered_at, self.served.end) = (Some(now), now + STORE_OVERDUE);
+        if self.failing_bytes.is_none() {
+            (self.waiting_since, self.trying_since) = (None, None);
+        }
         if let Some(asked_at) = asked_at {
             self.latency.note(now - asked_at);
+            self.was_prompt = now - asked_at < SHORTEST_GAP;
         }
     }
 
-    /// Starts trying, unless there has been an answer a moment ago.
+    /// Asks for a turn, unless there has been an answer a moment ago.
     pub fn doubt(&mut self, now: Time) {
         if self.answered_at.is_none_or(|at| now >= at + SHORTEST_GAP) {
-            self.trying_since.get_or_insert(now);
+            self.waiting_since.get_or_insert(now);
+        }
+    }
+
+    pub fn obey(&mut self, now: Time, heartbeat: &Heartbeat) {
+        self.is_up = heartbeat.has_store;
+        self.turn_until = if heartbeat.tries_store { now + SILENCE } else { now };
+        if heartbeat.tries_store {
+            self.doubt(now);
+        }
+        let awaits_turn = self.waiting_since.is_some() && self.trying_since.is_none();
+        if awaits_turn && self.is_up && self.served.contains(&now) {
+            self.served.end = now + STORE_OVERDUE;
         }
     }
 
@@ -168,22 +198,27 @@ impl Access {
         if let Some((_, number)) = self.reading.take_if(|(open, _)| *open == ticket) {
             self.has_read = reply.is_some().then_some(number);
         }
-        if let Some((bytes, Reply::Stored(stored))) = self.open.remove(&ticket).zip(reply) {
+        if let Some(((bytes, asked_at), Reply::Stored(stored))) = self.open.remove(&ticket).zip(reply) {
             self.note_passed(io.now, bytes);
             self.note_answer(io.now, None);
+            self.was_prompt = io.now - asked_at < SHORTEST_GAP;
             let ticket = io.number();
             io.act(Action::Request(ticket, Request::Discard { name: stored.object }));
         }
     }
 
     pub fn advance(&mut self, io: &mut Io) {
+        let has_turn = self.waiting_since.is_some() && io.now < self.turn_until;
+        self.trying_since = has_turn.then(|| self.trying_since.unwrap_or(io.now));
         let Some(since) = self.trying_since else { return };
-        if io.now < self.tried_at + ((io.now - since) / 10).clamp(SHORTEST_GAP, LONGEST_GAP) {
+        // A store that answers nobody has yet to get to the last ones.
+        let behind = if self.is_up { 0 } else { 2 * self.open.len() as Time * SHORTEST_GAP };
+        if io.now < self.tried_at + ((io.now - since) / 10).max(behind).clamp(SHORTEST_GAP, LONGEST_GAP) {
             return;
         }
         let bytes = self.failing_bytes.unwrap_or(1);
         // Several large ones would add to the load of a store that is only slow.
-        if self.open.values().any(|&open| open > FILLER.len()) {
+        if self.open.values().any(|&(open, _)| open > FILLER.len()) {
             return;
         }
         if self.open.len() == MOST_OPEN
@@ -195,17 +230,15 @@ impl Access {
         let name = format!("tries/{:x}-{ticket}", self.worker);
         let chunk = |start: usize| Bytes::from_static(&FILLER[..FILLER.len().min(bytes - start)]);
         let chunks = (0..bytes).step_by(FILLER.len()).map(chunk).collect();
-        let put = Request::PutUnique { name, chunks, is_read_back: true, gathering: None };
+        let put = Request::PutUnique { name, chunks, is_read_back: false, gathering: None };
         io.act(Action::Request(ticket, put));
-        self.open.insert(ticket, bytes);
+        self.open.insert(ticket, (bytes, io.now));
         self.tried_at = io.now;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use super::*;
 
     /// Whether a worker ends up unanswered, if the store answers small objects outside `outage`, and a put fails in
@@ -221,7 +254,7 @@ mod tests {
                 access.note_answer(second * SECOND, None);
             }
         }
-        access.status(100 * SECOND).is_unanswered
+        access.status(100 * SECOND).waited.is_some()
     }
 
     #[test]

@@ -198,9 +198,7 @@ impl Worker {
         match message {
             Control::Heartbeat(heartbeat) => {
                 self.output_gap = heartbeat.output_gap;
-                if heartbeat.tries_store {
-                    self.access.doubt(io.now);
-                }
+                self.access.obey(io.now, &heartbeat);
             }
             Control::Prepare(plan) => {
                 assert!(self.tenure_in(plan.run).is_none(), "a worker has one life at a time in a run");

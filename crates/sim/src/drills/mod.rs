@@ -31,6 +31,7 @@ mod slack;
 mod spreads;
 mod standing;
 mod stops;
+mod storms;
 
 use kahn_network::Network;
 use kahn_protocol::ledger::JobOptions;

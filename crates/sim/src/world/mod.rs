@@ -21,6 +21,8 @@ use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 pub use self::mending::Habit;
 use self::mishaps::Mishaps;
 use self::storage::Storage;
+#[cfg(test)]
+pub use self::storage::{USUAL_WORK, WORK_IN_SPELL};
 pub use self::weather::Weather;
 use self::wires::Connection;
 use self::worker::Worker;

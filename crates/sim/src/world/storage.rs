@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::BitOr;
 
 use bytes::Bytes;
-use kahn_core::io::{Input, Reply, Request, Stored, Ticket};
+use kahn_core::io::{Gathering, Input, Reply, Request, Stored, Ticket};
 use kahn_protocol::ledger::{self, Ledger, LogTail};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -16,10 +16,20 @@ use crate::spread;
 
 pub(super) const SLOW_KEY: Time = 25 * SECOND;
 
+/// What an erasure-coded store spends on a call with its checks, and on a byte.
+const CALL_PRICE: Time = 80 * MILLISECOND;
+const BYTE_PRICE: Time = 27;
+pub const WORK_IN_SPELL: &str = "milliseconds of work offered to a store in its slow spell";
+pub const USUAL_WORK: &str = "milliseconds of work offered to a store in as long before";
+
 pub(super) struct Storage {
+    /// When a store of limited cores will have done what it has been asked.
+    busy_until: Time,
     pub objects: BTreeMap<String, Bytes>,
     /// By gatherer and group: the object that takes more bytes, and until when.
     gathered: BTreeMap<(u64, String), (String, Time)>,
+    /// The same times, as its gatherer sees them.
+    priced: BTreeMap<(u64, String), Time>,
     /// The requests that wait for the next record.
     watches: Vec<(usize, Ticket, u64)>,
     /// The log is trimmed up to this index.
@@ -33,13 +43,22 @@ impl Storage {
     pub fn new(index: u64) -> Self {
         let snapshot = (index, ledger::encode(&Ledger { index, ..Ledger::default() }));
         Self {
+            busy_until: 0,
             objects: BTreeMap::new(),
             gathered: BTreeMap::new(),
             watches: vec![],
             snapshot,
             records: vec![],
             journal_starts: BTreeMap::new(),
+            priced: BTreeMap::new(),
         }
+    }
+
+    /// Whether bytes that are offered now become part of an object that has been paid for.
+    fn joins_object(&mut self, now: Time, gathering: &Gathering) -> bool {
+        self.priced.retain(|_, until| now <= *until);
+        let group = (gathering.by.id, gathering.group.clone());
+        self.priced.contains_key(&group) || self.priced.insert(group, now + gathering.window).is_some()
     }
 }
 
@@ -79,6 +98,7 @@ impl World<'_> {
             if is_flaky { spread(&mut self.random, MILLISECOND, 4 * SECOND) } else { self.store_delay() };
         let is_slow = !is_for_log && self.now < self.mishaps.slow_keys_until && self.random.u32(..10) == 0;
         let delay = delay + if is_slow { SLOW_KEY } else { 0 };
+        let delay = delay + if reachable_at > self.now { 0 } else { self.queue_at_store(&request) };
         let fails = (is_flaky || reachable_at > self.now) && self.random.u32(..3) > 0;
         if fails {
             let input = Box::new(Input::Answer(ticket, Err("no answer".into())));
@@ -95,6 +115,36 @@ impl World<'_> {
             let (ticket, request) = ((!fails).then_some(ticket), Box::new(request));
             self.schedule(reachable_at + delay, Event::Perform { worker, ticket, request });
         }
+    }
+
+    /// How long a request waits for a store of limited cores, which does its work in order.
+    fn queue_at_store(&mut self, request: &Request) -> Time {
+        let Some((cores, spell)) = self.weather.store.clone() else { return 0 };
+        let work = match request {
+            Request::Put { chunks, .. } | Request::PutUnique { chunks, .. } => {
+                let is_gathered = matches!(request, Request::PutUnique { gathering: Some(it), .. }
+                    if self.storage.joins_object(self.now, it));
+                CALL_PRICE * Time::from(!is_gathered)
+                    + BYTE_PRICE * chunks.iter().map(Bytes::len).sum::<usize>() as Time
+            }
+            Request::Get { .. } | Request::List { .. } | Request::Delete { .. } | Request::Discard { .. } => {
+                CALL_PRICE
+            }
+            _ => return 0,
+        };
+        let periods = [
+            (spell.start.saturating_sub(spell.end - spell.start)..spell.start, USUAL_WORK),
+            (spell.clone(), WORK_IN_SPELL),
+        ];
+        periods
+            .into_iter()
+            .filter(|(when, _)| when.contains(&self.now))
+            .for_each(|(_, what)| self.tally.add(what, work / MILLISECOND));
+        let start = self.storage.busy_until.max(self.now);
+        let end = start + work / cores * if spell.contains(&start) { 20 } else { 1 };
+        self.storage.busy_until = end;
+        self.mishaps.calm.disturb(Reach::Store, end);
+        end - self.now
     }
 
     fn store_delay(&mut self) -> Time {

@@ -15,6 +15,8 @@ pub struct Weather {
     pub planning: Option<Range<Time>>,
     /// When a worker that wins the lead stands still over the work of that, and for how long.
     pub slow_takeovers: (Range<Time>, Time),
+    /// The store's cores if they are limited, and when it has only a twentieth of them.
+    pub store: Option<(u64, Range<Time>)>,
 }
 
 impl Weather {
