@@ -42,8 +42,8 @@ pub enum Link {
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "the fields are the arguments of the like-named calls of kahn-store")]
 pub enum Request {
-    /// Answered by [`Reply::Done`] once it is durable.
-    Put { name: String, chunks: Vec<Bytes> },
+    /// Answered by [`Reply::Done`] once it is durable. A `gatherer` may give it its turn, and confirm it.
+    Put { name: String, chunks: Vec<Bytes>, gatherer: Option<Contact> },
     /// Answered by [`Reply::Stored`] once the bytes are durable. The object's name is `name`, or that of a request
     /// gathered with this one, followed by a dot and more.
     PutUnique { name: String, chunks: Vec<Bytes>, is_read_back: bool, gathering: Option<Gathering> },
@@ -81,7 +81,7 @@ pub enum Request {
     EndJournal { folder: String, sources: Vec<String> },
 }
 
-/// How a small object may be put together with other workers'.
+/// How a small object may be put together with other workers'. One over [`LARGEST_GATHERED`] only takes turns with theirs.
 #[derive(Clone, Debug)]
 pub struct Gathering {
     /// The worker that does it.

@@ -79,7 +79,7 @@ impl Driver {
             }
             Action::Cancel(ticket) => self.requests.remove(&ticket).iter().for_each(AbortHandle::abort),
             Action::Abort(ticket) => {
-                if let Some(put) = self.requests.get(&ticket).filter(|_| self.store.can_abort_puts()) {
+                if let Some(put) = self.requests.get(&ticket).filter(|_| self.store.is_bucket()) {
                     put.abort();
                     self.inputs.give(Input::Answer(ticket, Err("its run has ended".into())));
                 }

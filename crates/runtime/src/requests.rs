@@ -74,7 +74,9 @@ impl Parts {
     async fn call(&self, request: Request) -> Result<Reply> {
         let (objects, log) = (&self.store, self.store.log());
         Ok(match request {
-            Request::Put { name, chunks } => objects.put(&name, chunks).await.map(|()| Reply::Done)?,
+            Request::Put { name, chunks, gatherer } => {
+                self.puts.put_named(name, chunks, gatherer).await.map(|()| Reply::Done)?
+            }
             Request::PutUnique { name, chunks, is_read_back, gathering } => {
                 Reply::Stored(self.puts.put(name, chunks, is_read_back, gathering).await?)
             }

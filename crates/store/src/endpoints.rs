@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, select_all};
 use futures_util::stream::FuturesUnordered;
 use kahn_retry::{Backoff, Latency, Suspicion};
 use tokio::time::{Instant, sleep, timeout};
@@ -264,6 +264,13 @@ impl<Server> Endpoints<Server> {
     /// The server that a call would ask first.
     pub fn best(&self) -> &Server {
         &self.servers[self.order()[0]]
+    }
+
+    /// Waits until one of the two best servers has returned a greeting. False if they take none.
+    pub async fn greet(&self) -> bool {
+        let Some(greet) = &self.greeting else { return false };
+        select_all(self.order().into_iter().take(2).map(|server| greet(server))).await;
+        true
     }
 
     /// An order whose first server is known to be alive, unless the others are no better.

@@ -114,6 +114,11 @@ impl Guard {
         last.1.clone()
     }
 
+    pub async fn has_etcd(&self) -> bool {
+        let Some(marks) = &self.marks else { return false };
+        marks.in_etcd().await.is_ok()
+    }
+
     async fn confirm_lately(&self) -> Result<()> {
         if self.current_at().elapsed() < REST { Ok(()) } else { self.confirm().await }
     }

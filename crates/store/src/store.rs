@@ -123,17 +123,32 @@ impl Store {
     /// A name is a path such as `jobs/x/out/3-17`. It must not be the folder of another name. A put that
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        self.0.guard.may_put().await?;
-        self.0.objects.put(name, chunks).await?;
+        self.put_unconfirmed(name, chunks).await?;
         self.confirm_put(name).await
+    }
+
+    /// The first half of [`Store::put`]. The object may be lost unless [`Store::confirm_put`] follows.
+    pub async fn put_unconfirmed(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+        self.0.guard.may_put().await?;
+        self.0.objects.put(name, chunks).await
     }
 
     /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
     /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
-        self.0.guard.may_put().await?;
-        let name = self.0.objects.put_unique(name, chunks, read_back).await?;
+        let name = self.put_unique_unconfirmed(name, chunks, read_back).await?;
         self.confirm_put(&name).await.map(|()| name)
+    }
+
+    /// The first half of [`Store::put_unique`]. The object may be lost unless [`Store::confirm_put`] follows.
+    pub async fn put_unique_unconfirmed(
+        &self,
+        name: &str,
+        chunks: Vec<Bytes>,
+        read_back: ReadBack,
+    ) -> Result<String> {
+        self.0.guard.may_put().await?;
+        self.0.objects.put_unique(name, chunks, read_back).await
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.
@@ -156,7 +171,9 @@ impl Store {
 
     /// Fails if an object may have gone to older objects than the log's, with which it would be lost. A proxy can
     /// change servers with no sign, so the newest mark must show after the put, and the object after the mark.
-    async fn confirm_put(&self, name: &str) -> Result<()> {
+    ///
+    /// Any process may do this once the put has ended, since it sees both in its own bucket. Its calls share their looks at the mark.
+    pub async fn confirm_put(&self, name: &str) -> Result<()> {
         self.0.guard.vouch().await?;
         self.read_back(name).await
     }
@@ -179,9 +196,15 @@ impl Store {
         self.0.objects.repeat_put(start, put).await
     }
 
-    /// Whether a put ends when it is dropped. A file's write goes on, and keeps its bytes.
-    pub fn can_abort_puts(&self) -> bool {
+    /// Whether it is in a bucket. There a put ends when it is dropped, while a file's write goes on, and keeps its bytes.
+    pub fn is_bucket(&self) -> bool {
         matches!(self.0.location, Location::S3 { .. })
+    }
+
+    /// Whether etcd answers, and a server of the bucket returns a greeting. That costs it next to nothing, so one that is only
+    /// slow does. The caller must limit the wait.
+    pub async fn is_in_reach(&self) -> bool {
+        self.0.objects.greet().await && self.0.guard.has_etcd().await
     }
 
     /// How much more a store in a directory can take. A bucket does not say.

@@ -338,7 +338,7 @@ impl Log {
                 JobChange::Archive(Extent::whole(object.clone(), &bytes), job.stopped_at.unwrap_or(0.0));
             self.requests.ask(
                 io,
-                Request::Put { name: object, chunks: vec![bytes] },
+                Request::Put { name: object, chunks: vec![bytes], gatherer: None },
                 Purpose::Object(name.clone(), change.into()),
             );
         }
@@ -361,7 +361,7 @@ impl Log {
                 };
                 self.requests.ask(
                     io,
-                    Request::Put { name: object, chunks: vec![bytes] },
+                    Request::Put { name: object, chunks: vec![bytes], gatherer: None },
                     Purpose::Object(name.clone(), change.into()),
                 );
             }

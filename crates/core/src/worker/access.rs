@@ -245,7 +245,7 @@ mod tests {
     /// these seconds and is then on its way.
     fn is_blamed(outage: Range<u64>, failing: Range<u64>) -> bool {
         let (mut access, put) =
-            (Access::new(0), Request::Put { name: "a".into(), chunks: vec!["large".into()] });
+            (Access::new(0), Request::Put { name: "a".into(), chunks: vec!["large".into()], gatherer: None });
         for second in 0..100 {
             if failing.contains(&second) {
                 access.note_outcome(second * SECOND, &put, 0, false);

@@ -5,7 +5,7 @@ use kahn_protocol::lives::{Lives, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
-use crate::io::{Gathering, Io, LARGEST_GATHERED};
+use crate::io::{Gathering, Io};
 
 /// More would make a gatherer's share of the traffic a burden to its own processes.
 const WORKERS_PER_GATHERER: usize = 50;
@@ -45,16 +45,20 @@ impl Pacing {
         self.next = io.now + if wait < self.gap / 8 { wait + self.gap } else { wait };
     }
 
-    pub fn gather_output(&self, group: String, bytes: u64) -> Option<Gathering> {
-        self.gather(group, bytes, self.gap / 8)
+    pub fn gather_output(&self, group: String) -> Option<Gathering> {
+        self.gather(group, self.gap / 8)
     }
 
     /// A checkpoint's parts come further apart, and nobody reads them soon.
-    pub fn gather_part(&self, group: String, bytes: u64) -> Option<Gathering> {
-        self.gather(group, bytes, self.gap / 2)
+    pub fn gather_part(&self, group: String) -> Option<Gathering> {
+        self.gather(group, self.gap / 2)
     }
 
-    fn gather(&self, group: String, bytes: u64, window: Time) -> Option<Gathering> {
-        self.gatherer.filter(|_| bytes <= LARGEST_GATHERED).map(|(_, by)| Gathering { by, group, window })
+    pub fn gatherer(&self) -> Option<Contact> {
+        self.gatherer.map(|(_, by)| by)
+    }
+
+    fn gather(&self, group: String, window: Time) -> Option<Gathering> {
+        self.gatherer().map(|by| Gathering { by, group, window })
     }
 }

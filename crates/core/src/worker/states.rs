@@ -156,7 +156,7 @@ impl LargeStates {
         {
             open.in_flight += 1;
             let sent = Sent { checkpoint: open.checkpoint, _charge: charge };
-            requests.ask(io, Request::Put { name, chunks }, (run, Purpose::State(sent)));
+            requests.ask(io, Request::Put { name, chunks, gatherer: None }, (run, Purpose::State(sent)));
         }
     }
 

@@ -448,7 +448,7 @@ impl Uploads {
             (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments, copies });
         let news = News::Output(output, ended);
         let name = output_object(&self.output_folder, self.worker, io.number());
-        let gathering = self.pacing.gather_output(self.output_folder.clone() + class, pack.len);
+        let gathering = self.pacing.gather_output(self.output_folder.clone() + class);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering };
         self.put(io, run, requests, pack, request, Some(news));
     }
@@ -478,7 +478,8 @@ impl Uploads {
         }
         open.objects += 1;
         self.kept.note_object(name.clone(), open.number, pack.len);
-        self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks }, None);
+        let gatherer = self.pacing.gatherer();
+        self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks, gatherer }, None);
     }
 
     /// Sends the manifest, followed by the pieces that have not gone yet.
@@ -497,7 +498,7 @@ impl Uploads {
         pack.append(pieces);
         let group = self.group(open.number);
         let name = format!("{group}-{}-{}", self.worker, open.objects);
-        let gathering = self.pacing.gather_part(group, pack.len);
+        let gathering = self.pacing.gather_part(group);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: true, gathering };
         self.put(io, run, requests, pack, request, Some(News::Part(part)));
     }

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -12,9 +14,10 @@ use kahn_store::{Motion, Store};
 use kahn_transport::Stream;
 use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Answer, LEAST_WAIT, Offer, put_alone};
+use super::turns::{Turn, Turns};
+use super::{Answer, Ask, LEAST_WAIT, Offer, put_alone};
 use crate::wire;
 
 pub(crate) struct Gatherer {
@@ -22,6 +25,10 @@ pub(crate) struct Gatherer {
     budget: Arc<Budget>,
     /// By group.
     open: Mutex<HashMap<String, Batch>>,
+    pub(super) turns: Arc<Turns>,
+    /// Whether its last call did. A store that is in reach may still take nothing from this worker.
+    has_failed: AtomicBool,
+    reached_at: tokio::sync::Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -36,31 +43,84 @@ struct Batch {
 
 impl Gatherer {
     pub(super) fn new(store: Store, budget: Arc<Budget>) -> Arc<Self> {
-        Arc::new(Self { store, budget, open: Mutex::default() })
+        Arc::new(Self {
+            store,
+            budget,
+            open: Mutex::default(),
+            turns: Turns::new(),
+            has_failed: false.into(),
+            reached_at: None.into(),
+        })
     }
 
-    /// Answers offers, one at a time, until the connection ends.
+    /// Answers questions, one at a time, until the connection ends.
     pub async fn serve(self: &Arc<Self>, mut stream: Stream) -> io::Result<()> {
+        let mut turn = None;
         loop {
-            let offer: Offer = wire::read(&mut stream).await?;
-            if u64::from(offer.length) > LARGEST_GATHERED || !self.budget.may_stage() {
-                return Err(io::Error::other("there is no room for another worker's object"));
-            }
-            let (charge, mut bytes) =
-                (self.budget.stage(offer.length.into()), vec![0; offer.length as usize]);
-            stream.read_exact(&mut bytes).await?;
-            let (motion, answer) = self.add(offer, vec![bytes.into()], Some(charge));
-            let (mut answer, mut told_at) = (pin!(answer), Instant::now());
-            let answer = loop {
-                if let Ok(answer) = timeout(LEAST_WAIT / 4, &mut answer).await {
-                    break answer;
-                } else if motion.still_since(told_at) > told_at {
-                    told_at = Instant::now();
-                    wire::write(&mut stream, &None::<Answer>).await?;
+            let ask = wire::read(&mut stream).await?;
+            turn.take().into_iter().for_each(Turn::finish);
+            let answer = match ask {
+                Ask::Gather(offer) => {
+                    if u64::from(offer.length) > LARGEST_GATHERED || !self.budget.may_stage() {
+                        return Err(io::Error::other("there is no room for another worker's object"));
+                    }
+                    let (charge, mut bytes) =
+                        (self.budget.stage(offer.length.into()), vec![0; offer.length as usize]);
+                    stream.read_exact(&mut bytes).await?;
+                    let (motion, answer) = self.add(offer, vec![bytes.into()], Some(charge));
+                    self.keep_waiting(&mut stream, Some(motion), answer).await?
+                }
+                Ask::Turn => {
+                    turn = Some(self.keep_waiting(&mut stream, None, self.turns.take()).await?);
+                    Ok(None)
+                }
+                Ask::Confirm(name) => {
+                    let confirm = Box::pin(self.store.confirm_put(&name));
+                    let confirmed = self.keep_waiting(&mut stream, Some(Motion::default()), confirm).await?;
+                    self.note_outcome(confirmed.map(|()| None).map_err(|error| error.to_string()))
                 }
             };
             wire::write(&mut stream, &Some(answer)).await?;
         }
+    }
+
+    /// Tells the asker to wait for some work. If that is a call with this `motion`, its bytes must move, or the store be in reach.
+    async fn keep_waiting<T>(
+        &self,
+        stream: &mut Stream,
+        motion: Option<Motion>,
+        work: impl Future<Output = T>,
+    ) -> io::Result<T> {
+        let (mut work, mut told_at) = (pin!(work), Instant::now());
+        loop {
+            let has_hope = async {
+                sleep(LEAST_WAIT / 4).await;
+                motion.as_ref().is_none_or(|motion| motion.still_since(told_at) > told_at)
+                    || self.has_store().await
+            };
+            tokio::select! { biased;
+                done = &mut work => return Ok(done),
+                has_hope = has_hope => if has_hope {
+                    told_at = Instant::now();
+                    wire::write(stream, &None::<Answer>).await?;
+                }
+            }
+        }
+    }
+
+    /// All who wait share one look.
+    async fn has_store(&self) -> bool {
+        let mut reached_at = self.reached_at.lock().await;
+        if reached_at.is_none_or(|at| at.elapsed() > LEAST_WAIT / 4) {
+            let is_in_reach = timeout(LEAST_WAIT, Box::pin(self.store.is_in_reach())).await == Ok(true);
+            *reached_at = is_in_reach.then(Instant::now);
+        }
+        reached_at.is_some() && !self.has_failed.load(Relaxed)
+    }
+
+    fn note_outcome<T>(&self, outcome: Result<T, String>) -> Result<T, String> {
+        self.has_failed.store(outcome.is_err(), Relaxed);
+        outcome
     }
 
     pub(super) fn add(
@@ -82,12 +142,12 @@ impl Gatherer {
     }
 
     async fn put_after_window(self: Arc<Self>, first: Offer) {
-        tokio::time::sleep(first.window).await;
+        sleep(first.window).await;
         let batch = self.open().remove(&first.group).expect("only this closes a batch");
         let whole = put_alone(&self.store, &first.name, batch.chunks, first.is_read_back);
-        let whole = batch.motion.watch(whole).await.map_err(|error| format!("{error:#}"));
+        let whole = self.note_outcome(batch.motion.watch(whole).await.map_err(|error| format!("{error:#}")));
         for (start, sender) in batch.offers {
-            _ = sender.send(whole.clone().map(|whole| Stored { start, ..whole }));
+            _ = sender.send(whole.clone().map(|whole| Some(Stored { start, ..whole })));
         }
     }
 

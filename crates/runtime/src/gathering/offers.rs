@@ -17,7 +17,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, LEAST_WAIT, Offer};
+use super::{Answer, Ask, LEAST_WAIT, Offer};
 use crate::wire::{self, Greeting};
 
 /// Longer than a put may stand still. A gatherer that failed or was late gets no offer for this long at most.
@@ -57,11 +57,13 @@ impl Offers {
         if remote.standing().suspicion.holds(Instant::now()) {
             return alone.await;
         }
-        let limit = offer.window + remote.standing().latency.second_try_after().max(LEAST_WAIT);
-        let (moves, signs) = watch::channel(());
-        // It outlives this call, since its outcome tells whether the gatherer is back.
-        let gathered = tokio::spawn(remote.clone().offer(to, self.store.credentials(), offer, chunks, moves));
-        let mut gathered = pin!(async { gathered.await.ok().flatten() });
+        let limit = offer.window + remote.limit();
+        let (signs, answer) = self.begin(to, None, Ask::Gather(offer), chunks);
+        let mut gathered = pin!(async {
+            let (stream, stored) = answer.await?;
+            self.keep(to, stream);
+            stored
+        });
         match unless_still_for(limit, signs, &mut gathered).await {
             Some(Some(stored)) => Ok(stored),
             Some(None) => alone.await,
@@ -75,6 +77,40 @@ impl Offers {
                 if let Some(stored) = gathered { Ok(stored) } else { alone.await }
             }
         }
+    }
+
+    /// Asks something that needs no bytes, and returns the connection if the gatherer has agreed.
+    pub async fn ask(&self, to: Contact, stream: Option<Stream>, ask: Ask) -> Option<Stream> {
+        let remote = self.remote(to.id);
+        if remote.standing().suspicion.holds(Instant::now()) {
+            return None;
+        }
+        let (signs, answer) = self.begin(to, stream, ask, vec![]);
+        let answer = unless_still_for(remote.limit(), signs, answer).await;
+        if answer.is_none() {
+            remote.standing().suspicion.blame(Instant::now());
+        }
+        answer?.map(|(stream, _)| stream)
+    }
+
+    /// Keeps a connection for a later question.
+    pub fn keep(&self, to: Contact, stream: Stream) {
+        self.remote(to.id).standing().idle.push(stream);
+    }
+
+    /// Returns the gatherer's signs that waiting makes sense, and its answer.
+    fn begin(
+        &self,
+        to: Contact,
+        stream: Option<Stream>,
+        ask: Ask,
+        chunks: Vec<Bytes>,
+    ) -> (watch::Receiver<()>, impl Future<Output = Option<(Stream, Option<Stored>)>> + use<>) {
+        let (remote, (moves, signs)) = (self.remote(to.id), watch::channel(()));
+        let stream = stream.or_else(|| remote.standing().idle.pop());
+        // It outlives its caller, since its outcome tells whether the gatherer is back.
+        let answer = tokio::spawn(remote.ask(to, self.store.credentials(), stream, ask, chunks, moves));
+        (signs, async { answer.await.ok().flatten() })
     }
 
     fn remote(&self, id: WorkerId) -> Arc<Remote> {
@@ -106,22 +142,28 @@ async fn unless_still_for<T>(
 }
 
 impl Remote {
-    async fn offer(
+    /// How long it may give no sign.
+    fn limit(&self) -> Duration {
+        self.standing().latency.second_try_after().max(LEAST_WAIT)
+    }
+
+    async fn ask(
         self: Arc<Self>,
         to: Contact,
         credentials: Credentials,
-        offer: Offer,
+        stream: Option<Stream>,
+        ask: Ask,
         chunks: Vec<Bytes>,
         moves: watch::Sender<()>,
-    ) -> Option<Stored> {
-        let (asked_at, idle) = (Instant::now(), self.standing().idle.pop());
+    ) -> Option<(Stream, Option<Stored>)> {
+        let asked_at = Instant::now();
         let exchange = async {
-            let mut stream = match idle {
+            let mut stream = match stream {
                 Some(stream) => stream,
                 None => wire::connect(to, &credentials, Greeting::Offers).await?,
             };
             let mut frame = vec![];
-            wire::encode(&mut frame, &offer);
+            wire::encode(&mut frame, &ask);
             // One write, as packets cost more than a copy.
             chunks.into_iter().for_each(|chunk| frame.extend_from_slice(&chunk));
             stream.write_all(&std::mem::take(&mut frame)).await?;
@@ -137,11 +179,12 @@ impl Remote {
         let outcome = outcome.unwrap_or_else(|| Err(anyhow::anyhow!("no answer")));
         let (mut standing, now) = (self.standing(), Instant::now());
         match outcome {
-            Ok((stream, stored)) => {
-                standing.idle.push(stream);
-                standing.latency.note((now - asked_at).saturating_sub(offer.window));
+            Ok(answer) => {
+                if let Ask::Gather(offer) = ask {
+                    standing.latency.note((now - asked_at).saturating_sub(offer.window));
+                }
                 standing.suspicion.clear();
-                Some(stored)
+                Some(answer)
             }
             Err(error) => {
                 tracing::debug!("worker {} gathers no objects: {error:#}", to.address);

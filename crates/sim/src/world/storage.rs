@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::BitOr;
 
 use bytes::Bytes;
-use kahn_core::io::{Gathering, Input, Reply, Request, Stored, Ticket};
+use kahn_core::io::{Gathering, Input, LARGEST_GATHERED, Reply, Request, Stored, Ticket};
 use kahn_protocol::ledger::{self, Ledger, LogTail};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -60,6 +60,10 @@ impl Storage {
         let group = (gathering.by.id, gathering.group.clone());
         self.priced.contains_key(&group) || self.priced.insert(group, now + gathering.window).is_some()
     }
+}
+
+fn length(chunks: &[Bytes]) -> u64 {
+    chunks.iter().map(|chunk| chunk.len() as u64).sum()
 }
 
 /// The job that a folder or an object belongs to.
@@ -123,9 +127,8 @@ impl World<'_> {
         let work = match request {
             Request::Put { chunks, .. } | Request::PutUnique { chunks, .. } => {
                 let is_gathered = matches!(request, Request::PutUnique { gathering: Some(it), .. }
-                    if self.storage.joins_object(self.now, it));
-                CALL_PRICE * Time::from(!is_gathered)
-                    + BYTE_PRICE * chunks.iter().map(Bytes::len).sum::<usize>() as Time
+                    if length(chunks) <= LARGEST_GATHERED && self.storage.joins_object(self.now, it));
+                CALL_PRICE * Time::from(!is_gathered) + BYTE_PRICE * length(chunks)
             }
             Request::Get { .. } | Request::List { .. } | Request::Delete { .. } | Request::Discard { .. } => {
                 CALL_PRICE
@@ -200,7 +203,7 @@ impl World<'_> {
         let Storage { objects, gathered, snapshot, records, journal_starts, .. } = &mut self.storage;
         let position = |index: u64| index.checked_sub(snapshot.0 + 1).map(|position| position as usize);
         match request {
-            Request::Put { name, chunks } => {
+            Request::Put { name, chunks, .. } => {
                 let bytes = if let [only] = &chunks[..] { only.clone() } else { chunks.concat().into() };
                 assert!(
                     objects.get(&name).is_none_or(|old| *old == bytes),
@@ -214,7 +217,7 @@ impl World<'_> {
                 let attempt = if name.starts_with("jobs/") { self.random.u64(..) } else { 0 };
                 let mut object = format!("{name}.{attempt:x}");
                 gathered.retain(|_, (_, until)| self.now <= *until);
-                if let Some(gathering) = gathering {
+                if let Some(gathering) = gathering.filter(|_| length(&chunks) <= LARGEST_GATHERED) {
                     let open = gathered.entry((gathering.by.id, gathering.group));
                     object = open.or_insert((object, self.now + gathering.window)).0.clone();
                 }

@@ -110,6 +110,10 @@ impl Objects {
         }
     }
 
+    pub async fn greet(&self) -> bool {
+        self.servers.greet().await
+    }
+
     pub fn is_directory(&self) -> bool {
         self.directory.is_some()
     }

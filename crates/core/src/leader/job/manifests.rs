@@ -102,7 +102,7 @@ impl Manifests {
             let bytes = postcard::to_extend(layout, checkpoint::encode_manifest(&self.known.1));
             let bytes = bytes::Bytes::from(bytes.expect("a vector has room"));
             let merged = Checkpoint { manifests: vec![Extent::whole(name.clone(), &bytes)], ..last.clone() };
-            self.merges.ask(scope.io, Request::Put { name, chunks: vec![bytes] }, merged);
+            self.merges.ask(scope.io, Request::Put { name, chunks: vec![bytes], gatherer: None }, merged);
         }
     }
 
