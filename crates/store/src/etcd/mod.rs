@@ -278,8 +278,8 @@ async fn exchange<Reply: Message + Default>(
         RESOURCE_EXHAUSTED if message.contains("space exceeded") => Kind::Full,
         INVALID_ARGUMENT | PERMISSION_DENIED => denial,
         code if code == UNAUTHENTICATED || message.starts_with("auth:") => Kind::Denied,
-        // That revision has been compacted already.
-        OUT_OF_RANGE => Kind::NotFound,
+        // The same code is for a revision that this member has yet to reach.
+        OUT_OF_RANGE if message.contains("compacted") => Kind::NotFound,
         _ => Kind::Unavailable,
     };
     Err(Error::new(kind, &place, message))

@@ -1,6 +1,6 @@
 //! Reading from an etcd that is over its quota.
 //!
-//! It refuses every transaction, even one that only reads, but answers plain reads. Those of one revision give the same.
+//! Older versions then refuse every transaction, even one that only reads, but answer plain reads. Those of one revision give the same.
 
 use bytes::Bytes;
 

@@ -30,7 +30,8 @@ impl Client {
         let member = self.members.best();
         let token = member.logins.as_ref().and_then(|logins| logins.known());
         let body = encode(&WatchRequest::new(folder, &format!("{anchor}\0"), revision + 1));
-        let request = self.request(member, "Watch/Watch", body, token.as_deref());
+        // A member that has lost its leader would otherwise keep the watch open, and tell of nothing.
+        let request = self.request(member, "Watch/Watch", body, token.as_deref()).header("hasleader", "true");
         let ((sender, newest), folder, anchor) = (channel(None), folder.to_owned(), anchor.to_owned());
         // Replies that nobody read would hold up the connection's other calls.
         tokio::spawn(async move {

@@ -37,7 +37,8 @@ pub fn convert(place: &str, error: object_store::Error) -> Error {
         // MinIO's `SlowDownWrite` and the like mean that one server is cut off, and another may not be.
         _ if has_code(&error, "SlowDown")
             || error.to_string().contains("429 Too Many")
-            || has_code(&error, "TooManyRequests") =>
+            || has_code(&error, "TooManyRequests")
+            || is_head(&error) && is_throttling(&error) =>
         {
             Error::caused_by(Kind::Throttled, place, &error)
         }
@@ -98,6 +99,11 @@ fn is_disk_full(error: &(dyn std::error::Error + 'static)) -> bool {
             .downcast_ref::<io::Error>()
             .is_some_and(|cause| matches!(cause.kind(), StorageFull | QuotaExceeded))
     })
+}
+
+/// Its reply has no body, and so no code.
+fn is_head(error: &object_store::Error) -> bool {
+    error.to_string().contains("performing HEAD ")
 }
 
 /// The message quotes S3's reply, and also the object's name, in which `<` is escaped.

@@ -74,6 +74,13 @@ async fn a_refusal_may_pass_and_says_whose_it_is() {
 }
 
 #[tokio::test]
+async fn a_throttled_head_is_known_by_its_status_alone() {
+    let (bucket, _) = bucket_with_reply(503, "", "").await;
+    let (path, place) = bucket.locate("a").unwrap();
+    assert!(bucket.find_key(&path, &place).await.unwrap_err().is_throttled());
+}
+
+#[tokio::test]
 async fn a_short_reply_is_a_failure_that_may_pass() {
     let headers =
         "content-range: bytes 0-9/10\r\netag: \"1\"\r\nlast-modified: Wed, 06 Jan 2027 00:00:00 GMT\r\n";
