@@ -266,11 +266,11 @@ impl<Server> Endpoints<Server> {
         &self.servers[self.order()[0]]
     }
 
-    /// Waits until one of the two best servers has returned a greeting. False if they take none.
-    pub async fn greet(&self) -> bool {
-        let Some(greet) = &self.greeting else { return false };
-        select_all(self.order().into_iter().take(2).map(|server| greet(server))).await;
-        true
+    /// Whichever of the two best servers returns a greeting first, if they take any.
+    pub async fn greet(&self) -> Option<&Server> {
+        let (greet, order) = (self.greeting.as_ref()?, self.order());
+        let ((), first, _) = select_all(order.iter().take(2).map(|&server| greet(server))).await;
+        Some(&self.servers[order[first]])
     }
 
     /// An order whose first server is known to be alive, unless the others are no better.

@@ -6,9 +6,11 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use object_store::PutMode;
 use tokio::time::sleep;
 
 use crate::Result;
+use crate::error::optional;
 use crate::objects::Objects;
 
 /// Does the work, unless another process that uses this folder is at it.
@@ -47,7 +49,8 @@ impl Turn<'_> {
     async fn take(&mut self) -> Result<bool> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().div_duration_f64(self.period) as u64;
         let name = now.to_string();
-        if !self.folder.claim(&name, &self.id).await? {
+        self.folder.put_in_place(&name, self.id.clone(), PutMode::Create).await?;
+        if optional(self.folder.get(&name, None).await)?.as_ref() != Some(&self.id) {
             return Ok(false);
         }
         self.held.push(name);

@@ -10,7 +10,6 @@ use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions};
 
 use super::errors::{Absence, convert_at_opening, passing};
 use super::{Objects, timeouts};
-use crate::error::optional;
 use crate::{Result, s3};
 
 impl Objects {
@@ -31,12 +30,6 @@ impl Objects {
             }
         };
         self.servers.call(place, timeouts("put", 0).one_at_a_time(), attempt).await
-    }
-
-    /// Whether the claim with this `id` was the first to a name.
-    pub async fn claim(&self, name: &str, id: &Bytes) -> Result<bool> {
-        self.put_in_place(name, id.clone(), PutMode::Create).await?;
-        Ok(optional(self.get(name, None).await)?.as_ref() == Some(id))
     }
 
     /// Whether the bucket keeps old versions of its objects.

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{Objects, SILENCE, timeouts, trial_name};
@@ -97,12 +97,22 @@ impl Objects {
 
     /// A flush frees the servers for everybody. So each period of the date has one, by the first process to claim it.
     async fn flush_unless_another_does(self, bytes: usize, flushes: u32) {
-        let (root, rest) = (Self { prefix: self.jam.store.clone(), ..self }, rest(flushes));
+        let rest = rest(flushes);
         let period = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() / rest.as_secs();
-        let (name, id) = (format!("kahn-trial-{}-{period}", rest.as_secs()), trial_name().into());
-        if let Ok(true) = root.claim(&name, &id).await {
-            tokio::join!(root.flush(bytes, FLUSH_MEBIBYTES[usize::from(flushes > 0)]), sleep(rest));
-            _ = root.delete(&name).await;
+        let key = self.jam.store.clone().join(format!("kahn-trial-{}-{period}", rest.as_secs()));
+        // It waits until that server takes small puts again.
+        let claim = async {
+            self.servers
+                .greet()
+                .await?
+                .plain
+                .put_opts(&key, PutPayload::new(), PutMode::Create.into())
+                .await
+                .ok()
+        };
+        if let Ok(Some(_)) = timeout(2 * PATIENCE, claim).await {
+            tokio::join!(self.flush(bytes, FLUSH_MEBIBYTES[usize::from(flushes > 0)]), sleep(rest));
+            _ = self.delete_key(&key, &self.place).await;
         }
     }
 

@@ -111,7 +111,7 @@ impl Objects {
     }
 
     pub async fn greet(&self) -> bool {
-        self.servers.greet().await
+        self.servers.greet().await.is_some()
     }
 
     pub fn is_directory(&self) -> bool {
