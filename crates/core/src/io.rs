@@ -23,6 +23,10 @@ pub const QUIET_AFTER: Time = SECOND;
 
 /// A larger object is worth a call of its own.
 pub const LARGEST_GATHERED: u64 = 1 << 20;
+/// While a gatherer has so many puts under way, its next object goes on gathering. So a slow store gets fewer calls.
+pub const GATHERED_AT_ONCE: usize = 4;
+/// It does so for this long at most, since those puts may be stuck.
+pub const LONGEST_GATHERING: Time = SECOND / 2;
 
 /// Names a request to the store until it is answered.
 pub type Ticket = u64;

@@ -6,14 +6,15 @@ use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
-use kahn_core::io::{LARGEST_GATHERED, Stored};
+use kahn_core::io::{GATHERED_AT_ONCE, LARGEST_GATHERED, LONGEST_GATHERING, Stored};
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_store::{Motion, Store};
 use kahn_transport::Stream;
 use tokio::io::AsyncReadExt;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::turns::{Turn, Turns};
@@ -25,6 +26,7 @@ pub(crate) struct Gatherer {
     budget: Arc<Budget>,
     /// By group.
     open: Mutex<HashMap<String, Batch>>,
+    places: Semaphore,
     pub(super) turns: Arc<Turns>,
     /// Whether its last call did. A store that is in reach may still take nothing from this worker.
     has_failed: AtomicBool,
@@ -47,6 +49,7 @@ impl Gatherer {
             store,
             budget,
             open: Mutex::default(),
+            places: Semaphore::new(GATHERED_AT_ONCE),
             turns: Turns::new(),
             has_failed: false.into(),
             reached_at: None.into(),
@@ -143,6 +146,7 @@ impl Gatherer {
 
     async fn put_after_window(self: Arc<Self>, first: Offer) {
         sleep(first.window).await;
+        let _place = timeout(Duration::from_nanos(LONGEST_GATHERING), self.places.acquire()).await;
         let batch = self.open().remove(&first.group).expect("only this closes a batch");
         let whole = put_alone(&self.store, &first.name, batch.chunks, first.is_read_back);
         let whole = self.note_outcome(batch.motion.watch(whole).await.map_err(|error| format!("{error:#}")));

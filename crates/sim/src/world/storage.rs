@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::BitOr;
 
 use bytes::Bytes;
-use kahn_core::io::{Gathering, Input, LARGEST_GATHERED, Reply, Request, Stored, Ticket};
+use kahn_core::io::{
+    GATHERED_AT_ONCE, Gathering, Input, LARGEST_GATHERED, LONGEST_GATHERING, Reply, Request, Stored, Ticket,
+};
 use kahn_protocol::ledger::{self, Ledger, LogTail};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
 
@@ -30,6 +32,8 @@ pub(super) struct Storage {
     gathered: BTreeMap<(u64, String), (String, Time)>,
     /// The same times, as its gatherer sees them.
     priced: BTreeMap<(u64, String), Time>,
+    /// By gatherer: when the store will have got to each of its puts.
+    under_way: BTreeMap<u64, Vec<Time>>,
     /// The requests that wait for the next record.
     watches: Vec<(usize, Ticket, u64)>,
     /// The log is trimmed up to this index.
@@ -51,6 +55,7 @@ impl Storage {
             records: vec![],
             journal_starts: BTreeMap::new(),
             priced: BTreeMap::new(),
+            under_way: BTreeMap::new(),
         }
     }
 
@@ -58,7 +63,15 @@ impl Storage {
     fn joins_object(&mut self, now: Time, gathering: &Gathering) -> bool {
         self.priced.retain(|_, until| now <= *until);
         let group = (gathering.by.id, gathering.group.clone());
-        self.priced.contains_key(&group) || self.priced.insert(group, now + gathering.window).is_some()
+        if self.priced.contains_key(&group) {
+            return true;
+        }
+        let under_way = self.under_way.entry(gathering.by.id).or_default();
+        under_way.retain(|&until| now < until);
+        let wait = under_way.iter().nth_back(GATHERED_AT_ONCE - 1).map_or(0, |&until| until - now);
+        under_way.push(self.busy_until);
+        self.priced.insert(group, now + gathering.window + wait.min(LONGEST_GATHERING));
+        false
     }
 }
 
