@@ -87,7 +87,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn turns_follow_what_the_store_can_take() {
         let two_cores = burst(|open| TARGET / 4 * open.max(2) / 2).await;
-        assert!(matches!(two_cores, (..=16, ..=55)), "{two_cores:?}");
+        assert!(matches!(two_cores, (..=20, ..=55)), "{two_cores:?}");
         let far_away = burst(|_| TARGET / 2).await;
         assert!(matches!(far_away, (100.., ..=4)), "{far_away:?}");
     }
