@@ -266,6 +266,8 @@ pub struct HolderStatus {
     pub bytes_per_second: u64,
     /// The stations that it has held.
     pub stations: BTreeMap<Station, StationStatus>,
+    /// See [`World::refusals`](crate::World::refusals).
+    pub refusals: Drops,
 }
 
 impl HolderStatus {

@@ -92,6 +92,11 @@ pub trait World: Cluster {
 
     /// What was dropped of a station since this was last called.
     fn take_drops(&self, station: Station) -> Drops;
+
+    /// The packets that have been dropped with no long pause, if that still goes on.
+    fn refusals(&self) -> Drops {
+        Drops::default()
+    }
 }
 
 /// News of a station.

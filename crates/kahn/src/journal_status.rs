@@ -9,7 +9,7 @@ use kahn_ingest::{DiskStatus, Journal, Progress};
 use kahn_network::{ByteSize, stage_of};
 use serde::{Serialize, Serializer};
 
-use crate::terminal::table;
+use crate::terminal::{counted, table};
 
 /// A job's live sources, and the workers' disks behind them.
 #[derive(Default, Serialize)]
@@ -136,6 +136,13 @@ impl fmt::Display for JournalStatus {
                 up + down
             )?;
         }
-        self.disk_trouble.iter().try_for_each(|trouble| writeln!(formatter, "         {trouble}"))
+        self.disk_trouble.iter().try_for_each(|trouble| writeln!(formatter, "         {trouble}"))?;
+        self.antennas_start.and(self.disks.as_ref()).iter().flat_map(|disks| &disks.refused).try_for_each(
+            |it| {
+                let (packets, cause) =
+                    (counted(it.packets, "packet"), it.cause.as_deref().unwrap_or_default());
+                writeln!(formatter, "refused  {packets} lately; a listener {cause}")
+            },
+        )
     }
 }

@@ -37,6 +37,7 @@ pub use kahn_process as process;
 pub use kahn_process::Registry;
 #[cfg(feature = "radio")]
 pub use kahn_radio as radio;
+pub use kahn_spectra as spectra;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Everything that writing and testing a kind usually needs.

@@ -7,7 +7,10 @@ use kahn_dsp::{CHANNEL_COUNTS, CHANNELS, SPECTRA};
 use kahn_process::prelude::*;
 pub use kahn_recordings::Sideband;
 
-use crate::units::DISPERSION;
+use crate::units::{ALIASED_CHANNEL, DISPERSION};
+
+/// A pulse's sweep is measured between two channels.
+const SENT_CHANNELS: std::ops::RangeInclusive<usize> = 2..=4096;
 
 /// The part of the spectrum that every antenna samples, and how it is divided. Each stage has it among its parameters.
 /// The default is the seeded sky's: 2.5 MS/s at 150 MHz, upper sideband, 256 channels and one polarisation.
@@ -26,6 +29,9 @@ pub struct Band {
     /// The inputs that each antenna has: 1 or 2. Those of antenna `a` are then `2 a` and `2 a + 1`.
     #[serde(skip_serializing_if = "is::<1>")]
     pub polarisations: usize,
+    /// Whether the antennas send channels, and not samples.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub channelized: bool,
 }
 
 pub(crate) fn is<const USUAL: usize>(&value: &usize) -> bool {
@@ -42,18 +48,21 @@ struct Unchecked {
     centre_frequency: Option<f64>,
     /// Which way the raw samples' spectrum runs.
     sideband: Option<Sideband>,
-    /// Frequency channels: a power of two from 64 to 4,096.
+    /// Frequency channels: a power of two from 64 to 4,096, or if `channelized` any number from 2.
     channels: Option<usize>,
     /// 1 or 2.
     polarisations: Option<usize>,
+    /// Whether the antennas send channels, and not samples.
+    #[serde(default)]
+    channelized: bool,
 }
 
 impl TryFrom<Unchecked> for Band {
     type Error = kahn_process::Error;
 
     fn try_from(given: Unchecked) -> Result<Self> {
-        Self::new(given.sample_rate, given.centre_frequency, given.sideband)?
-            .divided(given.channels, given.polarisations)
+        let band = Self::new(given.sample_rate, given.centre_frequency, given.sideband)?;
+        Self { channelized: given.channelized, ..band }.divided(given.channels, given.polarisations)
     }
 }
 
@@ -83,6 +92,7 @@ impl Band {
         sideband: Sideband::Upper,
         channels: CHANNELS,
         polarisations: 1,
+        channelized: false,
     };
 
     /// Checks a band. What is `None` is the seeded sky's.
@@ -109,7 +119,11 @@ impl Band {
     pub fn divided(self, channels: Option<usize>, polarisations: Option<usize>) -> Result<Self> {
         let (channels, polarisations) = (channels.unwrap_or(CHANNELS), polarisations.unwrap_or(1));
         ensure!(
-            CHANNEL_COUNTS.contains(&channels),
+            !self.channelized || SENT_CHANNELS.contains(&channels),
+            "`channels` is from 2 to 4096, not {channels}"
+        );
+        ensure!(
+            self.channelized || CHANNEL_COUNTS.contains(&channels),
             "`channels` is a power of two from 64 to 4096, not {channels}"
         );
         ensure!(matches!(polarisations, 1 | 2), "`polarisations` is 1 or 2, not {polarisations}");
@@ -118,7 +132,12 @@ impl Band {
 
     /// The same as one source sees it, whose blocks have 262,144 samples whatever the number of channels.
     pub const fn of_sources(self) -> Self {
-        Self { channels: CHANNELS, polarisations: 1, ..self }
+        Self { channels: CHANNELS, polarisations: 1, channelized: false, ..self }
+    }
+
+    /// Whether a channel holds both edges of the band, and so never has weight.
+    pub(crate) fn is_aliased(self, channel: usize) -> bool {
+        channel == ALIASED_CHANNEL && !self.channelized
     }
 
     /// The samples in one input's block.
@@ -133,7 +152,7 @@ impl Band {
 
     /// How many of a source's blocks it takes to fill this many of the band's.
     pub(crate) fn source_blocks(self, blocks: u64) -> u64 {
-        (blocks * self.channels as u64).div_ceil(CHANNELS as u64)
+        if self.channelized { blocks } else { (blocks * self.channels as u64).div_ceil(CHANNELS as u64) }
     }
 
     /// Whether it is the default, which parameters leave out.

@@ -23,7 +23,7 @@
 //! | modules in | have |
 //! | --- | --- |
 //! | `sky` | the convention for phases, and the simulated sky |
-//! | `antenna` | the channelizer, the RFI filter, the weigher and the calibrator |
+//! | `antenna` | the channelizer or unpacker, the RFI filter, the weigher and the calibrator |
 //! | `channel` | the correlator, the gain solver and the beamformer |
 //! | `search` | the pulse search |
 
@@ -62,6 +62,7 @@ pub fn register(registry: &mut Registry) {
         .add::<antenna::generator::Generator>()
         .add::<antenna::aligner::Aligner>()
         .add::<antenna::channelizer::Channelizer>()
+        .add::<antenna::unpacker::Unpacker>()
         .add::<antenna::rfi_filter::RfiFilter>()
         .add::<antenna::rfi_reporter::RfiReporter>()
         .add::<antenna::weigher::Weigher>()

@@ -15,7 +15,7 @@ pub const SOLUTION_DELAY: u64 = 2;
 /// Neighbouring antennas whose small tokens travel together.
 pub const STATION_ANTENNAS: usize = 10;
 
-/// It holds both edges of the band, which no one gain can calibrate. It is in the beams, but never has weight.
+/// Unless the antennas send channels, it holds both edges of the band, which no one gain can calibrate. It is in the beams, but never has weight.
 pub const ALIASED_CHANNEL: usize = 0;
 
 /// The standard deviation of each part of the raw noise of an antenna whose gain is 1.

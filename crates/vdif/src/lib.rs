@@ -13,7 +13,7 @@ use bytemuck::{Pod, Zeroable};
 pub use framer::Framer;
 pub use header::{FrameFormat, FrameHeader, Maker};
 use kahn_process::Element;
-pub use packet::{parse_station, station_name, strip_vtp};
+pub use packet::{Overrun, parse_station, station_name, strip_vtp};
 pub use real::{REAL_MARGIN, real_to_complex};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};

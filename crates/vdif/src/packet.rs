@@ -1,6 +1,6 @@
 //! Frames on the network, and the names of the stations that send them.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::FrameHeader;
 
@@ -17,6 +17,39 @@ pub fn strip_vtp(packet: &[u8]) -> &[u8] {
         .filter(is_frame)
         .filter(|frame| !is_frame(&packet) || can_unpack(frame))
         .unwrap_or(packet)
+}
+
+/// One of the first two frames beyond a second's end.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[error("frame {number} doesn't fit in a second")]
+#[allow(missing_docs, reason = "they are the header's")]
+pub struct Overrun {
+    pub station: u16,
+    pub second: u32,
+    pub number: u32,
+}
+
+impl FrameHeader {
+    /// That of a frame which came by itself, unless it has another length or any of it is marked as bad.
+    pub fn of_packet(frame: &[u8]) -> Result<Self> {
+        let header = Self::parse(frame)?;
+        let format = header.format;
+        ensure!(format.frame_bytes == frame.len(), "it has {} bytes, but claims {format}", frame.len());
+        let marked = if header.extended[0] >> 24 == 4 { format.channels } else { 1 };
+        let mut channels = (0..marked).step_by(marked.div_ceil(64));
+        ensure!(channels.all(|channel| header.is_valid(channel)), "it is marked invalid");
+        Ok(header)
+    }
+
+    /// The number of its first sample within its second, if a frame has `count` and a second has `rate`.
+    pub fn first_in_second(&self, count: usize, rate: u64) -> Result<u64> {
+        let (first, count) = (u64::from(self.number) * count as u64, count as u64);
+        let overrun = Overrun { station: self.station, second: self.second, number: self.number };
+        // A sender that is too fast counts on from the second's end. Other numbers may just be damaged.
+        ensure!(first < rate + 2 * count, "{overrun}");
+        ensure!(first + count <= rate, overrun);
+        Ok(first)
+    }
 }
 
 fn can_unpack(frame: &[u8]) -> bool {

@@ -229,6 +229,7 @@ mod tests {
             array.apply(Change::MapAt(
                 AntennaMap {
                     silence: None,
+                    spectra: None,
                     sample_rate: 500,
                     sideband: Default::default(),
                     lateness: Duration::ZERO,

@@ -306,11 +306,20 @@ mod tests {
         let (array, address) = (Array::new(store.clone()), SocketAddr::from(([127, 0, 0, 1], 1)));
         let routes = [(7, Route { listeners: vec![address], group: None, senders: vec![] })].into();
         let (sideband, lateness) = (Sideband::Upper, Duration::ZERO);
-        let map = AntennaMap { sample_rate: 500, sideband, lateness, silence: None, routes, spares: vec![] };
+        let map = AntennaMap {
+            sample_rate: 500,
+            sideband,
+            lateness,
+            silence: None,
+            routes,
+            spares: vec![],
+            spectra: None,
+        };
         let log = array.log().await.unwrap();
         log.change(|_| Ok(Some(Change::MapAt(map.clone(), 0)))).await.unwrap();
         let stations = [("a".into(), 7)].into();
-        let binding = Binding { start: 10, sample_rate: 500, length: None, token_bytes: 100, stations };
+        let binding =
+            Binding { start: 10, sample_rate: 500, length: None, token_bytes: 100, stations, spectra: None };
         array.bind("night", binding).await.unwrap();
         array.trim("night", |_| 3000).await.unwrap();
         let epoch = Epoch {
@@ -363,7 +372,8 @@ mod tests {
     #[test]
     fn a_gap_that_was_logged_before_a_crash_is_not_logged_again() {
         let stations = [("a".into(), 7)].into();
-        let binding = Binding { start: 1, sample_rate: 500, length: None, token_bytes: 8, stations };
+        let binding =
+            Binding { start: 1, sample_rate: 500, length: None, token_bytes: 8, stations, spectra: None };
         let log = |ranges: &[Range<u64>], told: u64| {
             let bytes = ranges.iter().map(|gap| gap.end - gap.start).sum();
             let found = [(7, (Gaps { known_to: 2000, bytes, ranges: ranges.into() }, Drops::default()))];

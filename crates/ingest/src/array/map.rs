@@ -11,6 +11,7 @@ use kahn_journal::assembler::{Rate, Statement};
 use kahn_journal::{Block, Claim, Kept, Plan, Station, blocks};
 use kahn_protocol::control::Listening;
 use kahn_retry::Domains;
+use kahn_spectra::Spectra;
 use kahn_vdif::Sideband;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +34,7 @@ const DROPPED_FOR: Duration = Duration::from_secs(86_400);
 /// Where the antennas send. It belongs to the cluster, and outlives jobs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AntennaMap {
-    /// Complex samples a second, of each antenna.
+    /// Complex samples a second, of each antenna. With spectra, it counts the pairs of bytes of their stream.
     pub sample_rate: u32,
     /// Packets that state another sideband are dropped.
     pub sideband: Sideband,
@@ -45,6 +46,9 @@ pub struct AntennaMap {
     pub routes: BTreeMap<Station, Route>,
     /// Workers with a disk that listen to nothing, and may stand in for a holder. So may every listener.
     pub spares: Vec<SocketAddr>,
+    /// What the packets have, unless that is samples. Whatever stores a map has this beside it.
+    #[serde(skip)]
+    pub spectra: Option<Spectra>,
 }
 
 /// How one antenna's packets travel.
@@ -62,17 +66,18 @@ impl AntennaMap {
     /// Refuses a map that workers could not follow.
     pub fn check(&self) -> Result<()> {
         let rates = 10..=HIGHEST_SAMPLE_RATE;
-        ensure!(
-            rates.contains(&self.sample_rate),
-            Refused("workers take from 10 Hz to 40 MHz of each antenna".into())
-        );
+        let limit = match self.spectra {
+            Some(_) => "workers take up to 80 MB a second of each input; keep fewer `channels`",
+            None => "workers take from 10 Hz to 40 MHz of each antenna",
+        };
+        ensure!(rates.contains(&self.sample_rate), Refused(limit.into()));
         ensure!(self.longest_wait() <= LONGEST_LATENESS, Refused("packets may be at most 2 s late".into()));
-        for (station, Route { listeners, group, senders }) in &self.routes {
+        for (station, route @ Route { listeners, group, senders }) in &self.routes {
             let refuse = |cause: &str| Refused(format!("station {station} {cause}"));
             ensure!((1..=3).contains(&listeners.len()), refuse("needs one to three listeners"));
             ensure!(BTreeSet::from_iter(listeners).len() == listeners.len(), refuse("has a listener twice"));
             ensure!(
-                group.is_none_or(|group| group.ip().is_multicast()),
+                self.groups(route).flatten().all(|group| group.ip().is_multicast()),
                 refuse("has a group that is not multicast")
             );
             let has_own_port =
@@ -83,6 +88,24 @@ impl AntennaMap {
         let is_enough = self.routes.is_empty() || self.machines().len() >= 3;
         ensure!(is_enough, Refused("the map needs three workers, as listeners or spares".into()));
         Ok(())
+    }
+
+    /// Whether its antennas' streams hold the same as another's.
+    pub fn has_streams_of(&self, other: &Self) -> bool {
+        self.sample_rate == other.sample_rate && is_same_stream(&self.spectra, &other.spectra)
+    }
+
+    /// The multicast groups to which an antenna sends, or else just `None`.
+    pub fn groups(&self, route: &Route) -> impl Iterator<Item = Option<SocketAddr>> + use<> {
+        let (first, count) = (route.group, route.group.and(self.spectra.as_ref()).map_or(1, |it| it.groups));
+        (0..count).map(move |later| {
+            let mut group = first?;
+            group.set_ip(match group.ip() {
+                IpAddr::V4(ip) => IpAddr::V4(ip.to_bits().wrapping_add(later.into()).into()),
+                IpAddr::V6(ip) => IpAddr::V6(ip.to_bits().wrapping_add(later.into()).into()),
+            });
+            Some(group)
+        })
     }
 
     /// How late frames may be, if they come in order.
@@ -114,6 +137,10 @@ impl AntennaMap {
     }
 }
 
+pub(super) fn is_same_stream(one: &Option<Spectra>, other: &Option<Spectra>) -> bool {
+    one.as_ref().zip(other.as_ref()).map_or(one == other, |(one, other)| one.has_stream_of(other))
+}
+
 /// How a job's live sources read the workers' journal.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Binding {
@@ -127,6 +154,9 @@ pub struct Binding {
     pub token_bytes: u64,
     /// Each source's station, by the source's name.
     pub stations: BTreeMap<String, Station>,
+    /// As the map's. The streams then begin with the first whole tile. The log has this beside it.
+    #[serde(skip)]
+    pub spectra: Option<Spectra>,
 }
 
 impl Binding {
@@ -141,7 +171,8 @@ impl Binding {
 
     /// The position of offset 0 in an antenna's stream.
     pub(super) fn origin(&self) -> u64 {
-        self.rate().bytes(Duration::from_secs(self.start))
+        let start = self.rate().bytes(Duration::from_secs(self.start));
+        start + self.spectra.as_ref().map_or(0, |spectra| spectra.bytes_to_tile(start))
     }
 
     /// The blocks that have any of the first `length` bytes of the streams.
@@ -258,6 +289,9 @@ pub struct Array {
     /// The date at which the logs last went back to a backup. A snapshot of format 3 ends before it.
     #[serde(deserialize_with = "unless_absent")]
     pub restored_at: Block,
+    /// Those of the map, and of the jobs by their folders. A snapshot of format 4 ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    spectra: (Option<Spectra>, BTreeMap<String, Spectra>),
 }
 
 pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
@@ -270,7 +304,7 @@ pub struct FirstMap(u32, Sideband, Duration, BTreeMap<Station, Route>, Vec<Socke
 
 impl From<FirstMap> for AntennaMap {
     fn from(FirstMap(sample_rate, sideband, lateness, routes, spares): FirstMap) -> Self {
-        Self { sample_rate, sideband, lateness, silence: None, routes, spares }
+        Self { sample_rate, sideband, lateness, silence: None, routes, spares, spectra: None }
     }
 }
 
@@ -317,21 +351,44 @@ pub enum Change {
     RestoredAt(Block),
     /// They are added.
     Dropped(Dropped),
+    MapOfSpectraAt(AntennaMap, Spectra, Block),
+    BindSpectra(String, Binding, Spectra, Option<Stored>),
+}
+
+impl Change {
+    pub fn map(map: AntennaMap, date: Block) -> Self {
+        match map.spectra.clone() {
+            Some(spectra) => Self::MapOfSpectraAt(map, spectra, date),
+            None => Self::MapAt(map, date),
+        }
+    }
+
+    pub fn bind(folder: String, binding: Binding, accepted: Option<Stored>) -> Self {
+        match (binding.spectra.clone(), accepted) {
+            (Some(spectra), accepted) => Self::BindSpectra(folder, binding, spectra, accepted),
+            (None, Some(index)) => Self::BindAccepted(folder, binding, index),
+            (None, None) => Self::Bind(folder, binding),
+        }
+    }
 }
 
 impl State for Array {
     type Change = Change;
-    const FORMAT: u8 = 4;
+    const FORMAT: u8 = 5;
 
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else {
             let mut array: Self =
-                decode_as(if let [format @ (2 | 3), ..] = *bytes { format } else { Self::FORMAT }, bytes)?;
+                decode_as(if let [format @ 2..=4, ..] = *bytes { format } else { Self::FORMAT }, bytes)?;
             array
                 .moved
                 .clone()
                 .into_iter()
                 .for_each(|(folder, moved)| array.apply(Change::Moved(folder, moved)));
+            array.map.iter_mut().for_each(|map| Arc::make_mut(map).spectra.clone_from(&array.spectra.0));
+            for (folder, job) in &mut array.jobs {
+                Arc::make_mut(&mut job.binding).spectra = array.spectra.1.get(folder).cloned();
+            }
             return Ok(array);
         };
         let FirstFormat { map, jobs, cuts, dropped, .. } = decode(bytes)?;
@@ -341,7 +398,7 @@ impl State for Array {
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
-        decode_as(if let [format @ 1..=3, ..] = *bytes { format } else { Self::FORMAT }, bytes)
+        decode_as(if let [format @ 1..=4, ..] = *bytes { format } else { Self::FORMAT }, bytes)
     }
 
     fn apply(&mut self, change: Change) {
@@ -351,6 +408,14 @@ impl State for Array {
             Change::MapAt(map, date) => {
                 self.note_dropped(&map, date);
                 self.follow(map);
+            }
+            Change::MapOfSpectraAt(map, spectra, date) => {
+                self.apply(Change::MapAt(AntennaMap { spectra: Some(spectra), ..map }, date));
+            }
+            Change::BindSpectra(folder, binding, spectra, accepted) => {
+                self.spectra.1.insert(folder.clone(), spectra.clone());
+                self.accepted.extend(accepted.map(|index| (folder.clone(), index)));
+                self.apply(Change::Bind(folder, Binding { spectra: Some(spectra), ..binding }));
             }
             Change::Bind(folder, binding) => {
                 self.jobs.insert(folder, Bound::new(binding));
@@ -391,6 +456,7 @@ impl State for Array {
                 .for_each(|(station, it)| self.dropped.entry(station).or_default().extend(it)),
             Change::Forget(folder) => {
                 self.moved.remove(&folder);
+                self.spectra.1.remove(&folder);
                 self.halts.remove(&folder);
                 self.accepted.remove(&folder);
                 _ = (self.jobs.remove(&folder), self.cuts.remove(&folder), self.expendable.remove(&folder))
@@ -416,6 +482,7 @@ impl Array {
 
     fn follow(&mut self, map: AntennaMap) {
         self.most_machines = self.most_machines.max(map.machines().len() as u32);
+        self.spectra.0.clone_from(&map.spectra);
         self.map = Some(map.into());
     }
 
@@ -514,6 +581,31 @@ mod tests {
         }
         let dates = [(1, 30), (2, 20), (4, 40), (5, 30)].map(|(port, date)| (address(port), date));
         assert_eq!(array.plan().dropped[&0], dates.into());
+    }
+
+    #[test]
+    fn spectra_outlast_records_and_snapshots() {
+        let stated = kahn_spectra::Stated {
+            format: "snap2".into(),
+            bits: 4,
+            channel_width: 25e3,
+            ..Default::default()
+        };
+        let spectra = stated.settle(6, 2).ok();
+        let map = FirstMap(75_000, Sideband::Upper, Duration::ZERO, BTreeMap::new(), vec![]).into();
+        let map = AntennaMap { spectra: spectra.clone(), ..map };
+        let stations = BTreeMap::new();
+        let binding =
+            Binding { start: 9, sample_rate: 75_000, length: None, token_bytes: 8, stations, spectra };
+        fn stored(value: &impl Serialize) -> Vec<u8> {
+            postcard::to_extend(value, vec![Array::FORMAT]).unwrap()
+        }
+        let mut array = Array::default();
+        for change in [Change::map(map.clone(), 1), Change::bind("a".into(), binding.clone(), None)] {
+            array.apply(Array::from_record(&stored(&change)).unwrap());
+        }
+        let array = Array::from_snapshot(&stored(&array)).unwrap();
+        assert!(map.spectra.is_some() && *array.map.unwrap() == map && *array.jobs["a"].binding == binding);
     }
 
     #[test]

@@ -114,7 +114,7 @@ impl Array {
                 fits(&job.binding, &map)
                     .with_context(|| Refused(format!("the job in {folder} reads the array")))?;
             }
-            Ok((array.map.as_deref() != Some(&map)).then(|| Change::MapAt(map.clone(), self.0.links.date())))
+            Ok((array.map.as_deref() != Some(&map)).then(|| Change::map(map.clone(), self.0.links.date())))
         };
         self.log().await?.change(decide).await
     }
@@ -171,10 +171,7 @@ impl Array {
                 return Ok(None);
             }
             fits(&binding, array.map.as_ref().ok_or(Refused(NO_MAP.into()))?)?;
-            Ok((array.lost == *told).then(|| match accepted.clone() {
-                Some(index) => Change::BindAccepted(folder.into(), binding.clone(), index),
-                None => Change::Bind(folder.into(), binding.clone()),
-            }))
+            Ok((array.lost == *told).then(|| Change::bind(folder.into(), binding.clone(), accepted.clone())))
         };
         let (log, mut told) = (self.log().await?, Runs::new());
         loop {
@@ -236,6 +233,12 @@ impl Array {
 }
 
 fn fits(binding: &Binding, map: &AntennaMap) -> Result<()> {
+    let [wanted, heard] =
+        [&binding.spectra, &map.spectra].map(|it| it.as_ref().map_or("samples".into(), ToString::to_string));
+    ensure!(
+        map::is_same_stream(&binding.spectra, &map.spectra),
+        Refused(format!("the job takes {wanted}, and the map has {heard}"))
+    );
     let (wanted, heard) = (binding.sample_rate, map.sample_rate);
     ensure!(
         wanted == heard,

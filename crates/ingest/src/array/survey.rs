@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::{StreamExt, stream};
-use kahn_journal::{Cluster, HolderStatus, Reply, Request, Station, StationStatus};
+use kahn_journal::{Cluster, Drops, HolderStatus, Reply, Request, Station, StationStatus};
 use kahn_protocol::ledger::Ledger;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
@@ -36,6 +36,9 @@ pub struct DiskStatus {
     pub kept_for: Option<String>,
     /// The Unix second from which every antenna is still held.
     pub held_from: Option<u64>,
+    /// The packets that listeners are dropping, with the last cause at the one that drops most.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refused: Option<Drops>,
     /// Those that did not answer.
     #[serde(skip)]
     pub silent: Vec<SocketAddr>,
@@ -103,7 +106,10 @@ impl Array {
         let keepers = jobs.filter_map(|(folder, job)| Some((job.kept()?.start, folder)));
         let is_silent = |worker: &SocketAddr| !holders.contains_key(worker);
         let unheard = map.routes.iter().filter(|(_, route)| route.listeners.iter().all(is_silent));
+        let refusals = || holders.values().map(|holder| &holder.refusals).filter(|it| it.packets > 0);
+        let packets = refusals().map(|it| it.packets).sum();
         Ok(Some(DiskStatus {
+            refused: refusals().max_by_key(|it| it.packets).map(|it| Drops { packets, ..it.clone() }),
             silent: machines.iter().copied().filter(is_silent).collect(),
             unheard: unheard.map(|(&station, _)| station).collect(),
             up: holders.len(),

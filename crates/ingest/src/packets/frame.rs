@@ -4,14 +4,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use kahn_journal::Station;
 use kahn_journal::assembler::{Frame, Rate};
 use kahn_vdif::{FrameHeader, strip_vtp, unix_second_near};
 use kahn_vdif::{REAL_MARGIN, Sample, Sideband, real_to_complex};
 
 use super::bundles::{Bundle, Bundles};
-use super::overruns::Overrun;
 
 /// Frames with fewer complex samples would cost more to hold than their samples do, and the hole of a lost one could
 /// pass for samples. So they are joined.
@@ -41,6 +40,20 @@ pub struct Room {
     bundles: Bundles,
 }
 
+impl Room {
+    pub fn copy(&mut self, samples: &[u8]) -> Bytes {
+        reclaim(&mut self.samples, samples.len());
+        self.samples.extend_from_slice(samples);
+        self.samples.split().freeze()
+    }
+}
+
+fn reclaim(room: &mut BytesMut, length: usize) {
+    if !room.try_reclaim(length) || room.capacity() > length {
+        *room = BytesMut::with_capacity(length);
+    }
+}
+
 /// A short frame gives nothing until it completes a longer one.
 pub fn parse(
     packet: &[u8],
@@ -49,11 +62,12 @@ pub fn parse(
     Room { samples: room, bundles }: &mut Room,
 ) -> Result<Option<Frame>> {
     let packet = strip_vtp(packet);
-    let header = FrameHeader::parse(packet)?;
+    let header = FrameHeader::of_packet(packet)?;
     let format = header.format;
-    ensure!(format.frame_bytes == packet.len(), "it has {} bytes, but claims {format}", packet.len());
-    ensure!(header.is_valid(0), "it is marked invalid");
-    ensure!(format.channels == 1, "it has {format}, and not one channel");
+    ensure!(
+        format.channels == 1,
+        "it has {format}, and not one channel; an array file's `spectra` takes more"
+    );
     ensure!(header.thread == 0, "it is of thread {}, and only thread 0 is captured", header.thread);
     let per_complex = if format.complex { 1 } else { 2 };
     let stated = header.sample_rate().map_or(sample_rate.into(), |rate| rate / per_complex as u64);
@@ -65,11 +79,7 @@ pub fn parse(
     let stored = format.samples()?;
     ensure!(stored >= 4 * per_complex, "it has no whole word of samples");
     let count = stored / per_complex;
-    let first = u64::from(header.number) * count as u64;
-    let overrun = Overrun { station: header.station, second: header.second, number: header.number };
-    // A sender that is too fast counts on from the second's end. Other numbers may just be damaged.
-    ensure!(first < stated + 2 * count as u64, "{overrun}");
-    ensure!(first + count as u64 <= stated, overrun);
+    header.first_in_second(count, stated)?;
 
     // A second's last bundle takes the frames that are left over.
     let (usual, all) = (FEWEST_SAMPLES.div_ceil(count), sample_rate as usize / count);
@@ -98,9 +108,7 @@ pub fn parse(
     };
 
     let length = frames * count * size_of::<Sample>();
-    if !room.try_reclaim(length) || room.capacity() > length {
-        *room = BytesMut::with_capacity(length);
-    }
+    reclaim(room, length);
     room.resize(length, 0);
     let out = bytemuck::cast_slice_mut(room);
     if format.complex {

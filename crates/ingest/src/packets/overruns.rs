@@ -7,20 +7,12 @@ use std::time::Duration;
 use anyhow::Result;
 use kahn_journal::Station;
 use kahn_journal::assembler::{Frame, Rate};
+use kahn_vdif::Overrun;
 
 use super::shortfalls::Shortfalls;
 
 /// Such an antenna overruns each of its seconds, and a packet may be lost.
 const MEMORY: Duration = Duration::from_millis(2500);
-
-/// One of the first two frames beyond a second's end.
-#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
-#[error("frame {number} doesn't fit in a second")]
-pub struct Overrun {
-    pub station: Station,
-    pub second: u32,
-    pub number: u32,
-}
 
 /// Any frame of a sender that keeps overrunning its seconds.
 #[derive(Debug, thiserror::Error)]

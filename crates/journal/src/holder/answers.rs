@@ -322,6 +322,7 @@ impl<W: World> Holder<W> {
             expended_to: state.space.expended_to,
             bytes_per_second: state.bytes_per_second(capacity),
             stations: state.shelves.iter().map(|(&station, shelf)| (station, status(shelf))).collect(),
+            refusals: self.world.refusals(),
         }
     }
 }

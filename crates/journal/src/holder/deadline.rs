@@ -92,7 +92,7 @@ impl Plan {
         let disks =
             self.listeners.values().flatten().filter_map(|it| holders.get(it)).chain(all.get(2).copied());
         let can_be_helped = |it: &&HolderStatus| {
-            HolderStatus { kept_bytes: 0, stations: BTreeMap::new(), ..**it }
+            HolderStatus { kept_bytes: 0, stations: BTreeMap::new(), refusals: Default::default(), ..**it }
                 .leeway()
                 .is_some_and(|it| it.spare > blocks)
         };

@@ -69,6 +69,7 @@ impl Night {
             silence: None,
             routes: (0..STATIONS).map(|station| (station, route.clone())).collect(),
             spares: spares.into(),
+            spectra: None,
         };
         night.with_journal(async |_, journal| journal.array().set_map(map).await.unwrap());
         night.start_all();
@@ -113,7 +114,8 @@ impl Night {
         self.scene.expect(0, "submit network.toml");
         let stations = (0..STATIONS).map(|station| (format!("antenna_{station}"), station)).collect();
         let length = seconds.map(|seconds| (seconds * SECOND) as u64);
-        let binding = Binding { start, sample_rate: RATE, length, token_bytes: TOKEN_BYTES, stations };
+        let binding =
+            Binding { start, sample_rate: RATE, length, token_bytes: TOKEN_BYTES, stations, spectra: None };
         self.with_journal(async |client, journal| {
             journal.bind(&client.job(name).unwrap().submission.folder, binding).await.unwrap()
         });

@@ -12,5 +12,6 @@ pub mod phasing;
 pub mod rfi_filter;
 pub mod rfi_reporter;
 mod sweeps;
+pub mod unpacker;
 pub mod weigher;
 pub mod weight_mask;

@@ -55,7 +55,7 @@ impl Kind for RfiReporter {
         // A quiet block has under a quarter of its channels flagged, and its spell may end with them.
         declare
             .output(EVENTS, Size::Exactly(size))
-            .tokens(self.band.channels as u32 / 4)
+            .tokens(self.band.channels.div_ceil(4) as u32)
             .traffic(self.band.per_second(size) / 3.0);
         declare.state_bytes = self.band.channels * 3;
         declare.cost = self.band.wide_cost(4.0);
@@ -109,7 +109,7 @@ impl Kind for RfiReporter {
 fn classify(flags: &[u8], channels: usize) -> (u16, usize) {
     match flags.iter().filter(|&&flag| flag != 0).count() {
         _ if flags.is_empty() => (RfiEvent::GAP, channels),
-        flagged if flagged >= channels / 4 => (RfiEvent::STORM, flagged),
+        flagged if 4 * flagged >= channels => (RfiEvent::STORM, flagged),
         flagged => (RfiEvent::QUIET, flagged),
     }
 }

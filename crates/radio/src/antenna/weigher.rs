@@ -108,8 +108,9 @@ impl Kind for Weigher {
         if let Some(solutions) = solutions {
             state.solutions = solutions;
         } else if state.next_block == 0 {
-            let none: Vec<_> =
-                (0..self.band.channels).map(|channel| Solution::NONE.in_channel(channel)).collect();
+            let none: Vec<_> = (0..self.band.channels)
+                .map(|channel| Solution::NONE.in_channel(self.band, channel))
+                .collect();
             state.solutions = Token::from_slice(&none);
         }
         let (mut block, mut weights) =

@@ -3,8 +3,8 @@ use kahn_process::Element;
 use num_complex::Complex32;
 
 use super::band_check::Check;
+use crate::band::Band;
 use crate::elements::Quality;
-use crate::units::ALIASED_CHANNEL;
 
 /// What is applied to one channel of one antenna.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -35,8 +35,8 @@ impl Solution {
     pub const IN_DOUBT: u8 = 2;
 
     /// The same as it applies to this channel.
-    pub fn in_channel(mut self, channel: usize) -> Self {
-        self.quality.weight *= u16::from(channel != ALIASED_CHANNEL);
+    pub fn in_channel(mut self, band: Band, channel: usize) -> Self {
+        self.quality.weight *= u16::from(!band.is_aliased(channel));
         self
     }
 }

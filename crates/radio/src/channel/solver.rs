@@ -85,7 +85,7 @@ impl Solver {
     /// What to apply to an input, so many seconds into the night, given what has been `solved`. A given gain stands
     /// while nothing better than 1 is known.
     fn choose(&self, input: usize, solved: Solution, seconds: f32) -> Solution {
-        let Some(given) = &self.given else { return solved.in_channel(self.channel) };
+        let Some(given) = &self.given else { return solved.in_channel(self.band, self.channel) };
         let mut chosen = solved;
         if given.hold {
             (chosen.gain, chosen.quality) = (Solution::NONE.gain, Solution::NONE.quality);
@@ -100,7 +100,7 @@ impl Solver {
                 chosen.quality.beam_weight = 0;
             }
         }
-        chosen.in_channel(self.channel)
+        chosen.in_channel(self.band, self.channel)
     }
 
     /// Each polarisation's solutions.

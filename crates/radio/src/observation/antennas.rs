@@ -108,6 +108,8 @@ impl Antenna {
             let input = Input::parse(completed(table, usual), directory)?;
             if given.is_array() || band.polarisations == 1 {
                 Ok(input)
+            } else if let (Input::Live(sending), true) = (&input, band.channelized) {
+                Ok(Input::Live(sending.of_pair(polarisation)?))
             } else {
                 input.of_polarisation(polarisation)
             }

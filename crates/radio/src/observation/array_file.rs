@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use jiff::Timestamp;
 use kahn_process::prelude::*;
+use kahn_spectra::{Spectra, Stated};
 
 use super::angle::Angle;
 use super::antennas::{self, Antennas, FARTHEST};
@@ -39,6 +40,7 @@ pub struct ArrayFile {
     pub channels: Option<usize>,
     #[serde(alias = "polarizations")]
     pub polarisations: Option<usize>,
+    pub spectra: Option<Stated>,
     pub integration_seconds: Option<f64>,
     pub packet_inputs: Option<PacketInputs>,
     #[serde(alias = "phase_center")]
@@ -137,6 +139,12 @@ impl ArrayFile {
         }
     }
 
+    /// What the antennas send, unless that is samples.
+    pub fn settled_spectra(&self, band: Band) -> Result<Option<Spectra>> {
+        let settled = self.spectra.as_ref().map(|stated| stated.settle(band.channels, band.polarisations));
+        settled.transpose().context("in `spectra`")
+    }
+
     pub fn start(&self) -> Result<Option<Timestamp>> {
         let text = self.start.as_ref().map(|start| match start {
             toml::Value::Datetime(start) => start.to_string(),
@@ -152,7 +160,9 @@ impl ArrayFile {
         integration: Option<u64>,
         is_wideband: bool,
     ) -> Result<Instrument> {
-        let site = self.site(start.context("it has no `start`; add one, or give --start")?)?;
+        let mut site = self.site(start.context("it has no `start`; add one, or give --start")?)?;
+        let spectra = self.settled_spectra(band)?;
+        site.start += spectra.as_ref().map_or(0.0, |spectra| spectra.seconds_to_tile(site.start as u32));
         let place = Place { latitude: site.latitude, longitude: site.longitude, height: site.height };
         let positions = antennas::each(&self.antennas.listed, |antenna| antenna.position(place))?;
         self.flagging.check(band).context("in `flagging`")?;
@@ -166,6 +176,7 @@ impl ArrayFile {
             site: Some(site),
             labels: antennas::labels(&self.antennas.listed, band)?,
             given: None,
+            spectra,
         };
         let given = self
             .gains

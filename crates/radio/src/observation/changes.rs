@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use super::Instrument;
 use super::earlier::disconnect_stokes;
-use crate::antenna::{calibrator, channelizer, gate, rfi_filter, weigher};
+use crate::antenna::{calibrator, channelizer, gate, rfi_filter, unpacker, weigher};
 use crate::channel::{beamformer, correlator, solver};
 use crate::search::{baseline, beam, sifter, verifier};
 
@@ -19,6 +19,8 @@ use crate::search::{baseline, beam, sifter, verifier};
 const STREAMS: &[(&str, &str, usize)] = &[
     ("raw_fork", "raw", 0),
     ("channelizer", "voltages", channelizer::VOLTAGES.number()),
+    ("unpacker", "voltages", unpacker::VOLTAGES.number()),
+    ("unpacker", "sent", unpacker::SENT.number()),
     ("rfi_filter", "levels", rfi_filter::LEVELS.number()),
     ("rfi_filter", "flags", rfi_filter::FLAGS.number()),
     ("weigher", "factors", weigher::FACTORS.number()),
@@ -161,8 +163,9 @@ impl Editor {
             match split_name(&name) {
                 // Ours stays to apply the flags, and to see to masks, gaps and saturation.
                 ("rfi_filter", number) => {
-                    let voltages =
-                        self.copy(&format!("channelizer{number}.0"), format!("voltage_fork{number}"))?;
+                    let [unpacked, made] = ["unpacker", "channelizer"].map(|it| format!("{it}{number}.0"));
+                    let output = if self.channels.contains_key(&unpacked) { unpacked } else { made };
+                    let voltages = self.copy(&output, format!("voltage_fork{number}"))?;
                     let flags = self.append(voltages, stage.process(format!("flagger{number}"), &name));
                     self.connect(flags, format!("{name}.{}", rfi_filter::GIVEN.number()));
                 }

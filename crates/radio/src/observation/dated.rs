@@ -10,10 +10,12 @@ use super::{Instrument, Manifest};
 
 /// What products give as a seeded array's start: noon on 1 January 2000.
 const NOMINAL_START: f64 = 946_728_000.0;
+const NOT_SAMPLES: &str = "its antennas send spectra, and only samples are written as VDIF";
 
 impl Instrument {
     /// A new VDIF file for an input's samples from this one on, which is played as this observation heard them.
     pub fn vdif_writer(&self, path: &Path, first_sample: u64) -> Result<Writer> {
+        ensure!(self.spectra.is_none(), NOT_SAMPLES);
         let writer = writer(path, self.band.sample_rate, self.field.catalogue().wideband)?;
         let Some(site) = self.site else { return Ok(writer) };
         dated(writer, site.start, self.band.sample_rate, first_sample as i64)
@@ -23,6 +25,7 @@ impl Instrument {
 impl Manifest {
     /// A new VDIF file for an input's dumped blocks from this one on.
     pub fn dump_writer(&self, path: &Path, input: usize, block: u64) -> Result<Writer> {
+        ensure!(self.spectra.is_none(), NOT_SAMPLES);
         let (rate, is_wideband) = (self.sample_rate, self.catalogue.wideband);
         // Dumps are taken after the aligner has delayed the input.
         let (shift, _) = shift_of(&self.labels, input, rate, is_wideband);

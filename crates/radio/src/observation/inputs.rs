@@ -13,7 +13,6 @@ use super::Plan;
 use super::live::Sending;
 use crate::antenna::channelizer::LEAST_GAP;
 use crate::antenna::generator::Generator;
-use crate::elements::BLOCK_BYTES;
 
 /// An antenna's source: a `kind` and its parameters, less those that the observation fills in.
 #[derive(Debug, Deserialize)]
@@ -69,7 +68,7 @@ impl Input {
     /// Adds the source of antenna `number`, and returns the process whose output 0 has its blocks.
     pub fn add_to(&self, network: &mut Network, plan: &Plan, number: usize) -> ProcessHandle {
         let (name, integration) = (format!("antenna_{number}"), plan.checkpoint_blocks());
-        let size = ByteSize(BLOCK_BYTES as u64);
+        let size = ByteSize(plan.instrument.source_bytes() as u64);
         if let antenna @ Some(_) = plan.live_antenna(number) {
             return network.add(name, Live { size, antenna });
         }

@@ -9,8 +9,7 @@ use kahn_process::prelude::*;
 use kahn_recordings::vdif::parse_station;
 
 use super::inputs::Input;
-use super::{Observation, Plan};
-use crate::band::Band;
+use super::{Instrument, Observation, Plan};
 use crate::elements::Sample;
 use crate::{PacketInputs, selected_isa, spares};
 
@@ -39,6 +38,13 @@ impl Sending {
         }
         let text = |it: &serde_json::Value| it.as_str().map_or_else(|| it.to_string(), String::from);
         parse_station(&self.station.as_ref().map_or_else(|| antenna.to_string(), text)).map(Some)
+    }
+
+    /// That of X or Y, where an antenna's packets of spectra have both. Those of its station `S` are `2 S` and `2 S + 1`.
+    pub(super) fn of_pair(&self, polarisation: usize) -> Result<Self> {
+        let both = self.station.as_ref().and(self.station(0)?);
+        ensure!(both.is_none_or(|it| it < 1 << 15), "a `station` of two polarisations is under 32768");
+        Ok(Self { station: both.map(|it| (2 * usize::from(it) + polarisation).into()), ..self.clone() })
     }
 }
 
@@ -119,17 +125,18 @@ impl Plan {
         };
         Some(LiveAntenna {
             station: heard.station,
-            sample_rate: self.instrument.band.sample_rate as u32,
+            sample_rate: self.instrument.stream_rate(),
             start: site.map(|site| site.start as u64),
-            samples: blocks.map(|blocks| blocks * BLOCK_SAMPLES as u64),
+            samples: blocks
+                .map(|blocks| blocks * (self.instrument.source_bytes() / size_of::<Sample>()) as u64),
         })
     }
 }
 
 impl Observation {
-    /// The antennas that the workers listen to, and what they sample.
-    pub fn heard(&self) -> Result<(Vec<HeardAntenna>, Band)> {
-        self.plan().map(|plan| (plan.heard, plan.instrument.band))
+    /// The antennas that the workers listen to, and the array.
+    pub fn heard(&self) -> Result<(Vec<HeardAntenna>, Instrument)> {
+        self.plan().map(|plan| (plan.heard, plan.instrument))
     }
 
     /// For each antenna, a function that fills a buffer with its generator's samples from a given one on. Those that

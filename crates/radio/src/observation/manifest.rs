@@ -3,11 +3,13 @@
 use kahn_dsp::SPECTRA;
 use kahn_dsp::beamform::SPECTRA_PER_POWER;
 use kahn_process::prelude::*;
+use kahn_spectra::Spectra;
 
 use super::Site;
 use crate::antenna::phasing::Phasing;
+use crate::antenna::unpacker::stream_bytes;
 use crate::band::{Band, Sideband, is};
-use crate::elements::Quality;
+use crate::elements::{BLOCK_BYTES, Quality};
 use crate::given::GivenGains;
 use crate::search::sifter::Sifter;
 use crate::sky::{Catalogue, Field, Layout, Position};
@@ -62,6 +64,9 @@ pub struct Manifest {
     /// The gains that the inputs were divided by first. The sink `gains` has what was left.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given: Option<GivenGains>,
+    /// What the antennas sent, unless that was samples. Dumps then have their values as `[block][channel][spectrum]`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spectra: Option<Spectra>,
 }
 
 fn one() -> usize {
@@ -119,8 +124,10 @@ impl Manifest {
 
     /// The channels that can have weight.
     pub(crate) fn wanted_channels(&self) -> Vec<usize> {
-        let is_wanted = |&c: &usize| c != ALIASED_CHANNEL && !self.flagging.masked.contains(&(c as u16));
-        (0..self.channels).filter(is_wanted).collect()
+        let is_aliased = |c: usize| c == ALIASED_CHANNEL && self.spectra.is_none();
+        (0..self.channels)
+            .filter(|&c| !is_aliased(c) && !self.flagging.masked.contains(&(c as u16)))
+            .collect()
     }
 
     /// Says for people how much of the last integration's `gain_quality` is unsolved, and how much `had_weight` in any of
@@ -194,6 +201,9 @@ pub struct Instrument {
     /// The gains that are known beforehand.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given: Option<GivenGains>,
+    /// What the antennas send, unless that is samples.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub spectra: Option<Spectra>,
 }
 
 pub const TEXT: Out = Out::new(0, "manifest");
@@ -222,7 +232,18 @@ impl Instrument {
             positions: self.layout.positions(),
             labels: self.labels.clone(),
             given: self.given.clone(),
+            spectra: self.spectra.clone(),
         })
+    }
+
+    /// The pairs of bytes in a second of an input's stream.
+    pub fn stream_rate(&self) -> u32 {
+        self.spectra.as_ref().map_or(self.band.sample_rate as u32, |spectra| spectra.rate)
+    }
+
+    /// The size of a source's block.
+    pub(super) fn source_bytes(&self) -> usize {
+        self.spectra.as_ref().map_or(BLOCK_BYTES, stream_bytes)
     }
 
     /// The most blocks for which raw samples wait for their verdict, and about the most that one pulse dumps.
@@ -248,6 +269,11 @@ impl Instrument {
             return (0, None);
         }
         let (shift, lateness) = shift_of(&self.labels, input, self.band.sample_rate, sky.wideband);
+        // Channels cannot be shifted, so their phases take all of the delay.
+        let (shift, lateness) = match self.band.channelized {
+            true => (0, lateness - shift as f64 / self.band.sample_rate),
+            false => (shift, lateness),
+        };
         (shift, Some(Phasing { position, delay: delay.unwrap_or(0.0), lateness, sky }))
     }
 

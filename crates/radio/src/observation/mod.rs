@@ -265,6 +265,14 @@ impl Observation {
         let file = self.in_array_file(self.array.as_deref().map(ArrayFile::load).transpose())?;
         let division = self.division(file.as_ref())?;
         let mut inputs = self.inputs(file.as_ref(), division)?;
+        let is_of_samples = |input: &Input| matches!(input, Input::Generator {} | Input::Recording(_));
+        if let Some(number) = inputs.iter().position(is_of_samples).filter(|_| division.channelized) {
+            bail!(
+                "the array file has `spectra`, but antenna {} is a generator or a recording, which give samples; give it \
+                 an input like {{ kind = \"live\", sender = \"HOST\" }}",
+                number / division.polarisations
+            );
+        }
         let has_generator = inputs.iter().any(|input| matches!(input, Input::Generator {}));
         let has_live = inputs.iter().any(|input| matches!(input, Input::Live(_)));
         let is_all_generated = inputs.iter().all(|input| matches!(input, Input::Generator {}));
@@ -282,6 +290,13 @@ impl Observation {
         let mut statements = vec![("the command line".to_owned(), self.tuning)];
         statements.extend(file.iter().map(|file| ("the array file".to_owned(), file.tuning())));
         statements.extend(recordings.tunings());
+        let spectra =
+            self.in_array_file(file.as_ref().map_or(Ok(None), |file| file.settled_spectra(division)))?;
+        let sample_rate = spectra.map(|spectra| spectra.channels as f64 * spectra.channel_width());
+        statements.insert(
+            0,
+            ("`channels` times `channel_width`".into(), Tuning { sample_rate, ..Tuning::default() }),
+        );
         let tuning = Tuning::agreed(&statements)?;
         ensure!(
             is_all_generated || !tuning.lacks_frequency(),
@@ -300,10 +315,12 @@ impl Observation {
             "live antennas do not tell their centre frequency; give --centre-frequency and --sideband, or the array \
              file's `centre_frequency` and `sideband`"
         );
-        let band =
-            Band { channels: division.channels, polarisations: division.polarisations, ..tuning.band()? };
+        let Band { sample_rate, centre_frequency, sideband, .. } = tuning.band()?;
+        let band = Band { sample_rate, centre_frequency, sideband, ..division };
         ensure!(
-            heard.is_empty() || band.sample_rate % if self.live { 1000.0 } else { 1.0 } == 0.0,
+            heard.is_empty()
+                || band.channelized
+                || band.sample_rate % if self.live { 1000.0 } else { 1.0 } == 0.0,
             "VDIF packets cannot carry {} samples a second",
             band.sample_rate
         );
@@ -385,8 +402,14 @@ impl Observation {
             }
             _ => Ok(flag.or(key)),
         };
-        Band::SEEDED.divided(
-            agreed("channels", self.channels, file.and_then(|file| file.channels))?,
+        let channels = agreed("channels", self.channels, file.and_then(|file| file.channels))?;
+        let channelized = file.is_some_and(|file| file.spectra.is_some());
+        ensure!(
+            !channelized || channels.is_some(),
+            "the array file has `spectra`, so it needs `channels`: how many are kept"
+        );
+        Band { channelized, ..Band::SEEDED }.divided(
+            channels,
             agreed("polarisations", self.polarisations, file.and_then(|file| file.polarisations))?,
         )
     }
@@ -444,11 +467,12 @@ impl Observation {
             site: None,
             labels: Labels::default(),
             given: None,
+            spectra: None,
         })
     }
 }
 
 /// As many samples as the full array's, in the band's blocks.
 fn usual_integration(band: Band) -> u64 {
-    FULL_INTEGRATION * CHANNELS as u64 / band.channels as u64
+    (FULL_INTEGRATION * CHANNELS as u64 / band.channels as u64).min(LONGEST_INTEGRATION)
 }

@@ -9,7 +9,8 @@
 //! | beam | `assembler`, `beam`, `baseline`, `beam_fork`, `dedisperser`, 48 × `boxcars`, `verifier` | 1,728 |
 //! | array | 16 × `subband`, `sifter`, `verdict_fork`, `gain_table`, `block_fork`, `block_counter`, `rfi_merge`, `instrument` and seven sinks | 30 |
 //!
-//! With cable delays or other than 256 channels, an `aligner` follows each `antenna`.
+//! With cable delays or other than 256 channels, an `aligner` follows each `antenna`. Where antennas send spectra, an
+//! `unpacker` takes the place of that, `raw_fork` and `channelizer`.
 //!
 //! No channel states a capacity. Queues grow where the sky makes tokens wait: raw blocks wait for their
 //! verdict (28 to 57 blocks), weights wait until their integration is solved, and RFI events wait for the
@@ -31,6 +32,7 @@ use crate::antenna::gate::{self, DumpGate};
 use crate::antenna::packer::{self, Packer};
 use crate::antenna::rfi_filter::{self, RfiFilter};
 use crate::antenna::rfi_reporter::{self, RfiReporter};
+use crate::antenna::unpacker::{self, Unpacker};
 use crate::antenna::weigher::{self, Weigher};
 use crate::antenna::weight_mask::{self, WeightMask};
 use crate::channel::beamformer::{self, Beamformer};
@@ -80,7 +82,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
         sifter: network.add("sifter", Sifter { band, search: plan.instrument.search, grid: Grid::default() }),
-        subbands: (0..band.channels / SUBBAND_CHANNELS)
+        subbands: (0..band.channels.div_ceil(SUBBAND_CHANNELS))
             .map(|n| network.add(format!("subband_{n}"), Subband { band }))
             .collect(),
         packers: (0..antennas.div_ceil(plan.packet_inputs.get()))
@@ -146,12 +148,15 @@ impl Wiring<'_> {
         let (member, integration) = (number % STATION_ANTENNAS, self.plan.instrument.integration);
         let (shift, phasing) = self.plan.instrument.phasing(number, self.plan.simulated[number].position);
         let mut source = self.plan.inputs[number].add_to(&mut self.network, self.plan, number);
-        if shift > 0 || band.channels != CHANNELS {
+        if !band.channelized && (shift > 0 || band.channels != CHANNELS) {
             let aligner = self.network.add(format!("aligner_{number}"), Aligner { band, shift });
             self.network.connect(source.output_at(0), aligner.input(aligner::SOURCE));
             source = aligner;
         }
-        let channelizer = self.network.add(format!("channelizer_{number}"), Channelizer { band });
+        let channelizer = match self.plan.instrument.spectra.clone() {
+            Some(spectra) => self.network.add(format!("unpacker_{number}"), Unpacker { band, spectra }),
+            None => self.network.add(format!("channelizer_{number}"), Channelizer { band }),
+        };
         let filter = self.network.add(
             format!("rfi_filter_{number}"),
             RfiFilter { band, flagging: self.plan.instrument.flagging.clone(), within_blocks: false },
@@ -165,11 +170,17 @@ impl Wiring<'_> {
             .network
             .add(format!("weigher_{number}"), Weigher { band, integration, phasing, flagged, given });
         let gate = self.network.add(format!("gate_{number}"), DumpGate { band });
-        let raw = self.fork(format!("raw_fork_{number}"), source.output_at(0));
+        let raw = (!band.channelized).then(|| self.fork(format!("raw_fork_{number}"), source.output_at(0)));
 
         let (network, packed) = (&mut self.network, self.plan.packet_inputs.get());
-        network.connect(raw(0), channelizer.input(channelizer::RAW));
-        network.connect(channelizer.output(channelizer::VOLTAGES), filter.input(rfi_filter::VOLTAGES));
+        let voltages = if let Some(raw) = &raw {
+            network.connect(raw(0), channelizer.input(channelizer::RAW));
+            channelizer::VOLTAGES
+        } else {
+            network.connect(source.output_at(0), channelizer.input(unpacker::STREAM));
+            unpacker::VOLTAGES
+        };
+        network.connect(channelizer.output(voltages), filter.input(rfi_filter::VOLTAGES));
         network.connect(filter.output(rfi_filter::PASSED), calibrator.input(calibrator::VOLTAGES));
         network.connect(filter.output(rfi_filter::LEVELS), weigher.input(weigher::LEVELS));
         network.connect(weigher.output(weigher::FACTORS), calibrator.input(calibrator::FACTORS));
@@ -183,7 +194,10 @@ impl Wiring<'_> {
         network.connect(filter.output(rfi_filter::FLAGS), reporter.input(rfi_reporter::FLAGS));
         network.connect(reporter.output(rfi_reporter::EVENTS), station.events.input(Merge::IN.nth(member)));
 
-        network.connect(raw(1), gate.input(gate::RAW));
+        match raw {
+            Some(raw) => _ = network.connect(raw(1), gate.input(gate::RAW)),
+            None => _ = network.connect(channelizer.output(unpacker::SENT), gate.input(gate::RAW)),
+        }
         network.connect(station.verdicts.output(Fork::OUT.nth(member)), gate.input(gate::VERDICTS));
         self.save(format!("dump_{number}"), gate.output(gate::DUMPED));
     }

@@ -162,8 +162,10 @@ impl Kind for Baseline {
             {
                 *level = mean;
             }
-            // A bright pulse would pass through it twice.
-            baseline[ALIASED_CHANNEL] = 0.0;
+            if self.band.is_aliased(ALIASED_CHANNEL) {
+                // A bright pulse would pass through it twice.
+                baseline[ALIASED_CHANNEL] = 0.0;
+            }
             baseline[..self.search.first_channel].fill(0.0);
             if let Some(part) = part {
                 for (levels, means) in baseline.chunks_mut(part).zip(means[own].chunks(part)) {
@@ -225,17 +227,19 @@ fn levelled(
 }
 
 /// The level without pulses, in block `own`, of the channels from `first` on.
-fn subband_baseline(noise: &Noise, window: &[Vec<f32>], own: usize, first: usize) -> [f32; SUBBAND_CHANNELS] {
+fn subband_baseline(noise: &Noise, window: &[Vec<f32>], own: usize, first: usize) -> Vec<f32> {
     let same = SAME_LEVEL / noise.polarisations.sqrt();
-    let rows: Vec<_> = window.iter().map(|means| &means[first..][..SUBBAND_CHANNELS]).collect();
+    let count = SUBBAND_CHANNELS.min(window[own].len() - first);
+    let rows: Vec<_> = window.iter().map(|means| &means[first..][..count]).collect();
     let mut values = Vec::with_capacity(rows.len().max(SUBBAND_CHANNELS));
     let mut median_ratio = |pairs: &mut dyn Iterator<Item = (f32, f32)>| {
         values.clear();
         values.extend(pairs.filter(|&(mean, unit)| mean > 0.0 && unit > 0.0).map(|(mean, unit)| mean / unit));
         median(&mut values).unwrap_or_default()
     };
-    let plain: [_; SUBBAND_CHANNELS] = from_fn(|c| median_ratio(&mut rows.iter().map(|row| (row[c], 1.0))));
-    let levels: Vec<_> = rows.iter().map(|row| median_ratio(&mut row.iter().copied().zip(plain))).collect();
+    let plain = Vec::from_iter((0..count).map(|c| median_ratio(&mut rows.iter().map(|row| (row[c], 1.0)))));
+    let levels: Vec<_> =
+        rows.iter().map(|row| median_ratio(&mut row.iter().copied().zip(plain.iter().copied()))).collect();
 
     let mut usual = median_ratio(&mut levels.iter().map(|&level| (level, 1.0)));
     for _ in 0..2 {
@@ -245,12 +249,14 @@ fn subband_baseline(noise: &Noise, window: &[Vec<f32>], own: usize, first: usize
         }
     }
     let level = if levels[own] < (1.0 - 2.0 * same) * usual { levels[own] } else { usual };
-    from_fn(|c| level * median_ratio(&mut rows.iter().zip(&levels).map(|(row, &level)| (row[c], level))))
+    (0..count)
+        .map(|c| level * median_ratio(&mut rows.iter().zip(&levels).map(|(row, &level)| (row[c], level))))
+        .collect()
 }
 
 fn deviations(band: Band, noise: &Noise, powers: &[f32], baseline: &[f32]) -> Token<i16> {
     // The channels that have weight make up for the noise of those that have none.
-    let live = baseline.iter().filter(|&&level| level > 0.0).count().max(band.channels / 16);
+    let live = baseline.iter().filter(|&&level| level > 0.0).count().max(band.channels.div_ceil(16));
     let steps = DEVIATION_STEPS as f32
         * ((SPECTRA_PER_POWER * band.polarisations * band.channels) as f32 / live as f32).sqrt();
     let mut deviations = Token::zeroed(powers.len());

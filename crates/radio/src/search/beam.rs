@@ -26,7 +26,7 @@ impl Kind for BeamAssembler {
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
         let bytes = self.band.channels * POWERS * size_of::<f32>();
-        declare.input_row(SUBBANDS, self.band.channels / SUBBAND_CHANNELS);
+        declare.input_row(SUBBANDS, self.band.channels.div_ceil(SUBBAND_CHANNELS));
         for port in [SPECTRA, SERIES].into_iter().take(declare.connected.outputs.max(1)) {
             declare.output(port, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         }
@@ -39,19 +39,18 @@ impl Kind for BeamAssembler {
     }
 
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
-        reads.read_row(SUBBANDS, self.band.channels / SUBBAND_CHANNELS)
+        reads.read_row(SUBBANDS, self.band.channels.div_ceil(SUBBAND_CHANNELS))
     }
 
     fn fire(&mut self, (): &mut (), subbands: Self::Input, writes: &mut Writes) -> Result<()> {
         let channels = self.band.channels;
         let mut spectra = Token::zeroed(channels * POWERS);
-        let lines = spectra.make_mut().as_chunks_mut::<SUBBAND_CHANNELS>().0;
+        let rows = spectra.make_mut();
         // A subband fills one cache line of each spectrum, so each line is written once.
-        for (index, subband) in subbands.iter().enumerate() {
-            let subband = &subband[..SUBBAND_CHANNELS * POWERS];
-            for time in 0..POWERS {
-                lines[time * subbands.len() + index] =
-                    std::array::from_fn(|channel| subband[channel * POWERS + time]);
+        for (first, subband) in (0..).step_by(SUBBAND_CHANNELS).zip(&subbands) {
+            let (subband, _) = subband.as_chunks::<POWERS>();
+            for (time, row) in (0..POWERS).zip(rows.chunks_exact_mut(channels)) {
+                row[first..].iter_mut().zip(subband).for_each(|(power, channel)| *power = channel[time]);
             }
         }
         writes.write(SPECTRA, spectra);

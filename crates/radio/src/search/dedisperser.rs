@@ -55,8 +55,9 @@ struct Group {
 
 impl Tree {
     fn new(grid: &Grid, shares: &[f64]) -> Self {
-        let middle = |subband: usize| shares[subband * SUBBAND_CHANNELS + SUBBAND_CHANNELS / 2];
-        let (mut row_lengths, subbands) = (vec![POWERS; shares.len()], shares.len() / SUBBAND_CHANNELS);
+        let middles = Vec::from_iter(shares.chunks(SUBBAND_CHANNELS).map(|shares| shares[shares.len() / 2]));
+        let middle = |subband: usize| middles[subband];
+        let (mut row_lengths, subbands) = (vec![POWERS; shares.len()], middles.len());
         let group = |group| {
             let (sweeps, lag) = (&grid.sweeps[grid.group(group)], grid.group_lag(group));
             let (first, shared, last) = (sweeps[0], sweeps[sweeps.len() / 2], sweeps[sweeps.len() - 1]);
@@ -82,6 +83,8 @@ impl Tree {
         let row_ends: Vec<_> = ends.collect();
         for group in &mut groups {
             group.channels.iter_mut().zip(&row_ends).for_each(|(age, end)| *age = end - *age);
+            // The history's padding of zeros stands for the channels that the last subband lacks.
+            group.channels.resize(subbands * SUBBAND_CHANNELS, row_ends[row_ends.len() - 1]);
         }
         Self { row_ends, groups, flush_blocks: grid.sweep_blocks() }
     }

@@ -114,7 +114,7 @@ impl SearchRequest {
 
 /// A search has at least a sixteenth of the band.
 fn highest_first_channel(band: Band) -> usize {
-    band.channels - band.channels / 16
+    band.channels - (band.channels / 16).max(2)
 }
 
 impl Search {

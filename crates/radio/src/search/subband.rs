@@ -4,7 +4,7 @@ use kahn_process::prelude::*;
 use crate::band::Band;
 use crate::elements::gathered;
 
-/// Channels in a subband.
+/// Channels in a subband. The last may have fewer.
 pub const SUBBAND_CHANNELS: usize = 16;
 
 /// Reads all beams of 16 neighbouring channels, and writes to each beam its `[channel][time]`. Turning in two
@@ -26,8 +26,10 @@ impl Kind for Subband {
     type Input = Vec<Token<f32>>;
 
     fn declare(&self, declare: &mut Declaration) -> Result<()> {
-        let (beams, bytes) = (declare.connected.outputs.max(1), SUBBAND_CHANNELS * POWERS * size_of::<f32>());
-        declare.input_row(CHANNELS, SUBBAND_CHANNELS);
+        let rest = self.band.channels % SUBBAND_CHANNELS;
+        let channels = if rest > 0 && declare.connected.inputs == rest { rest } else { SUBBAND_CHANNELS };
+        let (beams, bytes) = (declare.connected.outputs.max(1), channels * POWERS * size_of::<f32>());
+        declare.input_row(CHANNELS, channels);
         declare.output_row(BEAMS, beams, Size::Exactly(bytes)).traffic(self.band.per_second(bytes));
         declare.cost = self.band.cost(3.0 * beams as f64);
         Ok(())
@@ -38,7 +40,7 @@ impl Kind for Subband {
     }
 
     fn read(&self, (): &(), reads: &mut Reads) -> Read<Self::Input> {
-        reads.read_row(CHANNELS, SUBBAND_CHANNELS)
+        reads.read_row(CHANNELS, reads.input_count())
     }
 
     fn fire(&mut self, (): &mut (), channels: Self::Input, writes: &mut Writes) -> Result<()> {

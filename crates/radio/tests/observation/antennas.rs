@@ -142,7 +142,7 @@ fn a_table_gives_each_polarisation_its_own_station_and_route() {
     assert_eq!(Vec::from_iter(found), expected);
     for table in ["sender\n11,0,0,0,a", "sender,station\n11,0,0,0,a,2", "sender,station_x\n11,0,0,0,a,2"] {
         assert!(
-            format!("{:#}", heard(table).unwrap_err()).contains("`station_x` and `station_y`"),
+            format!("{:#}", heard(table).err().unwrap()).contains("`station_x` and `station_y`"),
             "{table}"
         );
     }

@@ -121,7 +121,7 @@ def _room(status: Status, manifest: Manifest) -> int:
     heard = max(
         (source["durable"] or 0 for source in status.json.get("live_sources", {}).values()), default=0
     )
-    seconds = heard / SAMPLE_BYTES / manifest.sample_rate
+    seconds = heard / SAMPLE_BYTES / manifest.stream_rate
     due = math.ceil(seconds / manifest.integration_seconds)
     unsaved = max(UNSAVED_INTEGRATIONS, due - integrations - first_integration(status, manifest))
     # With two polarisations, Q, U and V go to `raw/`.

@@ -21,8 +21,8 @@ PART = "_part_"
 
 
 def fits_vdif(manifest: Manifest) -> bool:
-    """Its headers state the rate in kilohertz."""
-    return manifest.sample_rate % 1000 == 0
+    """Its headers state the rate in kilohertz, and only samples are written in it."""
+    return manifest.sample_rate % 1000 == 0 and not manifest.spectra
 
 
 def is_part(path: Path) -> bool:
@@ -47,6 +47,10 @@ def write_dumps(
     `is_own`, by a label. One that cannot be made holds up no other: the error comes last.
     """
     manifest, folder = observation.manifest, Path(folder).expanduser()
+    if manifest.spectra:
+        raise BadInput(
+            "the antennas sent spectra, which are not written as VDIF; `Observation.dump` reads them"
+        )
     if not fits_vdif(manifest):
         raise BadInput(f"VDIF cannot state a rate of {manifest.sample_rate} samples a second")
     sinks = [observation.status.sinks[f"dump_{number}"] for number in range(manifest.inputs)]

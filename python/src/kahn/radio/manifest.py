@@ -106,6 +106,8 @@ class Manifest:
     """`[input][channel]`: those of the array file, with 1 where it had none. The sink `gains` has what they left."""
     holds_gains: bool = False
     """Whether those are applied all night."""
+    spectra: Mapping[str, Any] | None = None
+    """What the antennas sent, unless that was samples: its `format`, `bits`, `first_channel` and more."""
 
     @classmethod
     def from_json(cls, json: Mapping[str, Any]) -> Self:
@@ -114,7 +116,7 @@ class Manifest:
                 f"the manifest has version {json.get('version')}; this package reads up to {VERSION}"
             )
         site, antennas = json.get("site"), range(len(json["positions"]))
-        given = None
+        given, aliased = None, () if "spectra" in json else (0,)
         if "given" in json:
             given = np.frombuffer(base64.b64decode(json["given"]["gains"]), "<c8").reshape(
                 -1, json["channels"]
@@ -124,6 +126,7 @@ class Manifest:
             "holds_gains": json.get("given", {}).get("hold", False),
             "sideband": "upper",
             "polarisations": 1,
+            "spectra": None,
             **json,
             "names": tuple(json.get("names", [f"antenna_{number}" for number in antennas])),
             "numbers": tuple(json.get("numbers", antennas)),
@@ -132,7 +135,7 @@ class Manifest:
             "site": Site(*(site.get(field.name) for field in fields(Site))) if site else NOMINAL_SITE,
             "first_searched": (json.get("search") or {}).get("first_channel", 0),
             "is_seeded": site is None,
-            "masked": (0, *json["flagging"]["masked"]) if "flagging" in json else (),
+            "masked": (*aliased, *json["flagging"]["masked"]) if "flagging" in json else (),
             "positions": np.array(json["positions"], float),
             "beams": np.array(json["beams"], float),
             "sources": np.array([source["direction"] for source in json["sources"]], float).reshape(-1, 3),
@@ -193,6 +196,11 @@ class Manifest:
         return self.sample_rate / self.channels
 
     @property
+    def stream_rate(self) -> float:
+        """The pairs of bytes in a second of an input's stream."""
+        return float(self.spectra["rate"]) if self.spectra else self.sample_rate
+
+    @property
     def frequencies(self) -> NDArray[np.float64]:
         """The middle of each channel, rising."""
         offsets = np.arange(self.channels, dtype=np.float64) - self.channels // 2
@@ -234,8 +242,10 @@ class Manifest:
 
     @property
     def filter_delay(self) -> float:
-        """By how many seconds the cables and the channelizer delay the sky."""
-        return max(self.delays, default=0) + FILTER_DELAY_SPECTRA / self.channel_width
+        """By how many seconds the cables and the channelizer delay the sky. An F-engine's delay is not known."""
+        return max(self.delays, default=0) + (
+            0 if self.spectra else FILTER_DELAY_SPECTRA / self.channel_width
+        )
 
 
 def pair_index(one: NDArray[np.intp], other: NDArray[np.intp]) -> NDArray[np.intp]:

@@ -317,9 +317,13 @@ class Observation:
         return np.flatnonzero(self._read("verdicts", np.uint8))
 
     def dump(self, antenna: int, start: int = 0, stop: int | None = None) -> NDArray[np.int8]:
-        """`[dumped block][sample][real, imaginary]`: an input's raw samples around the pulses."""
-        samples = self.manifest.block_spectra * self.manifest.channels
-        return self._read(f"dump_{antenna}", ("i1", (samples, 2)), start, stop)
+        """`[dumped block][sample][real, imaginary]`: an input's raw samples around the pulses.
+
+        Where antennas send spectra, it is `[dumped block][channel][spectrum][real, imaginary]`, as they were sent.
+        """
+        channels, spectra = self.manifest.channels, self.manifest.block_spectra
+        shape = (channels, spectra, 2) if self.manifest.spectra else (channels * spectra, 2)
+        return self._read(f"dump_{antenna}", ("i1", shape), start, stop)
 
     def _rows(self, sink: str, row: np.dtype[Any]) -> range:
         if sink not in self.status.sinks:

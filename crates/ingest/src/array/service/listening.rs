@@ -1,13 +1,16 @@
 //! Taking the antennas' packets, on a thread that waits for nothing else.
 
+mod spectra;
+
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use kahn_journal::assembler::{Dropped, Moment, Rate};
+use kahn_journal::assembler::{Dropped, Frame, Moment, Rate};
 use kahn_journal::{Heard, Holder, LINGER, Listener, Station};
+use kahn_spectra::Gatherer;
 use tokio::sync::watch;
 
 use super::Machine;
@@ -52,7 +55,14 @@ struct Tuning {
     nap: Duration,
     room: packets::Room,
     overruns: Overruns,
+    /// It is there if the map has spectra, except while it is in use.
+    gatherer: Option<Gatherer>,
+    /// The bytes of frames since the last draft.
+    taken: u64,
 }
+
+/// Is told of a packet that is dropped, with a station that it may be of.
+type Refuse<'a> = &'a mut dyn FnMut(Option<Station>, SocketAddr, anyhow::Error);
 
 pub struct Listening {
     holder: Arc<Holder<Machine>>,
@@ -121,7 +131,7 @@ impl Listening {
 
     fn with_former_routes(&self, map: &AntennaMap) -> Arc<AntennaMap> {
         let (mut map, old) = (map.clone(), self.tuning.as_ref().map(|tuning| &tuning.map));
-        let old = old.filter(|old| self.lingers_until.is_some() && old.sample_rate == map.sample_rate);
+        let old = old.filter(|old| self.lingers_until.is_some() && old.has_streams_of(&map));
         let listens = |route: &Route| route.listeners.contains(&self.address);
         for (station, former) in old.iter().flat_map(|old| &old.routes).filter(|(_, route)| listens(route)) {
             if let Some(route) = map.routes.get_mut(station).filter(|route| !listens(route)) {
@@ -135,9 +145,11 @@ impl Listening {
         let routes = || map.routes.iter().filter(|(_, route)| route.listeners.contains(&self.address));
         let mut groups = BTreeMap::<_, (u64, Vec<IpAddr>)>::from([(None, Default::default())]);
         for (_, route) in routes() {
-            let (stations, senders) = groups.entry(route.group).or_default();
-            *stations += 1;
-            senders.extend(&route.senders);
+            for group in map.groups(route) {
+                let (stations, senders) = groups.entry(group).or_default();
+                *stations += 1;
+                senders.extend(&route.senders);
+            }
         }
         self.sockets.retain(|group, _| groups.contains_key(group));
         let (rate, mut nap) = (Rate(map.sample_rate), LONGEST_NAP);
@@ -149,7 +161,9 @@ impl Listening {
                     Err(error) => {
                         self.failed_at = Some(moment().now);
                         let why = format!("{} cannot take packets at {address}: {error:#}", self.address);
-                        for (&station, _) in routes().filter(|(_, route)| route.group == group) {
+                        for (&station, _) in
+                            routes().filter(|(_, route)| map.groups(route).any(|it| it == group))
+                        {
                             self.holder.world().news.alarm(station, why.clone());
                         }
                     }
@@ -157,7 +171,8 @@ impl Listening {
             }
             let Some(socket) = self.sockets.get_mut(&group) else { continue };
             socket.set_senders(&senders);
-            let bytes_per_second = stations * rate.bytes(Duration::from_secs(1));
+            let parts = map.spectra.as_ref().filter(|_| group.is_some()).map_or(1, |it| it.groups.into());
+            let bytes_per_second = stations * rate.bytes(Duration::from_secs(1)) / parts;
             socket
                 .advice(bytes_per_second)
                 .into_iter()
@@ -169,13 +184,21 @@ impl Listening {
             (Vec::from_iter(routes().map(|(&it, _)| it)), rate.bytes(map.longest_wait() + FRAMES_WAIT));
         let tell = |station, heard| self.holder.hear(station, heard);
         let overruns = self.tuning.as_mut().map(|old| std::mem::take(&mut old.overruns)).unwrap_or_default();
-        let (mut listener, room) = match self.tuning.take() {
-            Some(old) if old.map.sample_rate == map.sample_rate => (old.listener, old.room),
+        let (mut listener, room, gatherer) = match self.tuning.take() {
+            Some(old) if old.map.has_streams_of(&map) => (old.listener, old.room, old.gatherer),
             old => {
                 old.into_iter().for_each(|mut old| old.listener.listen_to(&[], tell));
-                (Listener::new(rate, map.longest_wait(), memory), packets::Room::default())
+                (Listener::new(rate, map.longest_wait(), memory), packets::Room::default(), None)
             }
         };
+        let mut gatherer = match gatherer.map(Ok).or(map.spectra.as_ref().map(Gatherer::new)).transpose() {
+            Ok(gatherer) => gatherer,
+            Err(error) => {
+                let why = format!("{} cannot take the map's packets: {error:#}", self.address);
+                return stations.iter().for_each(|&it| self.holder.world().news.alarm(it, why.clone()));
+            }
+        };
+        gatherer.iter_mut().for_each(|it| it.listen_to(stations.clone(), map.longest_wait()));
         listener.assembler.set_lateness(map.longest_wait(), memory);
         listener.assembler.set_overtaking(map.lateness);
         listener.listen_to(&stations, tell);
@@ -183,12 +206,19 @@ impl Listening {
         let canonical = |senders: &Vec<IpAddr>| senders.iter().map(IpAddr::to_canonical).collect();
         let senders: BTreeMap<_, _> =
             routes().map(|(&station, route)| (station, canonical(&route.senders))).collect();
-        self.tuning = (!senders.is_empty()).then_some(Tuning { map, listener, senders, nap, room, overruns });
+        let tuning = Tuning { map, listener, senders, nap, room, overruns, gatherer, taken: 0 };
+        self.tuning = (!stations.is_empty()).then_some(tuning);
     }
 
     /// Takes the packets that have come, drafts what it can, and returns how long to rest.
     fn drain(&mut self) -> Option<Duration> {
-        let (news, moment, mut taken) = (&self.holder.world().news, moment(), 0);
+        let (news, moment) = (&self.holder.world().news, moment());
+        let mut refuse = |station, sender, why: anyhow::Error| {
+            let is_alarm =
+                matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. })) || why.is::<TooFast>();
+            let advice = why.downcast_ref().and_then(advice).unwrap_or_default();
+            news.drop_packet(station, format!("dropped a packet from {sender}: {why:#}{advice}"), is_alarm);
+        };
         let most = self.tuning.as_ref().map_or(u64::MAX, |it| Rate(it.map.sample_rate).bytes(MOST_UNDRAFTED));
         let mut unread = Vec::from_iter(self.sockets.values_mut());
         for why in unread.iter_mut().filter_map(|socket| socket.rejoin(moment.now)) {
@@ -198,23 +228,13 @@ impl Listening {
         while let Some(index) = (0..unread.len()).min_by_key(|&index| unread[index].read_to().now) {
             let take = |packet: &[u8], sender, moment: Moment| {
                 self.heard_at = moment.now;
-                let Some(Err((station, why))) =
-                    self.tuning.as_mut().map(|it| it.take(packet, sender, moment, &mut taken))
-                else {
-                    return;
-                };
-                let is_alarm =
-                    matches!(why.downcast_ref(), Some(Dropped::SecondSender { .. })) || why.is::<TooFast>();
-                let advice = why.downcast_ref().and_then(advice).unwrap_or_default();
-                news.drop_packet(
-                    station,
-                    format!("dropped a packet from {sender}: {why:#}{advice}"),
-                    is_alarm,
-                );
+                self.tuning.iter_mut().for_each(|it| it.take(packet, sender, moment, &mut refuse));
             };
             if !unread[index].receive(take).unwrap_or(false) {
                 unread.swap_remove(index);
-            } else if taken > most || self::moment().now > moment.now + LONGEST_DRAIN {
+            } else if self.tuning.as_ref().is_some_and(|it| it.taken > most)
+                || self::moment().now > moment.now + LONGEST_DRAIN
+            {
                 break;
             }
         }
@@ -222,6 +242,8 @@ impl Listening {
         IS_MISSING_FRAMES.store(self.missed_at.is_some_and(|at| moment.now < at + MISSING_FOR), Relaxed);
         let tuning = self.tuning.as_mut()?;
         let moment = self.sockets.values().map(Socket::read_to).min_by_key(|it| it.now)?;
+        let moment = tuning.finish_spectra(moment, &mut refuse);
+        tuning.taken = 0;
         let hear = |station, heard| {
             if matches!(&heard, Heard::Draft(_, content) if !content.digest.gaps.is_empty()) {
                 self.missed_at = Some(moment.now);
@@ -253,12 +275,20 @@ fn advice(why: &Dropped) -> Option<String> {
 }
 
 impl Tuning {
-    fn take(
+    fn take(&mut self, packet: &[u8], sender: SocketAddr, moment: Moment, refuse: Refuse) {
+        if let Some(mut gatherer) = self.gatherer.take() {
+            self.take_spectra(&mut gatherer, (packet, sender, moment), refuse);
+            self.gatherer = Some(gatherer);
+        } else if let Err((station, why)) = self.take_samples(packet, sender, moment) {
+            refuse(station, sender, why);
+        }
+    }
+
+    fn take_samples(
         &mut self,
         packet: &[u8],
         sender: SocketAddr,
         moment: Moment,
-        taken: &mut u64,
     ) -> Result<(), (Option<Station>, anyhow::Error)> {
         let AntennaMap { sample_rate, sideband, .. } = *self.map;
         let expected =
@@ -277,14 +307,21 @@ impl Tuning {
             frame
         }
         .map_err(|why| (packets::station_of(packet).filter(is_sender), why))?;
+        self.hear(frame, sender, moment.now)
+    }
+
+    fn hear(
+        &mut self,
+        frame: Frame,
+        sender: SocketAddr,
+        at: Duration,
+    ) -> Result<(), (Option<Station>, anyhow::Error)> {
         let station = frame.station;
-        *taken += frame.samples.len() as u64;
+        self.taken += frame.samples.len() as u64;
         match self.senders.get(&station) {
-            Some(senders) if senders.contains(&sender.ip()) => self
-                .listener
-                .assembler
-                .hear(frame, sender, moment.now)
-                .map_err(|why| (Some(station), why.into())),
+            Some(senders) if senders.contains(&sender.ip()) => {
+                self.listener.assembler.hear(frame, sender, at).map_err(|why| (Some(station), why.into()))
+            }
             Some(_) => Err((Some(station), anyhow::anyhow!("that is not a sender of station {station}"))),
             // A group may carry antennas that others listen to.
             None if self.map.routes.get(&station).is_some_and(|route| route.group.is_some()) => Ok(()),

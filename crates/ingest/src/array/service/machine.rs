@@ -168,6 +168,10 @@ impl World for Machine {
         self.news.take_drops(station)
     }
 
+    fn refusals(&self) -> Drops {
+        self.news.refusals()
+    }
+
     fn notice(&self, station: Station, notice: Notice) {
         self.news.take(self.address, station, notice);
     }

@@ -10,10 +10,12 @@ use std::sync::Arc;
 use anyhow::Result;
 use kahn_journal::assembler::Statement;
 use kahn_journal::{Block, Claim, Plan, Station};
+use kahn_spectra::Spectra;
 use serde::{Deserialize, Serialize};
 
 use crate::array::map::{Array, Change};
 use crate::array::{AntennaMap, Route};
+use crate::lane::unless_absent;
 use crate::replica::{decode, encode};
 
 /// The map that a disk's worker followed last.
@@ -26,6 +28,9 @@ pub struct Memo {
     pub(super) statements: BTreeMap<Station, Statement>,
     /// The first segment that was written by this map while the store could not be asked about it.
     pub(super) unchecked_from: Option<u32>,
+    /// The map's. An older memo ends before them.
+    #[serde(deserialize_with = "unless_absent")]
+    spectra: Option<Spectra>,
 }
 
 impl Memo {
@@ -34,6 +39,7 @@ impl Memo {
         Some(Self {
             location: location.into(),
             cluster: cluster.into(),
+            spectra: map.spectra.clone(),
             map,
             statements,
             unchecked_from: None,
@@ -47,13 +53,15 @@ impl Memo {
     }
 
     pub(super) fn on(directory: &Path) -> Option<Self> {
-        decode(&kahn_disk::noted_map(directory)?).ok()
+        let mut memo: Self = decode(&kahn_disk::noted_map(directory)?).ok()?;
+        Arc::make_mut(&mut memo.map).spectra.clone_from(&memo.spectra);
+        Some(memo)
     }
 
     /// The stations of which it lets packets through that the present map does not.
     pub(super) fn outdated(&self, present: Option<&AntennaMap>) -> Vec<Station> {
-        let AntennaMap { sample_rate, sideband, routes, .. } = &*self.map;
-        let present = present.filter(|it| (it.sample_rate, it.sideband) == (*sample_rate, *sideband));
+        let AntennaMap { sideband, routes, .. } = &*self.map;
+        let present = present.filter(|it| it.has_streams_of(&self.map) && it.sideband == *sideband);
         let holds = |station: &Station, old: &Route| {
             let new = present.and_then(|it| it.routes.get(station));
             new.is_some_and(|new| {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kahn_journal::{Drops, Notice, Station};
 use kahn_protocol::ledger::{EventKind, Job, JobState};
@@ -23,6 +23,8 @@ const COPY_REST_PER_MACHINE: Duration = Duration::from_millis(500);
 const LONGEST_REST: Duration = Duration::from_secs(120);
 /// A change of holders fails once or twice in passing.
 const STALLS_BEFORE_EVENT: u32 = 6;
+/// A dropped packet is in the status for this long.
+const REFUSALS_SHOW_FOR: Duration = Duration::from_secs(10);
 
 /// What has happened to a station since the last events.
 #[derive(Default)]
@@ -38,6 +40,14 @@ struct Pending {
     stations: BTreeMap<Station, Happened>,
     complaints: Complaints,
     drops: BTreeMap<Station, Drops>,
+    /// Those of all stations and of none, with the time of the last.
+    refusals: Option<(Instant, Drops)>,
+}
+
+impl Pending {
+    fn refusals(&self) -> Option<&Drops> {
+        self.refusals.as_ref().filter(|(at, _)| at.elapsed() < REFUSALS_SHOW_FOR).map(|(_, drops)| drops)
+    }
 }
 
 #[derive(Default)]
@@ -52,7 +62,7 @@ impl News {
     }
 
     pub fn take(&self, me: SocketAddr, station: Station, notice: Notice) {
-        let Pending { stations, complaints, drops } = &mut *self.lock();
+        let Pending { stations, complaints, drops, .. } = &mut *self.lock();
         let happened = stations.entry(station).or_default();
         let alarm = match notice {
             Notice::Changed(epoch) => {
@@ -85,7 +95,10 @@ impl News {
     }
 
     pub fn drop_packet(&self, station: Option<Station>, why: String, is_alarm: bool) {
-        let Pending { stations, complaints, drops } = &mut *self.lock();
+        let pending = &mut *self.lock();
+        let packets = pending.refusals().map_or(0, |it| it.packets) + 1;
+        let Pending { stations, complaints, drops, refusals } = pending;
+        *refusals = Some((Instant::now(), Drops { packets, cause: Some(why.clone()) }));
         complaints.make(&why);
         let Some(station) = station else { return };
         if is_alarm {
@@ -101,6 +114,10 @@ impl News {
         let Pending { stations, complaints, .. } = &mut *self.lock();
         complaints.make(&why);
         stations.entry(station).or_default().alarm = Some(why);
+    }
+
+    pub fn refusals(&self) -> Drops {
+        self.lock().refusals().cloned().unwrap_or_default()
     }
 
     pub fn take_drops(&self, station: Station) -> Drops {

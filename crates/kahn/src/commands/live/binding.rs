@@ -10,10 +10,12 @@ use kahn_ingest::{Binding, Journal};
 use kahn_kinds::{Live, LiveAntenna};
 use kahn_network::Network;
 use kahn_process::Kind;
+use kahn_spectra::Spectra;
 use kahn_vdif::Sample;
 use serde::Deserialize;
 
 use super::blame;
+use crate::commands::instrument_of;
 use crate::terminal::{local_time, note};
 
 /// A job gets this long to come up before its first sample, and more for each source.
@@ -26,15 +28,23 @@ pub struct Sources {
     antenna: LiveAntenna,
     token_bytes: u64,
     stations: BTreeMap<String, u16>,
+    /// Those of an observation's `instrument`.
+    spectra: Option<Spectra>,
 }
 
 impl Sources {
     /// `None` if it has none.
     pub fn of(network: &Network) -> Result<Option<Self>> {
-        let mut sources = None;
+        let spectra = instrument_of(network).and_then(|it| it.params.get("spectra"));
+        let (mut sources, mut spectra) = (None, spectra.map(Spectra::deserialize).transpose()?);
         for process in network.processes.iter().filter(|process| process.kind == Live::NAME) {
             let Live { size, antenna: Some(antenna) } = Live::deserialize(&process.params)? else { continue };
-            let all = sources.get_or_insert(Self { antenna, token_bytes: size.0, stations: BTreeMap::new() });
+            let all = sources.get_or_insert_with(|| Self {
+                antenna,
+                token_bytes: size.0,
+                stations: BTreeMap::new(),
+                spectra: spectra.take(),
+            });
             if (LiveAntenna { station: all.antenna.station, ..antenna }, size.0)
                 != (all.antenna, all.token_bytes)
             {
@@ -67,6 +77,7 @@ impl Sources {
             length: self.antenna.samples.map(|samples| samples * size_of::<Sample>() as u64),
             token_bytes: self.token_bytes,
             stations: self.stations.clone(),
+            spectra: self.spectra.clone(),
         }
     }
 

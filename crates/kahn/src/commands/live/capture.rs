@@ -107,7 +107,13 @@ impl Capture {
 }
 
 fn choose_rate(network: &Network, given: Option<u32>) -> Result<Option<u32>> {
-    let Some(observed) = band_of(network).map(|band| band.sample_rate) else { return Ok(given) };
+    let Some(band) = band_of(network) else { return Ok(given) };
+    if band.channelized {
+        bail!(bad_input(
+            "a capture takes only samples; give antennas that send spectra a `sender`, for workers to listen"
+        ));
+    }
+    let observed = band.sample_rate;
     let rate = given.unwrap_or(observed as u32);
     if f64::from(rate) != observed {
         bail!(bad_input(format!(

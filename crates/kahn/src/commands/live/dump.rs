@@ -63,6 +63,12 @@ impl Dump {
         let journal = Journal::new(self.store.open_for_cluster().await?.store().clone());
         let map =
             journal.array().map().await?.ok_or_else(|| bad_input("the cluster has no map of antennas"))?;
+        ensure!(
+            map.spectra.is_none(),
+            bad_input(
+                "the antennas send spectra, and `dump` writes only samples; observe that time with --start"
+            )
+        );
         let all = || map.routes.keys().map(|&station| (station, station_name(station))).collect();
         let stations = self.stations.clone().unwrap_or_else(all);
         if let Some(&odd) = stations.keys().find(|station| !map.routes.contains_key(station)) {

@@ -11,11 +11,13 @@ use kahn_client::{Client, bad_input};
 use kahn_ingest::{AntennaMap, Journal, Proposal, Route, Service};
 use kahn_network::ByteSize;
 use kahn_radio::units::CHANNELS;
-use kahn_radio::{Band, HeardAntenna, Observation, PacketInputs, Tuning};
+use kahn_radio::{HeardAntenna, Instrument, Observation, PacketInputs, Tuning};
 use kahn_recordings::vdif::station_name;
 use kahn_retry::Domains;
 use kahn_runtime::WorkerView;
+use kahn_spectra::Spectra;
 use kahn_vdif::parse_station;
+use serde::Serialize;
 use tokio::time::timeout;
 
 use super::{blame, domains, parse_seconds};
@@ -49,8 +51,8 @@ pub struct Map {
     /// The hosts that play the simulated antennas with `observe --send`, with commas between
     #[arg(long, value_name = "HOSTS", value_delimiter = ',', requires = "what", value_parser = address::host)]
     senders: Vec<Vec<IpAddr>>,
-    /// How many workers each antenna sends to. With 2, the owner forwards the third copy
-    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(2..=3), requires = "what")]
+    /// How many workers each antenna sends to. With fewer than 3, the owner forwards the other copies
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u8).range(1..=3), requires = "what")]
     listeners: u8,
     /// Leave this many workers without antennas, the leader among them [default: one in 26]
     #[arg(long, value_name = "N", requires = "what")]
@@ -78,6 +80,14 @@ pub struct Map {
     json: bool,
     #[command(flatten)]
     tuning: Tuning,
+}
+
+#[derive(Serialize)]
+struct Printed<'a> {
+    #[serde(flatten)]
+    map: &'a AntennaMap,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    spectra: Option<&'a Spectra>,
 }
 
 fn parse_delay(text: &str) -> Result<(u16, Duration)> {
@@ -113,7 +123,8 @@ impl Map {
         if !delays.is_empty() || !self.dry_run && (self.array.is_some() || self.antennas.is_some()) {
             client.confirm_changes().await?;
         }
-        if self.json { print_json(&map) } else { print(describe(&map)) }
+        let spectra = map.spectra.as_ref();
+        if self.json { print_json(&Printed { map: &map, spectra }) } else { print(describe(&map)) }
     }
 
     async fn propose(
@@ -132,11 +143,11 @@ impl Map {
             tuning: self.tuning,
             ..Observation::default()
         };
-        let (antennas, band) = observation.heard().map_err(bad_input)?;
+        let (antennas, instrument) = observation.heard().map_err(bad_input)?;
         if antennas.is_empty() {
             return Err(bad_input("no antenna has an input like { kind = \"live\", sender = \"HOST\" }"));
         }
-        let mut map = stated(&antennas, band)?;
+        let mut map = stated(&antennas, &instrument)?;
         map.lateness = self.lateness.or(present.map(|map| map.lateness)).unwrap_or(map.lateness);
         map.silence = self.silence.or(present.and_then(|map| map.silence));
         for (index, (station, route)) in map.routes.iter_mut().enumerate() {
@@ -222,7 +233,7 @@ async fn workers_with_disks(views: &[WorkerView], journal: &Journal) -> Result<V
 }
 
 /// As much of a map as the array file gives.
-pub(super) fn stated(antennas: &[HeardAntenna], band: Band) -> Result<AntennaMap> {
+pub(super) fn stated(antennas: &[HeardAntenna], instrument: &Instrument) -> Result<AntennaMap> {
     let route = |HeardAntenna { number, station, sending, .. }: &HeardAntenna| {
         let fault = |text: &str, why| bad_input(format!("antenna {number}: `{text}`: {why}"));
         let socket = |text: &String| address::socket(text).map_err(|why| fault(text, why));
@@ -235,8 +246,9 @@ pub(super) fn stated(antennas: &[HeardAntenna], band: Band) -> Result<AntennaMap
         Ok((*station, route))
     };
     Ok(AntennaMap {
-        sample_rate: band.sample_rate as u32,
-        sideband: band.sideband,
+        sample_rate: instrument.stream_rate(),
+        spectra: instrument.spectra.clone(),
+        sideband: instrument.band.sideband,
         lateness: USUAL_LATENESS,
         silence: None,
         routes: antennas.iter().map(route).collect::<Result<_>>()?,
@@ -253,7 +265,20 @@ pub(super) fn complete(
     domains: Domains,
     copies: usize,
 ) {
-    let teams = antennas.chunk_by(|left, right| left.packer == right.packer);
+    // Inputs that may share a packet need the same listeners, unless a group brings it to all. So the first stands for them.
+    let (mut boards, is_shared) = (BTreeMap::new(), map.spectra.is_some());
+    let mut first_of = |antenna: &HeardAntenna| {
+        let route = &map.routes[&antenna.station];
+        let is_free = is_shared && route.group.is_none() && !route.senders.is_empty();
+        if is_free {
+            *boards.entry(route.senders.clone()).or_insert(antenna.station)
+        } else {
+            antenna.station
+        }
+    };
+    let firsts = BTreeMap::from_iter(antennas.iter().map(|antenna| (antenna.station, first_of(antenna))));
+    let leading = Vec::from_iter(antennas.iter().filter(|it| firsts[&it.station] == it.station));
+    let teams = leading.chunk_by(|left, right| left.packer == right.packer);
     let chosen = map.routes.iter().filter(|(_, route)| !route.listeners.is_empty());
     let proposal = Proposal {
         workers,
@@ -264,8 +289,9 @@ pub(super) fn complete(
         copies,
         listeners: chosen.map(|(&station, route)| (station, route.listeners.clone())).collect(),
     };
-    for (route, listeners) in map.routes.values_mut().zip(proposal.complete().into_values()) {
-        route.listeners = listeners;
+    let proposed = proposal.complete();
+    for (station, route) in &mut map.routes {
+        route.listeners.clone_from(proposed.get(station).unwrap_or_else(|| &proposed[&firsts[station]]));
     }
 }
 
@@ -276,14 +302,14 @@ pub async fn follow_array_file(
     observation: &Observation,
     submit: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let (antennas, band) = observation.heard().map_err(bad_input)?;
+    let (antennas, instrument) = observation.heard().map_err(bad_input)?;
     if observation.live || antennas.is_empty() {
         return submit.await;
     }
     let journal = &Journal::new(client.store().clone());
-    let (stated, present) = (stated(&antennas, band)?, journal.array().map().await?);
+    let (stated, present) = (stated(&antennas, &instrument)?, journal.array().map().await?);
     let mut map = present.as_deref().unwrap_or(&stated).clone();
-    (map.sample_rate, map.sideband) = (stated.sample_rate, stated.sideband);
+    (map.sample_rate, map.sideband, map.spectra) = (stated.sample_rate, stated.sideband, stated.spectra);
     for (station, mut route) in stated.routes {
         if let Some(before) = map.routes.get(&station).filter(|_| route.listeners.is_empty()) {
             route.listeners.clone_from(&before.listeners);
@@ -374,11 +400,14 @@ fn describe(map: &AntennaMap) -> String {
     let listeners = BTreeSet::from_iter(map.routes.values().flat_map(|route| &route.listeners));
     let silence = map.silence.filter(|&it| it > map.lateness);
     let silence = silence.map_or(String::new(), |it| format!(", or {it:?} if no later one has come"));
+    let signal = match &map.spectra {
+        Some(spectra) => format!("with {spectra}"),
+        None => format!("at {} MS/s", f64::from(map.sample_rate) / 1e6),
+    };
     format!(
-        "{}\n{} at {} MS/s, sending over UDP to {}, with {} more that can hold samples; a frame may be {:?} late{silence}",
+        "{}\n{} {signal}, sending over UDP to {}, with {} more that can hold samples; a frame may be {:?} late{silence}",
         table(["STATION", "FROM", "SENDS TO"], rows),
         counted(map.routes.len() as u64, "antenna"),
-        f64::from(map.sample_rate) / 1e6,
         counted(listeners.len() as u64, "worker"),
         map.spares.len(),
         map.lateness

@@ -71,8 +71,8 @@ impl<'a> Rehearsal<'a> {
             .collect();
         addresses.extend(new);
 
-        let (antennas, band) = observation.heard().map_err(bad_input)?;
-        let mut map = AntennaMap { lateness: LATENESS, ..map::stated(&antennas, band)? };
+        let (antennas, instrument) = observation.heard().map_err(bad_input)?;
+        let mut map = AntennaMap { lateness: LATENESS, ..map::stated(&antennas, &instrument)? };
         map.routes.values_mut().for_each(|route| route.senders = vec![Ipv4Addr::LOCALHOST.into()]);
         map::complete(
             &mut map,

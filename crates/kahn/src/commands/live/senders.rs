@@ -80,7 +80,7 @@ pub async fn send(client: &mut Client, observation: &Observation, from: &[IpAddr
         tokio::time::sleep(LOOK_FOR_JOB_EVERY).await;
         client.refresh().await?;
     };
-    let (antennas, band) = observation.heard().map_err(bad_input)?;
+    let (antennas, kahn_radio::Instrument { band, .. }) = observation.heard().map_err(bad_input)?;
     if (antennas.len(), band.sample_rate) != (binding.stations.len(), binding.sample_rate.into()) {
         let count = counted(binding.stations.len() as u64, "antenna");
         return Err(bad_input(format!(

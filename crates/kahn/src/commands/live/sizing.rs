@@ -181,7 +181,7 @@ impl Sizing {
 
 /// The one that `kahn map` would choose, if the array file named no listeners.
 fn likely_map(observation: &Observation, workers: &[SocketAddr], threads: u32) -> Result<AntennaMap> {
-    let (antennas, band) = observation.heard().map_err(bad_input)?;
+    let (antennas, instrument) = observation.heard().map_err(bad_input)?;
     ensure!(
         antennas.is_empty() || workers.len() >= COPIES,
         bad_input("live antennas need at least 3 workers")
@@ -189,7 +189,7 @@ fn likely_map(observation: &Observation, workers: &[SocketAddr], threads: u32) -
     let antennas =
         Vec::from_iter(antennas.into_iter().map(|it| HeardAntenna { sending: Default::default(), ..it }));
     let (mut map, workers) =
-        (map::stated(&antennas, band)?, workers.iter().map(|&worker| (worker, threads)).collect());
+        (map::stated(&antennas, &instrument)?, workers.iter().map(|&worker| (worker, threads)).collect());
     map::complete(&mut map, &antennas, workers, Default::default(), Default::default(), COPIES);
     Ok(map)
 }
