@@ -165,6 +165,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 ### Watching
 
 - [Lag by hop](decisions/lag-by-hop.md): a token's index gives its sample's time, so no token carries a stamp.
+- [What a job waits for](decisions/what-a-job-waits-for.md): shards note their waits at common moments, and the leader walks back through them.
 - [Counters](decisions/watching.md): shards sum them by stage, and the leader adds them up only when asked.
 - [Views](decisions/views.md): the server reads the ends of sinks, so the science on the page costs workers nothing.
 - [One verdict](decisions/verdict.md): the page and `status` call one function. What it judges by is **replaced** by the next.

@@ -9,7 +9,7 @@ use kahn_process::engine::Batch;
 use kahn_protocol::control::{Control, Listening};
 use kahn_protocol::ledger::LogTail;
 use kahn_protocol::lives::Tenure;
-use kahn_protocol::load::MachineTime;
+use kahn_protocol::load::{CoreTime, MachineTime};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, NEVER, SECOND, Time};
 use kahn_retry::Backoff;
@@ -281,6 +281,8 @@ pub enum Input {
     Starting(std::sync::Weak<String>),
     /// The counters of the machine, which this worker has to itself.
     Machine(MachineTime),
+    /// What its threads have had of their cores.
+    Cores(CoreTime),
     /// The map of antennas asks this of the worker.
     Listening(Listening),
     /// The worker is to hand its work over, and exit.
@@ -425,6 +427,11 @@ impl<P> Requests<P> {
             io.act(if is_kept { Action::Abort(ticket) } else { Action::Cancel(ticket) });
             is_kept
         });
+    }
+
+    /// The node has stood still for this long, which is not the store's doing.
+    pub fn forgive(&mut self, pause: Time) {
+        self.open.values_mut().for_each(|open| open.since += pause);
     }
 
     /// The wanted requests that have lasted this long, oldest first, with their purposes and last errors.

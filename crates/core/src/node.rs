@@ -9,7 +9,7 @@ use kahn_protocol::control::{Control, News, Profile, Status, Timings};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::floors::{FloorId, Height};
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT};
-use kahn_protocol::load::MachineTime;
+use kahn_protocol::load::{CoreTime, MachineTime};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, Time};
 use kahn_shard::Report;
@@ -59,6 +59,7 @@ pub struct Node {
     standby_links: BTreeSet<Link>,
     status_at: Time,
     machine: Option<MachineTime>,
+    cores: Option<CoreTime>,
     has_new_listening: bool,
     is_leaving: bool,
     most_at_once: usize,
@@ -97,6 +98,7 @@ impl Node {
             standby_links: BTreeSet::new(),
             status_at: 0,
             machine: None,
+            cores: None,
             has_new_listening: false,
             is_leaving: false,
             most_at_once: MOST_AT_ONCE,
@@ -172,6 +174,7 @@ impl Node {
             }
             (Input::Starting(folder), _) => self.starts.note(folder),
             (Input::Machine(time), _) => self.machine = Some(time),
+            (Input::Cores(time), _) => self.cores = Some(time),
             (Input::Hung(run, process), _) => self.worker.pass_on(run, News::Hung(process)),
         }
     }
@@ -288,6 +291,8 @@ impl Node {
             messages.push(Control::Status(Status {
                 is_leaving: self.is_leaving,
                 machine: self.machine,
+                cores: self.cores,
+                glances: self.worker.take_glances(),
                 ..self.worker.status(self.io.now)
             }));
         }

@@ -18,8 +18,10 @@ use crate::checkpoint::PieceEntry;
 use crate::directive::{Directive, Notice};
 use crate::finding::Chain;
 use crate::floors::{FloorId, Holding, Outline, Transfer};
+use crate::glance::Glance;
+use crate::holdup::Holdup;
 use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
-use crate::load::MachineTime;
+use crate::load::{CoreTime, MachineTime};
 use crate::plan::{Contact, WorkerPlan};
 use crate::time::Time;
 use crate::usage::Usage;
@@ -140,10 +142,15 @@ pub struct Status {
     pub is_leaving: bool,
     /// Its machine's counters, if it has a thread for every core.
     pub machine: Option<MachineTime>,
+    /// What its threads have had of their cores.
+    pub cores: Option<CoreTime>,
     /// How the store treats it.
     pub store: StoreAccess,
     /// Its runs' counters.
     pub usages: Vec<(RunId, Usage)>,
+    /// What their shards have seen since the last status.
+    #[serde(with = "packed")]
+    pub glances: Vec<(RunId, Vec<Glance>)>,
 }
 
 /// How the store treats a worker.
@@ -395,4 +402,6 @@ pub struct Why {
     pub waits: Vec<WaitReport>,
     /// What the last one waits on, in words.
     pub end: String,
+    /// What the first has waited for most in the last seconds, clocks and input aside.
+    pub waits_for: Option<Holdup>,
 }

@@ -48,3 +48,24 @@ pub struct MachineTime {
     /// All of it.
     pub all: u64,
 }
+
+/// What a worker's threads for processes have had of their cores in the last second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CoreTime {
+    /// The mean part of the time for which they ran, in firings or on sockets.
+    pub running: f32,
+    /// That for which they could have, but other threads had the cores.
+    pub queued: f32,
+    /// The part of what the whole machine asked for that its host withheld.
+    pub withheld: f32,
+}
+
+impl std::fmt::Display for CoreTime {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [running, queued, withheld] = [self.running, self.queued, self.withheld].map(|part| 100.0 * part);
+        write!(
+            f,
+            "CPU: {running:.0}% running, {queued:.0}% queued for a core, {withheld:.0}% withheld by the host"
+        )
+    }
+}

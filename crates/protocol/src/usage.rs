@@ -7,6 +7,7 @@ use kahn_network::ProcessId;
 use serde::{Deserialize, Serialize};
 
 use crate::delay::{Delay, Hop};
+use crate::holdup::Holdups;
 use crate::time::{SECOND, Time};
 
 /// Rates and trends cover this long. It is longer than the observation's integration, so that its correlators never
@@ -50,6 +51,9 @@ pub struct Usage {
     pub written: BTreeMap<ProcessId, u64>,
     /// How saving keeps up. The leader adds this.
     pub saving: Option<Box<Saving>>,
+    /// What it waits for. The leader adds this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub holdups: Option<Box<Holdups>>,
     /// The recent delays, by stage.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub delays: BTreeMap<StageId, BTreeMap<Hop, Delay>>,

@@ -8,6 +8,7 @@
 
 mod ask;
 mod clock;
+mod cores;
 mod crash;
 mod driver;
 mod gathering;

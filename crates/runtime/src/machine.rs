@@ -20,11 +20,15 @@ pub(crate) async fn report(threads: u32, mut runs: watch::Receiver<Runs>, inputs
     }
 }
 
+/// The first figures of `/proc/stat`.
+pub(crate) fn ticks(stat: &str) -> Option<[u64; 8]> {
+    let ticks = stat.lines().next()?.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
+    ticks.collect::<Option<Vec<u64>>>()?.try_into().ok()
+}
+
 /// Also returns the number of cores. Time at a low priority is busy too, since lanes have one.
 fn parse(stat: &str) -> Option<(MachineTime, usize)> {
-    let ticks = stat.lines().next()?.split_whitespace().skip(1).take(8).map(|ticks| ticks.parse().ok());
-    let ticks: Vec<u64> = ticks.collect::<Option<_>>()?;
-    let [_, _, _, idle, waiting, ..] = ticks[..] else { return None };
+    let ticks @ [_, _, _, idle, waiting, ..] = ticks(stat)?;
     let (all, cores) = (ticks.iter().sum(), stat.lines().filter(|line| line.starts_with("cpu")).count() - 1);
     Some((MachineTime { busy: all - idle - waiting, all }, cores))
 }

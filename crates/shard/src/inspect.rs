@@ -5,7 +5,7 @@ use kahn_process::engine::{Ending, Queue};
 use kahn_protocol::plan::Footprint;
 
 use crate::Shard;
-use crate::processes::Wait;
+use crate::processes::{Process, Wait};
 use crate::spill::Spills;
 
 /// What a process is doing.
@@ -66,19 +66,20 @@ pub struct QueueView<'a> {
 impl Shard {
     /// Its processes.
     pub fn processes(&self) -> impl Iterator<Item = ProcessView> {
+        self.processes.iter().map(|process| ProcessView { id: process.id, wait: self.wait_view(process) })
+    }
+
+    pub(crate) fn wait_view(&self, process: &Process) -> WaitView {
         let channel = |queue| self.channels[queue].is_channel().then(|| self.channels[queue].channel);
-        self.processes.iter().map(move |process| {
-            let wait = match process.wait {
-                Wait::Read(queue) if Spills::is_awaited(self.channels.queue(queue)) => WaitView::Saving,
-                Wait::Write(queue) if self.spills.is_busy(queue) => WaitView::Saving,
-                Wait::Read(queue) => channel(queue).map_or(WaitView::Free, WaitView::Read),
-                Wait::Write(queue) => channel(queue).map_or(WaitView::Free, WaitView::Write),
-                Wait::Over(ending) => WaitView::Over(ending),
-                Wait::Saving => WaitView::Saving,
-                _ => WaitView::Free,
-            };
-            ProcessView { id: process.id, wait }
-        })
+        match process.wait {
+            Wait::Read(queue) if Spills::is_awaited(self.channels.queue(queue)) => WaitView::Saving,
+            Wait::Write(queue) if self.spills.is_busy(queue) => WaitView::Saving,
+            Wait::Read(queue) => channel(queue).map_or(WaitView::Free, WaitView::Read),
+            Wait::Write(queue) => channel(queue).map_or(WaitView::Free, WaitView::Write),
+            Wait::Over(ending) => WaitView::Over(ending),
+            Wait::Saving => WaitView::Saving,
+            _ => WaitView::Free,
+        }
     }
 
     /// The bytes of the sent tokens that it keeps.

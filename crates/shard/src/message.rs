@@ -271,7 +271,9 @@ pub enum Report {
         needs_floors: bool,
     },
     /// Its counters so far.
-    Usage(Usage),
+    Usage(Box<Usage>),
+    /// What its processes are doing.
+    Glance(kahn_protocol::glance::Glance),
     /// Something for the leader.
     Notice(Notice),
 }

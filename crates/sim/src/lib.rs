@@ -82,7 +82,7 @@ use kahn_protocol::time::MILLISECOND;
 pub use crate::tally::Tally;
 
 /// What a seed that kept every promise did.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq)]
 pub struct Summary {
     /// A checksum of the time of every step and of every record in the log.
     pub digest: u64,
@@ -90,6 +90,8 @@ pub struct Summary {
     pub tally: Tally,
     /// When its output was saved.
     pub saves: crate::check::Saves,
+    /// What the leader said that the job waits for, if it was asked.
+    pub answers: std::collections::BTreeMap<kahn_protocol::time::Time, kahn_protocol::holdup::Holdups>,
 }
 
 /// Runs one seed, and with `trace` prints all that happens. An error says which promise was broken.

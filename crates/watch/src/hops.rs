@@ -4,17 +4,25 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use kahn_protocol::delay::{Delay, Hop};
+use kahn_protocol::holdup::{Holdup, Holdups, Pace, Root};
 use kahn_protocol::ledger::Job;
 use serde::Serialize;
 
-use crate::{Outline, Sample};
+use crate::{Outline, Sample, describe_late, describe_waits};
 
 /// A running job's recent delays.
 #[derive(Serialize)]
 pub struct Hops {
     /// Stages in the order in which they write, and then sinks.
     pub(crate) stages: Vec<StageHops>,
-    pub(crate) waits_for: Option<Straggler>,
+    /// The first of `waits`.
+    pub(crate) waits_for: Option<Awaited>,
+    pub(crate) waits: Vec<Awaited>,
+    pub(crate) causes: BTreeMap<Root, f64>,
+    pub(crate) workers: Vec<Pace>,
+    /// The same in words.
+    awaited: Option<String>,
+    late: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -33,16 +41,22 @@ pub(crate) struct HopView {
     worker: Option<SocketAddr>,
 }
 
-/// The worker with the process that is furthest behind its stage's mean. Later stages are all as late, and so don't stand out.
-#[derive(Serialize)]
-pub(crate) struct Straggler {
+/// What the sinks have lately waited for at one worker.
+#[derive(Clone, Serialize)]
+pub(crate) struct Awaited {
     pub worker: SocketAddr,
+    pub cause: Root,
     pub stage: String,
+    process: String,
+    peer: Option<SocketAddr>,
+    /// Its part of their time.
+    pub share: f64,
+    /// How late the worker is.
     pub seconds: f64,
 }
 
 impl Hops {
-    /// `None` unless the job runs.
+    /// `None` unless the job is on its workers.
     pub fn of(job: &Job, now: &Sample, outline: &Outline) -> Option<Self> {
         // Workers count from the job's start, and antennas' samples from their own.
         let head_start = match job.submission.live_sources.is_empty() {
@@ -56,7 +70,8 @@ impl Hops {
                     .map(|seconds| ((seconds + shift).max(0.0) * 1e3).round() / 1e3);
             Some((hop, HopView { mean_seconds, slowest_seconds, longest_seconds, worker: delay.worker }))
         };
-        let stages = now.usage.as_ref()?.delays.iter().filter_map(|(&id, delays)| {
+        (now.usage.is_some() || now.holdups.is_some()).then_some(())?;
+        let stages = now.usage.iter().flat_map(|usage| &usage.delays).filter_map(|(&id, delays)| {
             let (stage, hops) =
                 (outline.stages.get(id as usize)?.name.clone(), delays.iter().filter_map(view));
             Some(StageHops { stage, hops: hops.collect() }).filter(|it| !it.hops.is_empty())
@@ -64,14 +79,13 @@ impl Hops {
         let mut stages = Vec::from_iter(stages);
         let written = |it: &StageHops| it.hops.get(&Hop::Written).map_or(f64::INFINITY, |it| it.mean_seconds);
         stages.sort_by(|one, other| written(one).total_cmp(&written(other)));
-        let stragglers = stages.iter().rev().filter_map(|StageHops { stage, hops }| {
-            let hop = hops.get(&Hop::Written)?;
-            let seconds = ((hop.slowest_seconds - hop.mean_seconds) * 1e3).round() / 1e3;
-            Some(Straggler { worker: hop.worker?, stage: stage.clone(), seconds })
-        });
-        let waits_for = stragglers
-            .filter(|it| it.seconds > 0.0)
-            .max_by(|one, other| one.seconds.total_cmp(&other.seconds));
-        Some(Self { stages, waits_for })
+        let Holdups { waits, causes, workers } = now.holdups.clone().unwrap_or_default();
+        let waits = Vec::from_iter(waits.into_iter().filter_map(|holdup| {
+            let Holdup { worker, cause, process, stage, peer, share, late_seconds } = holdup;
+            let stage = outline.stages.get(stage as usize)?.name.clone();
+            Some(Awaited { worker, cause, stage, process, peer, share, seconds: late_seconds })
+        }));
+        let [awaited, late] = [describe_waits, describe_late].map(|words| words(now.holdups.as_ref()?));
+        Some(Self { awaited, late, stages, waits_for: waits.first().cloned(), waits, causes, workers })
     }
 }

@@ -136,7 +136,7 @@ pub struct Reading<'a> {
     pub time: f64,
     pub job: &'a Job,
     pub status: Status<'a>,
-    /// Set while the leader runs it.
+    /// Set while it is on its workers.
     pub usage: Option<&'a Usage>,
     /// Set if it has live sources, and their journal could be read.
     pub journal: Option<BTreeMap<String, Progress>>,
@@ -196,7 +196,7 @@ impl JobWatch {
             time,
             job,
             status,
-            usage,
+            usage: counters,
             journal,
             disks,
             log_time,
@@ -205,6 +205,7 @@ impl JobWatch {
             views,
             workers,
         } = reading;
+        let usage = counters.filter(|_| job.state == JobState::Running);
         let workers = workers.iter().map(|worker| &worker.view);
         let fed = journal.as_ref().map(|sources| total(sources.values()));
         if std::mem::replace(&mut self.run, job.run) != job.run || usage.is_none() {
@@ -242,9 +243,8 @@ impl JobWatch {
                 .map(|(it, disks)| unheard_sources(it, disks))
                 .unwrap_or_default(),
             log_trouble,
-            ..Sample::new(time, job, usage.cloned(), journal)
-        }
-        .with_workers(status.name, workers.clone());
+            ..Sample::new(time, job, counters.cloned(), journal)
+        };
         self.samples.push(time, now.clone());
         let (earlier, lag) = (self.samples.earlier().or(self.before_pause.as_ref()), now.lag);
         let received =

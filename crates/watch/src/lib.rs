@@ -19,7 +19,7 @@
 //! | lost input | each live source that has gaps: the share that it is losing now, all that it has lost, and its first `gap` event. It stays once the job has stopped |
 //! | workers | a cell for each, filled by memory or by load, and the five highest. The leader is outlined, and those without the job are faint |
 //! | timeline | growths, stalls, gaps, recoveries, moves, failures, resumes and deadlocks since the job began. Like events within 30 s of each other are one line; the latest 40 lines of each sort are kept |
-//! | lag by hop | where the lag arises, and the worker that the others wait for |
+//! | lag by hop | where the lag arises, what the job waits for, and the workers that are late |
 //! | where the memory and the time go | the five longest queues and busiest stages. *Blocked* counts writers that wait for room |
 //!
 //! The design is explained in `journal/decisions/watching.md`.
@@ -52,6 +52,7 @@ pub use access::Access;
 pub use hops::Hops;
 pub use lag::Lag;
 pub use lateness::Behind;
+pub use limit::{describe_late, describe_waits};
 pub use loss::{Loss, input_progress};
 pub use outline::Outline;
 pub use server::serve;

@@ -175,7 +175,7 @@ impl Metrics {
         job.links.iter().for_each(|link| self.add_link(job, link, sums));
     }
 
-    fn add_hops(&mut self, job: &JobView, Hops { stages, waits_for }: &Hops) {
+    fn add_hops(&mut self, job: &JobView, Hops { stages, waits_for, causes, workers, .. }: &Hops) {
         for (stage, (hop, view)) in stages.iter().flat_map(|it| it.hops.iter().map(|hop| (&*it.stage, hop))) {
             series!(self, [(JOB, &*job.name), ("stage", stage), ("hop", &spelling(hop))], {
                 "kahn_hop_mean_seconds", "The recent delay at a hop, over a stage's processes": view.mean_seconds;
@@ -186,6 +186,17 @@ impl Metrics {
         if let Some(straggler) = waits_for {
             series!(self, [(JOB, &*job.name), ("worker", &straggler.worker.to_string())], {
                 "kahn_job_waits_for_seconds", "How late the worker is that the others wait for": straggler.seconds;
+            });
+        }
+        for (cause, share) in causes {
+            series!(self, [(JOB, &*job.name), ("cause", &spelling(cause))], {
+                "kahn_job_waiting_ratio", "The part of the recent time for which its sinks waited for this": *share;
+            });
+        }
+        for pace in workers {
+            series!(self, [(JOB, &*job.name), ("worker", &pace.worker.to_string())], {
+                "kahn_job_awaited_ratio", "The part of the recent time for which its sinks waited for a worker": pace.share;
+                "kahn_job_late_seconds", "How far what waits for a worker trails the rest of its stage": pace.late_seconds;
             });
         }
     }

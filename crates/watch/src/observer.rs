@@ -204,7 +204,7 @@ impl Observer {
         };
         let binding = binding.flatten();
         let disks = binding.as_ref().and(self.cluster.disks.as_ref());
-        let usage = self.cluster.usage.get(name).filter(|_| job.state == JobState::Running);
+        let usage = self.cluster.usage.get(name);
         let views = followed.watch.views.clone().map(|views| (views, Arc::new(job.clone())));
         if let Some((views, job)) = views.as_ref().filter(|_| job.state == JobState::Running) {
             let patience = if views.known_alarms().is_some() { ALARM_PATIENCE } else { PATIENCE };

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use kahn_client::Status;
 use kahn_ingest::Progress;
 use kahn_process::view::Weight;
-use kahn_protocol::control::WorkerView;
+use kahn_protocol::holdup::Holdups;
 use kahn_protocol::ledger::{Cause, Job, JobState, Reason, SinkWait};
-use kahn_protocol::limits::STALL;
+use kahn_protocol::limits::{STALL, STORE_OVERDUE};
 use kahn_protocol::usage::{Saving, Usage};
 use serde::Serialize;
 
@@ -86,8 +86,10 @@ pub struct Sample {
     pub journal: Option<BTreeMap<String, Progress>>,
     /// How far behind it is.
     pub lag: Lag,
-    /// For each worker that runs it, the nanoseconds that its threads have spent in firings, and in all.
-    pub workers: BTreeMap<String, (u64, u64)>,
+    /// What it has lately waited for. Unlike the counters, this is set while a wait pauses it too.
+    pub holdups: Option<Holdups>,
+    /// For how many seconds its oldest unsaved output has waited then.
+    pub unsaved_seconds: f64,
     /// What its views make of its data, unless they could not be asked in time.
     pub alarms: Option<Alarms>,
     /// Set if the log could not be read, so that the job's record is an old one.
@@ -116,26 +118,19 @@ pub struct Trend<'a> {
 }
 
 impl Sample {
-    /// Takes the job's counters if it is running, and its journal if it has one.
+    /// Takes the job's counters if the leader has any, and its journal if it has one.
     pub fn new(
         time: f64,
         job: &Job,
-        usage: Option<Usage>,
+        mut usage: Option<Usage>,
         journal: Option<BTreeMap<String, Progress>>,
     ) -> Self {
-        Self { time, lag: Lag::of(job, usage.as_ref(), journal.as_ref()), usage, journal, ..Self::default() }
-    }
-
-    /// Adds the counters of those of these workers that run the job with this name.
-    pub fn with_workers<'a>(self, job: &str, workers: impl IntoIterator<Item = &'a WorkerView>) -> Self {
-        let own = workers.into_iter().filter(|worker| worker.jobs.iter().any(|name| name == job));
-        let counters = |worker: &WorkerView| {
-            (
-                worker.address.clone(),
-                (worker.busy_nanoseconds, worker.counted_nanoseconds * u64::from(worker.threads)),
-            )
-        };
-        Self { workers: own.map(counters).collect(), ..self }
+        let holdups = usage.as_mut().and_then(|usage| Some(*usage.holdups.take()?));
+        let saving = usage.as_ref().and_then(|usage| usage.saving.as_ref());
+        let unsaved_seconds = saving.map_or(0.0, |saving| saving.wait as f64 / 1e9);
+        let usage = usage.filter(|_| job.state == JobState::Running);
+        let lag = Lag::of(job, usage.as_ref(), journal.as_ref());
+        Self { time, lag, usage, holdups, unsaved_seconds, journal, ..Self::default() }
     }
 
     /// Whether a verdict depends on which way the job is going.
@@ -228,8 +223,10 @@ impl Verdict {
             }
             Health::Stopped if is_behind_its_store(job, status) => {
                 let late = Behind::of(job, now, None).map(|it| format!("{:.0} s behind, ", it.seconds));
-                let late =
-                    (Health::FallingBehind, format!("{}limited by the store", late.unwrap_or_default()));
+                // A read from a holder that is paused is overdue too.
+                let is_input = now.input_start.is_some() && now.unsaved_seconds < STORE_OVERDUE as f64 / 2e9;
+                let limit = limit(now).filter(|_| is_input).unwrap_or("the store".into());
+                let late = (Health::FallingBehind, format!("{}limited by {limit}", late.unwrap_or_default()));
                 let (healths, reasons): (Vec<_>, Vec<_>) = full_disk(now).into_iter().chain([late]).unzip();
                 (healths[0], [reasons, cause()].concat())
             }
@@ -412,6 +409,6 @@ fn lateness(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Finding> {
     }
     // The store is to blame for half of the lag, or for enough by itself.
     let store = (now.store_wait() > BEHIND_SECONDS.min(seconds / 2.0)).then(|| "the store".into());
-    let limit = store.or_else(|| limit(trend?.outline, trend?.earlier, now));
+    let limit = store.or_else(|| limit(now));
     Some((Health::FallingBehind, limit.map_or(late.clone(), |limit| format!("{late}, limited by {limit}"))))
 }

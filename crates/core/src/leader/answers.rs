@@ -22,10 +22,18 @@ impl Leader {
                 self.members.iter().map(|(_, it)| (it.contact().address, it.is_going(io.now))).collect(),
             )),
             Question::Why { job, process } => {
-                match self.jobs.get_mut(&job).and_then(|asked| asked.ask_why(io, link, &job, &process)) {
+                match self
+                    .jobs
+                    .get_mut(&job)
+                    .and_then(|asked| asked.ask_why(io, &self.members, link, &job, &process))
+                {
                     Some(Ok(())) => return,
                     Some(Err(error)) => Err(error),
-                    None => Ok(Answer::Why(Why { waits: vec![], end: self.why_not_running(&job) })),
+                    None => Ok(Answer::Why(Why {
+                        waits: vec![],
+                        end: self.why_not_running(&job),
+                        waits_for: None,
+                    })),
                 }
             }
         };
@@ -48,6 +56,7 @@ impl Leader {
         let usage = |job: &Job| {
             Some(Usage {
                 saving: self.unsaved.get(&job.run()).and_then(|it| it.saving(now)).map(Box::new),
+                holdups: job.holdups(now, &self.members).map(Box::new),
                 ..job.usage()?
             })
         };

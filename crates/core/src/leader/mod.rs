@@ -167,6 +167,11 @@ impl Leader {
             Control::Listening(listening) if is_member => self.members.note_listening(link, listening),
             Control::Starting(folders) if is_member => self.members.note_starting(link, folders),
             Control::Status(mut status) if is_member => {
+                for (run, glances) in std::mem::take(&mut status.glances) {
+                    if let Some(job) = self.jobs.values_mut().find(|job| job.run() == run) {
+                        job.note_glances(io.now, link, glances);
+                    }
+                }
                 let usages = std::mem::take(&mut status.usages);
                 self.members.note_status(io.now, link, status, &usages);
                 let mut unsaved = std::mem::take(&mut self.unsaved);

@@ -24,6 +24,7 @@ use kahn_protocol::budget::{Account, Budget, Claim};
 use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
 use kahn_protocol::delay::Hop;
 use kahn_protocol::directive::{Directive, Notice};
+use kahn_protocol::glance::Glance;
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
 use kahn_protocol::lives::Tenure;
@@ -82,6 +83,8 @@ struct Run {
     phase: Phase,
     /// By thread, for each of its shards.
     usage: BTreeMap<u32, Usage>,
+    /// Those for the next status.
+    glances: Vec<Glance>,
     overhead: Option<Account>,
     uploads: Uploads,
     floors: Raising,
@@ -189,8 +192,13 @@ impl Worker {
         }
     }
 
+    pub fn take_glances(&mut self) -> Vec<(RunId, Vec<Glance>)> {
+        self.runs.iter_mut().map(|(id, run)| (id.run, std::mem::take(&mut run.glances))).collect()
+    }
+
     pub fn forgive(&mut self, pause: Time) {
         self.led_at += pause;
+        self.requests.forgive(pause);
     }
 
     pub fn obey(&mut self, io: &mut Io, message: Control) {
@@ -271,7 +279,8 @@ impl Worker {
             }
             Report::Floor(rise) => run.floors.take_rise(io, &mut self.keeper, thread, rise),
             Report::NoFloor(number) => run.floors.take_none(&mut self.keeper, thread, number),
-            Report::Usage(usage) => drop(run.usage.insert(thread, usage)),
+            Report::Glance(glance) => run.glances.push(glance),
+            Report::Usage(usage) => drop(run.usage.insert(thread, *usage)),
             Report::Notice(notice) => {
                 // A checkpoint frees the journal of a source that is over, so its last read may fail for ever.
                 if let Notice::Over(over) = &notice {
@@ -475,6 +484,7 @@ impl Run {
         Self {
             folder: plan.folder.clone(),
             usage: BTreeMap::new(),
+            glances: vec![],
             overhead: None,
             uploads: Uploads::new(&plan, budget.staging_limit()),
             floors: Raising::new(&plan),

@@ -114,6 +114,20 @@ impl Why {
         if self.json {
             return print_json(&why);
         }
-        print(why.waits.iter().map(|wait| format!("{wait}\n")).chain([why.end]).collect::<String>())
+        let lately = why.waits_for.map(|it| {
+            format!(
+                "\nfor {:.0}% of the last seconds, `{}` has waited for {it}",
+                100.0 * it.share,
+                self.process
+            )
+        });
+        print(
+            why.waits
+                .iter()
+                .map(|wait| format!("{wait}\n"))
+                .chain([why.end])
+                .chain(lately)
+                .collect::<String>(),
+        )
     }
 }

@@ -13,8 +13,8 @@ use kahn_process::Registry;
 use kahn_process::view::Weight;
 use kahn_runtime::Overview;
 use kahn_watch::{
-    Alarms, Behind, Health, Hops, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_weight,
-    is_only_delayed, unfit_workers,
+    Alarms, Behind, Health, Hops, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_late,
+    describe_waits, describe_weight, is_only_delayed, unfit_workers,
 };
 use serde::Serialize;
 use tokio::time::timeout;
@@ -172,6 +172,8 @@ impl Status {
                 behind_seconds.map(|seconds| format!("{seconds:.1} s from a sample to its saved output")),
             ),
             ("lag", lag.lag_seconds.map(|seconds| format!("{seconds:.1} s behind the clock"))),
+            ("waits", now.holdups.as_ref().and_then(describe_waits)),
+            ("late", now.holdups.as_ref().and_then(describe_late)),
             ("unread", lag.unread_bytes.map(|bytes| format!("{} of live input", ByteSize(bytes)))),
             ("spill", spill.map(|spill| spill.to_string())),
             ("unsaved", no_checkpoint),
@@ -209,9 +211,9 @@ async fn sample(client: &Client, name: &str) -> Result<(JournalStatus, Sample, O
     };
     let (journal, overview) = tokio::join!(JournalStatus::of(client, &journal, job), overview);
     let Overview { workers, mut jobs } = overview.unwrap_or(Overview { workers: vec![], jobs: [].into() });
-    let usage = jobs.remove(name).filter(|_| status.state == JobState::Running);
+    let usage = jobs.remove(name);
     let time = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
-    let sample = Sample::new(time, job, usage, journal.sources().cloned()).with_workers(name, &workers);
+    let sample = Sample::new(time, job, usage, journal.sources().cloned());
     let sample = Sample {
         holders_down: journal.holders_down(),
         unheard: journal.unheard.clone(),

@@ -69,6 +69,8 @@ pub(crate) struct Process {
     pub since: Time,
     /// When it blocked, however often the wait has been [renewed](Processes::renew_wait) since.
     pub blocked_since: Time,
+    /// What it blocked on then.
+    pub last_wait: Wait,
     /// While it is ready or firing, when it last ran or was woken. A quiet source stays still until it has fired.
     pub still_since: Time,
     /// Differs for every wait.
@@ -198,6 +200,7 @@ impl Processes {
                 wait: Wait::Ready,
                 since: 0,
                 blocked_since: 0,
+                last_wait: Wait::Ready,
                 still_since: 0,
                 wait_number: 0,
                 tally,
@@ -261,7 +264,7 @@ impl Processes {
     pub fn block(&mut self, index: ProcessIndex, wait: Wait, now: Time) {
         let process = &mut self.all[index];
         assert!(!matches!(process.wait, Wait::Firing | Wait::Over(_)), "only a live process blocks");
-        (process.wait, process.blocked_since) = (wait, now);
+        (process.wait, process.last_wait, process.blocked_since) = (wait, wait, now);
         self.renew_wait(index, now);
     }
 

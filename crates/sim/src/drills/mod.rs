@@ -11,6 +11,7 @@ mod detection;
 mod domains;
 mod endings;
 mod growth;
+mod holdups;
 mod input;
 mod known;
 mod lives;

@@ -7,6 +7,7 @@ mod mending;
 mod mishaps;
 mod renumbering;
 mod storage;
+mod watching;
 mod weather;
 mod wires;
 mod worker;
@@ -118,6 +119,7 @@ pub struct World<'a> {
     mends: BTreeMap<usize, Vec<mending::Wish<'a>>>,
     pub habit: Habit,
     pub weather: Weather,
+    pub watching: watching::Watching,
     /// By job.
     checkers: Vec<Checker<'a>>,
     availability: Availability,
@@ -157,6 +159,7 @@ impl<'a> World<'a> {
             mends: BTreeMap::new(),
             habit: Habit::Pauses,
             weather: Weather::default(),
+            watching: Default::default(),
             checkers: scenario
                 .workloads
                 .iter()
@@ -187,7 +190,12 @@ impl<'a> World<'a> {
             if self.checkers.iter().any(|checker| checker.is_endless) {
                 self.checkers.iter().for_each(|checker| drop(checker.read_history(&self.storage.objects)));
                 self.tally.add("stops that leave a loop running", 1);
-                return Summary { digest: self.digest, tally: self.tally, saves: self.availability.saves };
+                return Summary {
+                    digest: self.digest,
+                    tally: self.tally,
+                    saves: self.availability.saves,
+                    answers: BTreeMap::new(),
+                };
             }
             if is_tick && self.is_done() {
                 let mut tally = self
@@ -197,7 +205,12 @@ impl<'a> World<'a> {
                     .fold(self.tally, Tally::merge);
                 tally.add("steps", steps);
                 tally.add("virtual seconds", now / SECOND);
-                return Summary { digest: self.digest, tally, saves: self.availability.saves };
+                return Summary {
+                    digest: self.digest,
+                    tally,
+                    saves: self.availability.saves,
+                    answers: self.watching.answers.unwrap_or_default(),
+                };
             }
         }
         panic!("the job has not stopped after {MOST_STEPS} steps");
@@ -209,6 +222,7 @@ impl<'a> World<'a> {
                 self.schedule(self.now + TICK, Event::Tick);
                 self.occasion(Occasion::Tick, None);
                 self.offer_disks();
+                self.watch();
                 self.workers.iter().flatten().for_each(|worker| worker.audit_memory());
                 self.go_on_mending();
                 let calm_since = self.mishaps.calm.since;

@@ -120,8 +120,13 @@ impl World<'_> {
         spread(&mut self.random, 20 * MICROSECOND, if is_slow { SECOND } else { self.scenario.message_time })
     }
 
-    fn transmit(&mut self, index: usize, side: usize, packet: Packet) {
+    fn transmit(&mut self, index: usize, side: usize, mut packet: Packet) {
         let mut due = self.now + self.message_delay();
+        if let Packet::Message(_, _, letter) = &mut packet
+            && let Some(batch) = letter.message.batch_mut()
+        {
+            due += self.squeeze(self.connections[index].machines, batch.payload_bytes()) - self.now;
+        }
         if matches!(packet, Packet::Open) && self.now < self.mishaps.slow_paths_until {
             due += spread(&mut self.random, 10 * MILLISECOND, SLOWEST_OPENING);
         }

@@ -148,6 +148,10 @@ impl World<'_> {
 
     pub(super) fn give(&mut self, index: usize, input: Input) {
         let Some(worker) = &mut self.workers[index] else { return };
+        // It only waits for the next heartbeat.
+        if matches!(input, Input::Report(.., Report::Glance(_))) {
+            return worker.inbox.push(input);
+        }
         worker.inbox.push(input);
         let delay = self.random.u64(..100 * MICROSECOND);
         self.wake_node(index, self.now + delay);
@@ -229,6 +233,7 @@ impl World<'_> {
                 self.schedule(self.now, Event::Give { worker: index, input });
             }
             Action::Dial(link, to) => self.dial(index, link, to),
+            Action::Send(super::watching::WATCHER, answer) => self.take_answer(answer),
             Action::Send(link, message) => self.send_control(index, link, message),
             Action::HangUp(link) => self.hang_up(index, link),
             Action::StartRun(Tenure { run, .. }, workers) => {

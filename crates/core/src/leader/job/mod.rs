@@ -35,6 +35,7 @@ mod floors;
 mod frontier;
 mod gauge;
 mod headway;
+mod holdups;
 mod improving;
 mod joins;
 mod laps;

@@ -2,7 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use kahn_network::ProcessId;
+use kahn_protocol::delay::Hop;
+use kahn_protocol::glance::Glance;
+use kahn_protocol::holdup::Holdups;
 use kahn_protocol::ledger::{self, JobState, Reason};
+use kahn_protocol::lives::Seat;
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 
@@ -14,6 +19,7 @@ use super::state::{Job, State};
 use super::wait::Wait;
 use crate::io::{Io, Link};
 use crate::leader::beside::Pending;
+use crate::leader::members::Members;
 use crate::leader::scope::Scope;
 
 impl Job {
@@ -68,6 +74,35 @@ impl Job {
         Some(Usage { no_checkpoint: run.checkpoints.obstacle(usage.spilled_bytes > 0), ..usage })
     }
 
+    pub fn note_glances(&mut self, now: Time, link: Link, glances: Vec<Glance>) {
+        if let State::Placed(run) = &mut self.state
+            && let Some(&seat) = run.roster.links.get(&link)
+        {
+            glances.into_iter().for_each(|glance| run.glances.note(now, seat as Seat, glance));
+        }
+    }
+
+    /// What its run's sinks have waited for.
+    pub fn holdups(&self, now: Time, members: &Members) -> Option<Holdups> {
+        self.holdups_of(now, members, self.placement.as_ref()?.graph().sinks())
+    }
+
+    fn holdups_of(
+        &self,
+        now: Time,
+        members: &Members,
+        from: impl Iterator<Item = ProcessId>,
+    ) -> Option<Holdups> {
+        let (run, placement) = self.placed().zip(self.placement.as_ref())?;
+        let saving_seconds = |process: ProcessId| {
+            let usage = run.usage.get(&members.link_of(run.roster.host_of(process).id)?)?;
+            let delays = usage.delays.get(&placement.loaded.stages[process as usize])?;
+            Some(delays.range(Hop::Stored..).map(|(_, delay)| delay.mean()).sum())
+        };
+        let from = Vec::from_iter(from.map(|process| (process, saving_seconds(process).unwrap_or(0.0))));
+        run.inquiry(now, placement)?.holdups(&from, |worker| members.find(worker.id)?.1.status.cores)
+    }
+
     /// How often its run's sinks have fired.
     pub fn sinks_firings(&self) -> u64 {
         let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return 0 };
@@ -85,14 +120,18 @@ impl Job {
     pub fn ask_why(
         &mut self,
         io: &mut Io,
+        members: &Members,
         client: Link,
         name: &str,
         process: &str,
     ) -> Option<Result<(), String>> {
-        let (State::Placed(run), Some(placement)) = (&mut self.state, &self.placement) else { return None };
-        let asked =
-            placement.graph().find(process).map(|id| run.findings.ask_why(io, &run.roster, client, id));
-        Some(asked.ok_or_else(|| format!("the job `{name}` has no process `{process}`")))
+        let Some(id) = self.placed().and(self.placement.as_ref())?.graph().find(process) else {
+            return Some(Err(format!("the job `{name}` has no process `{process}`")));
+        };
+        let waits_for = self.holdups_of(io.now, members, [id].into_iter()).and_then(Holdups::into_chief);
+        let State::Placed(run) = &mut self.state else { return None };
+        run.findings.ask_why(io, &run.roster, (client, waits_for), id);
+        Some(Ok(()))
     }
 
     /// Whether it would have to find room, if this worker left along with those that are going.

@@ -23,6 +23,7 @@ use super::findings::{Describer, Findings};
 use super::floors::Keepers;
 use super::frontier::Frontier;
 use super::headway::Headway;
+use super::holdups::{Glances, Inquiry};
 use super::moves::{self, Handover};
 use super::paths::BrokenPaths;
 use super::placement::Placement;
@@ -134,6 +135,7 @@ pub(super) struct Run {
     pub handover: Option<Handover>,
     pub headway: Headway,
     pub usage: BTreeMap<Link, Usage>,
+    pub glances: Glances,
     pub broken_paths: BrokenPaths,
     pub replay_report_at: Time,
     cut_off_check_at: Time,
@@ -175,6 +177,7 @@ impl Run {
             handover: None,
             headway: Headway::new(now, scope.job),
             usage: BTreeMap::new(),
+            glances: Glances::default(),
             broken_paths: BrokenPaths::default(),
             replay_report_at: now,
             cut_off_check_at: now,
@@ -299,6 +302,7 @@ impl Run {
             self.frontier.forget(link);
         }
         self.stragglers.note_life(seat);
+        self.glances.forget(seat);
         self.seats.vacate(scope, &mut self.roster, seat, next);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
         if !Planted::LastingHold.is_on() {
@@ -342,6 +346,13 @@ impl Run {
             *logged_at = scope.io.now;
             scope.commit(RunChange::Aged((*age + (scope.io.now - *at)) as f64 / 1e9));
         }
+    }
+
+    /// For asking what it has waited for, and which seats are late, once it has started.
+    pub fn inquiry<'a>(&'a self, now: Time, placement: &'a Placement) -> Option<Inquiry<'a>> {
+        let Phase::Started { age, at, .. } = self.phase else { return None };
+        let network = (placement.graph(), &placement.loaded.stages[..]);
+        Some(Inquiry::new(&self.glances, network, &self.roster.layout, [now, age + (now - at)]))
     }
 
     /// The weight in each process's queues, as last measured.

@@ -14,6 +14,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::control::{Answer, Control, Why};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::finding::Finding;
+use kahn_protocol::holdup::Holdup;
 use kahn_protocol::ledger::{Cause, EventKind, GrowthReason, Stall};
 use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::Contact;
@@ -40,7 +41,7 @@ pub(super) struct Findings {
     pub known_deadlocks: BTreeSet<BTreeSet<ProcessId>>,
     /// Those whose members have yet to be stopped.
     pub proofs: Vec<Proof>,
-    questions: BTreeMap<u64, Link>,
+    questions: BTreeMap<u64, (Link, Option<Holdup>)>,
     stalls: Stalls,
     open_stalls: OpenStalls,
     /// One event says that the night has yet to begin, however many sinks wait for it.
@@ -148,8 +149,9 @@ impl Findings {
                 );
             }
             Finding::Why(number, chain) => {
-                let why = Why { waits: describe.waits(&chain.hops), end: describe.end(&chain) };
-                if let Some(link) = self.questions.remove(&number) {
+                if let Some((link, waits_for)) = self.questions.remove(&number) {
+                    let why =
+                        Why { waits: describe.waits(&chain.hops), end: describe.end(&chain), waits_for };
                     scope.io.send(link, Control::Answer(Ok(Answer::Why(why))));
                 }
             }
@@ -192,7 +194,13 @@ impl Findings {
         }
     }
 
-    pub fn ask_why(&mut self, io: &mut Io, roster: &Roster, client: Link, process: ProcessId) {
+    pub fn ask_why(
+        &mut self,
+        io: &mut Io,
+        roster: &Roster,
+        client: (Link, Option<Holdup>),
+        process: ProcessId,
+    ) {
         let (number, worker) = (io.number(), roster.index_of(process));
         self.questions.insert(number, client);
         roster.direct_each(io, |index| (index == worker).then_some(Directive::Why(process, number)));
