@@ -35,6 +35,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Draining](decisions/draining.md): a drain is a move that leaves one worker out.
 - [Transport](decisions/transport.md): TLS between machines, and plain TCP after a challenge within one.
 - [Peers' sockets](decisions/peer-connections.md): a lane writes for itself, and a task only when the socket is full.
+- [Resumable streams](decisions/resumable-streams.md): each record names its offset, so either end may change the path at any time.
 - [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
 - [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
 - [The corner turn's windows](decisions/corner-turn-windows.md): why they stay at 21 blocks, what floors cost at full size, and waits that end together, which are next to try.

@@ -1,15 +1,19 @@
 //! Requests and replies between members. Each is a length and a message.
 
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use futures_util::future::OptionFuture;
-use kahn_transport::{Listener, Stream};
+use kahn_transport::{Listener, Resumable, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -19,14 +23,42 @@ const LONGEST_MESSAGE: u32 = 80 << 20;
 /// A server hangs up on a client that is silent for this long, which may have lost its power.
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 
-async fn send(stream: &mut Stream, message: &impl Serialize) -> Result<()> {
-    let message = encode(message);
-    let length = u32::try_from(message.len())?.to_be_bytes();
-    stream.write_all_buf(&mut Buf::chain(&length[..], message)).await?;
-    Ok(stream.flush().await?)
+/// What calls are made over.
+pub trait Line: AsyncRead + Send + Unpin {
+    fn send(&mut self, length: [u8; 4], message: Bytes) -> impl Future<Output = io::Result<()>> + Send;
 }
 
-async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
+impl Line for Stream {
+    async fn send(&mut self, length: [u8; 4], message: Bytes) -> io::Result<()> {
+        self.write_all_buf(&mut Buf::chain(&length[..], message)).await?;
+        self.flush().await
+    }
+}
+
+/// While it waits for a message, it sends again what a new path needs.
+pub struct Lasting(pub Resumable);
+
+impl Line for Lasting {
+    async fn send(&mut self, length: [u8; 4], message: Bytes) -> io::Result<()> {
+        self.0.push(length.to_vec());
+        self.0.push(Vec::from(message));
+        poll_fn(|context| self.0.poll_flush(context)).await
+    }
+}
+
+impl AsyncRead for Lasting {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        _ = self.0.poll_flush(context)?;
+        Pin::new(&mut &self.0).poll_read(context, into)
+    }
+}
+
+async fn send(stream: &mut impl Line, message: &impl Serialize) -> Result<()> {
+    let message = encode(message);
+    Ok(stream.send(u32::try_from(message.len())?.to_be_bytes(), message).await?)
+}
+
+pub async fn receive<T: DeserializeOwned>(stream: &mut impl Line) -> Result<T> {
     let length = stream.read_u32().await?;
     ensure!(length <= LONGEST_MESSAGE, "a message is too long");
     let mut bytes = Vec::with_capacity(length as usize).limit(length as usize);
@@ -38,11 +70,11 @@ async fn receive<T: DeserializeOwned>(stream: &mut Stream) -> Result<T> {
 
 /// Makes a call that is safe to repeat, over an idle connection if one is given and still works.
 /// Also returns the connection, for the next call.
-pub async fn call<Reply: DeserializeOwned>(
-    idle: Option<Stream>,
-    connect: impl Future<Output = std::io::Result<Stream>>,
+pub async fn call<Reply: DeserializeOwned, L: Line>(
+    idle: Option<L>,
+    connect: impl Future<Output = io::Result<L>>,
     request: &impl Serialize,
-) -> Result<(Reply, Stream)> {
+) -> Result<(Reply, L)> {
     let exchange = |mut stream| async move {
         send(&mut stream, request).await?;
         anyhow::Ok((receive::<Result<Reply, String>>(&mut stream).await?, stream))
@@ -73,7 +105,7 @@ where
 
 /// Answers one client's calls, until it hangs up.
 pub async fn answer_calls<Request: DeserializeOwned, Reply: Serialize, Answer>(
-    mut stream: Stream,
+    mut stream: impl Line,
     answer: impl Fn(Request) -> Answer,
 ) -> Result<()>
 where

@@ -45,9 +45,19 @@ pub const SHORTEST_OUTPUT_GAP: Time = 20 * MILLISECOND;
 /// Output must be on its way within a second, its gatherer's window included.
 pub const LONGEST_OUTPUT_GAP: Time = 750 * MILLISECOND;
 
-/// A path between two live workers that is dead for this long ends their run.
+/// How often a stream looks at a path that has bytes on their way.
+pub const PATH_LOOK: Time = 100 * MILLISECOND;
+/// Once they have gone unanswered for this long and two round trips, it seeks another path.
+pub const PATH_DOUBT: Time = 300 * MILLISECOND;
+/// The longest that an acknowledgement waits for other bytes to go with.
+pub const LONGEST_ACKNOWLEDGEMENT_DELAY: Time = 4 * SECOND;
+/// TCP doubles its pause after each loss, up to this. Else a path could stay unused for as long again as it was dead.
+pub const LONGEST_RESEND_PAUSE: Time = 1200 * MILLISECOND;
+/// How long one try at a connection may take.
+pub const CONNECT_TIMEOUT: Time = 3 * SECOND;
+/// A stream that has had no sound path for this long ends, and so do the runs that use it.
 pub const PATH_TIMEOUT: Time = 16 * SECOND;
-/// How long a connection between two workers may take to open.
+/// How long two workers try for their first connection for tokens.
 pub const DIAL_TIMEOUT: Time = 60 * SECOND;
 
 const _: () = {
@@ -63,6 +73,11 @@ const _: () = {
     assert!(HEARTBEAT + FATAL_PAUSE < SILENCE);
     // A dead worker is found by its heartbeats, before its peers blame their paths or drop their runs.
     assert!(SILENCE < LONGEST_SILENCE && LONGEST_SILENCE < PATH_TIMEOUT);
+    // A heartbeat finds another path before its sender is missed. Doubt can begin two looks late.
+    assert!(PATH_LOOK < PATH_DOUBT && HEARTBEAT + 2 * PATH_LOOK + PATH_DOUBT < QUIET);
+    assert!(PATH_DOUBT + 4 * CONNECT_TIMEOUT < PATH_TIMEOUT);
+    // The kernel gives up no sooner than a stream does: after pauses of 0.2, 0.4 and 0.8 s, and 13 of the longest.
+    assert!(PATH_TIMEOUT < 1400 * MILLISECOND + 13 * LONGEST_RESEND_PAUSE);
     assert!(PATH_TIMEOUT < ORPHAN_TIMEOUT && PATH_TIMEOUT < DIAL_TIMEOUT);
     assert!(SHORTEST_OUTPUT_GAP < LONGEST_OUTPUT_GAP && LONGEST_OUTPUT_GAP * 9 / 8 < SECOND);
     // A stall finds its true cause already known.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use kahn_protocol::control::{Answer, Control, Overview, Question, Why};
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_store::Store;
-use kahn_transport::{Credentials, Stream};
+use kahn_transport::{Credentials, End, Resumable, Streams};
 
 use crate::links;
 use crate::wire::{self, Greeting};
@@ -75,10 +76,10 @@ pub async fn drain(store: &Store, worker: Contact) -> Result<()> {
 
 /// The link ends when the worker exits, but a firewall may end it too, so the worker is dialled again.
 async fn see_off(worker: Contact, credentials: &Credentials) -> io::Result<()> {
-    let dial = || wire::connect(worker, credentials, Greeting::Control);
+    let dial = || open(worker, credentials);
     let mut stream = dial().await?;
     loop {
-        let Err(ending) = order_drain(&mut stream).await;
+        let Err(ending) = order_drain(&stream).await;
         if ending.kind() == ErrorKind::TimedOut {
             return Err(ending);
         }
@@ -100,16 +101,28 @@ async fn see_off(worker: Contact, credentials: &Credentials) -> io::Result<()> {
 }
 
 /// Returns how the link has ended.
-async fn order_drain(stream: &mut Stream) -> io::Result<Infallible> {
-    links::write(stream, &Control::Drain).await?;
+async fn order_drain(mut stream: &Resumable) -> io::Result<Infallible> {
+    call(stream, &Control::Drain).await?;
     loop {
-        links::read(stream).await?;
+        links::read(&mut stream).await?;
     }
+}
+
+async fn open(worker: Contact, credentials: &Credentials) -> io::Result<Resumable> {
+    links::open(&Streams::for_client(credentials.clone()), worker).await
+}
+
+/// Sends a message, and returns the next that comes.
+async fn call(stream: &Resumable, message: &Control) -> io::Result<Control> {
+    links::write(stream, message);
+    let flush = poll_fn(|context| stream.poll_flush(context));
+    let mut reader = stream;
+    tokio::try_join!(flush, links::read(&mut reader)).map(|((), reply)| reply)
 }
 
 /// Whether this very worker answers at its address. Greeted by another's id, a worker gives its own and hangs up.
 async fn is_there(worker: Contact, credentials: &Credentials) -> io::Result<bool> {
-    let greeting = Greeting::Shards { from: worker.id, to: !worker.id, patience: PATIENCE };
+    let greeting = Greeting::Shards { from: worker, to: !worker.id, end: End::random() };
     let mut stream = wire::connect(worker, credentials, greeting).await?;
     Ok(wire::read::<WorkerId>(&mut stream).await? == worker.id)
 }
@@ -122,11 +135,7 @@ async fn ask(store: &Store, leader: Contact, question: Question) -> Result<Answe
 }
 
 async fn exchange(store: &Store, leader: Contact, question: Question) -> Result<Answer> {
-    let reply = async {
-        let mut stream = wire::connect(leader, &store.credentials(), Greeting::Control).await?;
-        links::write(&mut stream, &Control::Ask(question)).await?;
-        links::read(&mut stream).await
-    };
+    let reply = async { call(&open(leader, &store.credentials()).await?, &Control::Ask(question)).await };
     match reply.await.context(LeaderGone(leader.address))? {
         Control::Answer(answer) => answer.map_err(|error| anyhow!(error)),
         _ => Err(anyhow!("it no longer leads").context(LeaderGone(leader.address))),

@@ -1,6 +1,7 @@
 //! Carrying out a node's actions.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kahn_core::io::{Action, Input, Link, Ticket};
@@ -8,7 +9,7 @@ use kahn_protocol::control::Control;
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_store::Store;
-use kahn_transport::{Credentials, Stream};
+use kahn_transport::{End, Stream};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, UnboundedSender};
 use tokio::sync::watch;
@@ -25,7 +26,6 @@ pub(crate) type Runs = HashMap<Tenure, Arc<[Contact]>>;
 pub(crate) struct Driver {
     storage: Storage,
     bulk: Handle,
-    credentials: Credentials,
     store: Store,
     inputs: Inputs,
     lanes: Arc<Lanes>,
@@ -44,16 +44,18 @@ impl Driver {
         lanes: Arc<Lanes>,
         runs: watch::Sender<Runs>,
     ) -> Self {
-        let credentials = store.credentials();
         let (links, requests) = Default::default();
-        Self { storage, bulk, credentials, store, inputs, lanes, runs, links, requests, accepted: 0 }
+        Self { storage, bulk, store, inputs, lanes, runs, links, requests, accepted: 0 }
     }
 
-    pub fn take_link(&mut self, stream: Stream) {
+    pub fn take_link(&mut self, first: Stream, from: Option<SocketAddr>, end: End) {
         self.accepted += 1;
         let (link, (sender, outgoing)) = (Link::Accepted(self.accepted), mpsc::unbounded_channel());
         self.links.insert(link, sender);
-        tokio::spawn(links::accept(link, stream, outgoing, self.inputs.clone()));
+        // Another runtime's listener has accepted it.
+        let opened =
+            first.into_this_runtime().map(|first| self.lanes.peers.streams.watched(end, from, first));
+        tokio::spawn(links::serve(link, opened, outgoing, self.inputs.clone()));
     }
 
     /// Also forgets the link or request that the input ends.
@@ -87,7 +89,11 @@ impl Driver {
             Action::Dial(link, to) => {
                 let (sender, outgoing) = mpsc::unbounded_channel();
                 self.links.insert(link, sender);
-                tokio::spawn(links::dial(link, to, self.credentials.clone(), outgoing, self.inputs.clone()));
+                let (peers, inputs) = (self.lanes.peers.clone(), self.inputs.clone());
+                tokio::spawn(async move {
+                    let opened = links::open(&peers.streams, to).await;
+                    links::serve(link, opened, outgoing, inputs).await
+                });
             }
             Action::Send(link, message) => {
                 _ = self.links.get(&link).map(|sender| sender.send(message).is_ok())

@@ -1,12 +1,15 @@
 //! The way to a worker's node, from any thread.
 
+use std::net::SocketAddr;
+
 use kahn_core::io::Input;
-use kahn_transport::Stream;
+use kahn_transport::{End, Stream};
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
 
 pub(crate) enum Event {
     Input(Input),
-    Accepted(Stream),
+    /// A control link's first connection, where its far end listens, and this end.
+    Accepted(Stream, Option<SocketAddr>, End),
     Exit,
 }
 

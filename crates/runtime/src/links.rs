@@ -1,60 +1,69 @@
-//! Connections that carry control messages.
+//! Streams that carry control messages.
 
+use std::future::poll_fn;
 use std::io;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kahn_core::io::{Closing, Input, Link};
 use kahn_protocol::control::Control;
+use kahn_protocol::limits::PATH_TIMEOUT;
 use kahn_protocol::plan::Contact;
-use kahn_transport::{Credentials, Stream};
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use kahn_transport::{End, Resumable, Streams};
+use tokio::io::AsyncRead;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::inputs::Inputs;
 use crate::wire::{self, Greeting};
 
-pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), message: &Control) -> io::Result<()> {
-    wire::write(stream, &message.encode()).await
+pub(crate) fn write(stream: &Resumable, message: &Control) {
+    let mut frame = vec![];
+    wire::encode(&mut frame, &message.encode());
+    stream.push(frame);
 }
 
 pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Control> {
     Control::decode(&wire::read::<Bytes>(stream).await?).map_err(io::Error::other)
 }
 
-pub(crate) async fn dial(
+pub(crate) async fn open(streams: &Arc<Streams>, to: Contact) -> io::Result<Resumable> {
+    let end = End::random();
+    let greeting = Greeting::Control { from: streams.address(), end: end.other() };
+    let first = wire::greet(streams.connect(to.address).await?, greeting).await?;
+    Ok(streams.watched(end, Some(to.address), first))
+}
+
+/// Carries messages both ways, until the stream ends or the sender of `outgoing` is dropped.
+pub(crate) async fn serve(
     link: Link,
-    to: Contact,
-    credentials: Credentials,
-    outgoing: UnboundedReceiver<Control>,
+    opened: io::Result<Resumable>,
+    mut outgoing: UnboundedReceiver<Control>,
     inputs: Inputs,
 ) {
-    match wire::connect(to, &credentials, Greeting::Control).await {
-        Ok(stream) => serve(link, stream, outgoing, inputs).await,
-        Err(error) => inputs.give(Input::Closed { link, how: closing(&error) }),
-    }
-}
-
-/// Serves a link that another runtime's listener has accepted.
-pub(crate) async fn accept(link: Link, stream: Stream, outgoing: UnboundedReceiver<Control>, inputs: Inputs) {
-    match stream.into_this_runtime() {
-        Ok(stream) => serve(link, stream, outgoing, inputs).await,
-        Err(error) => inputs.give(Input::Closed { link, how: closing(&error) }),
-    }
-}
-
-/// Carries messages both ways, until the connection fails or the sender of `outgoing` is dropped.
-async fn serve(link: Link, stream: Stream, mut outgoing: UnboundedReceiver<Control>, inputs: Inputs) {
-    let (mut reader, mut writer) = tokio::io::split(stream);
+    let stream = match opened {
+        Ok(stream) => stream,
+        Err(error) => return inputs.give(Input::Closed { link, how: closing(&error) }),
+    };
     let receive = async {
         loop {
-            inputs.give(Input::Received(link, read(&mut reader).await?));
+            inputs.give(Input::Received(link, read(&mut &stream).await?));
         }
     };
     let send = async {
-        while let Some(message) = outgoing.recv().await {
-            write(&mut writer, &message).await?;
+        // It writes whenever the task is woken. If that fails, so does reading.
+        let mut next = |context: &mut std::task::Context| {
+            _ = stream.poll_flush(context);
+            outgoing.poll_recv(context)
+        };
+        while let Some(message) = poll_fn(&mut next).await {
+            write(&stream, &message);
         }
-        writer.shutdown().await
+        tokio::time::timeout(
+            Duration::from_nanos(PATH_TIMEOUT),
+            poll_fn(|context| stream.poll_flush(context)),
+        )
+        .await?
     };
     let ended: io::Result<()> = tokio::select! { ended = receive => ended, ended = send => ended };
     let how = ended.as_ref().err().map_or(Closing::Ended, closing);

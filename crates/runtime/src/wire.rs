@@ -1,11 +1,11 @@
 //! Frames on a connection: a 4-byte length and a postcard value. The first is a [`Greeting`].
 
 use std::io;
-use std::time::Duration;
+use std::net::SocketAddr;
 
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
-use kahn_transport::{Credentials, Stream};
+use kahn_transport::{Credentials, End, Stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -18,10 +18,10 @@ const LONGEST_FRAME: u32 = 1 << 30;
 /// What a connection is for.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Greeting {
-    /// Messages to and from the leader.
-    Control,
+    /// Messages to and from the leader. A worker says where it listens.
+    Control { from: Option<SocketAddr>, end: End },
     /// Messages between shards. The worker that was reached answers with its id, and then either may send.
-    Shards { from: WorkerId, to: WorkerId, patience: Duration },
+    Shards { from: Contact, to: WorkerId, end: End },
     /// Small objects for the worker that was reached to put in the store.
     Offers,
 }
@@ -31,7 +31,10 @@ pub(crate) async fn connect(
     credentials: &Credentials,
     greeting: Greeting,
 ) -> io::Result<Stream> {
-    let mut stream = kahn_transport::connect(to.address, credentials).await?;
+    greet(kahn_transport::connect(to.address, credentials).await?, greeting).await
+}
+
+pub(crate) async fn greet(mut stream: Stream, greeting: Greeting) -> io::Result<Stream> {
     write(&mut stream, &(PROTOCOL, greeting)).await?;
     Ok(stream)
 }

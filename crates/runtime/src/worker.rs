@@ -18,7 +18,7 @@ use kahn_protocol::budget::Budget;
 use kahn_protocol::plan::Contact;
 use kahn_shard::Report;
 use kahn_store::{Patience, Store};
-use kahn_transport::Listener;
+use kahn_transport::{Listener, RELAY_GREETING, RESUMPTION_GREETING, Streams};
 use tokio::io::AsyncReadExt;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -48,6 +48,9 @@ const LEAST_REST: Duration = Duration::from_millis(2);
 const LONGEST_REST: Duration = Duration::from_millis(10);
 /// Handshakes may take this part of a worker's memory, at the worst. It is the allocator's slack.
 const HANDSHAKES_PART: u64 = 16;
+/// Streams to other machines keep what has not been read yet. No budget covers that, as none covers the rings that
+/// take this part on loopback.
+const UNACKNOWLEDGED_PART: u64 = 32;
 /// Live input on its way from the store may take this part, which is an eighth of that slack.
 const READS_PART: u64 = 128;
 
@@ -209,6 +212,15 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
     let journal = Journal::with_room(store.clone(), config.memory / READS_PART);
+    // `KAHN_RELAYS` sends streams through a third worker when their own path is dead, so that a night rides out silent
+    // pairs. It is off since it has not run on a large cluster, where starved machines look silent. Set it on all
+    // workers of a network whose links fail in pairs. See journal/decisions/resumable-streams.md.
+    let uses_relays = std::env::var_os("KAHN_RELAYS").is_some();
+    let streams = {
+        let _entered = bulk.enter();
+        Streams::new(credentials, contact.address, config.memory / UNACKNOWLEDGED_PART, uses_relays)
+    };
+    journal.array().call_over(streams.clone());
     let addresses = (listener.local_addr(), contact.address);
     let (early, early_budget) = early.unzip();
     let budget = Arc::new(match early_budget {
@@ -238,7 +250,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let ((inputs, mut events), clock) = (Inputs::channel(), RealClock::start());
     let peers = |lanes| {
         let _entered = bulk.enter();
-        Peers::new(id, credentials.clone(), inputs.clone(), lanes)
+        Peers::new(contact, streams, inputs.clone(), lanes)
     };
     let lanes = Lanes::start(config.threads, registry.clone(), peers, inputs.clone(), clock)?;
     if let Some(holder) = holder.clone() {
@@ -315,7 +327,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         for event in arrived.drain(..) {
             match event {
                 Event::Exit => return Ok(()),
-                Event::Accepted(stream) => driver.take_link(stream),
+                Event::Accepted(first, from, end) => driver.take_link(first, from, end),
                 Event::Input(input) if driver.is_wanted(&input) => node.handle(moment, input),
                 Event::Input(_) => {}
             }
@@ -364,13 +376,17 @@ async fn accept(
         tokio::spawn(async move {
             let Ok(start) = stream.read_u32_le().await else { return };
             if start == HOLDER_GREETING {
-                return holder.map_or((), |holder| holder.accept(stream));
+                return holder.map_or((), |holder| holder.accept(stream, peers.streams.clone()));
+            } else if start == RESUMPTION_GREETING {
+                return peers.streams.resume(stream).await.unwrap_or(());
+            } else if start == RELAY_GREETING {
+                return peers.streams.relay(stream).await.unwrap_or(());
             }
             let greeting = wire::read_greeting(&mut (&start.to_le_bytes()[..]).chain(&mut stream)).await;
             match greeting {
                 Ok(Greeting::Offers) => _ = puts.gatherer.serve(stream).await,
-                Ok(Greeting::Control) => inputs.send(Event::Accepted(stream)),
-                Ok(Greeting::Shards { from, to, patience }) => peers.accept(stream, from, to, patience).await,
+                Ok(Greeting::Control { from, end }) => inputs.send(Event::Accepted(stream, from, end)),
+                Ok(Greeting::Shards { from, to, end }) => peers.accept(stream, from, to, end).await,
                 Err(error) => tracing::info!("a connection was dropped: {error}"),
             }
         });

@@ -1,7 +1,8 @@
 //! Connections between the members of a cluster, authenticated in both directions.
 //!
 //! A member is whoever holds the cluster's [`Credentials`]. Between machines a [`Stream`] is TLS 1.3.
-//! When both ends are on loopback it is a challenge and response followed by plain TCP.
+//! When both ends are on loopback it is a challenge and response followed by plain TCP. A [`Resumable`] stream
+//! outlives such connections.
 //!
 //! ```
 //! use kahn_transport::{Credentials, Listener, connect};
@@ -26,8 +27,10 @@ mod challenge;
 mod connect;
 mod credentials;
 mod listener;
+mod resumable;
 mod socket;
 mod stream;
+mod tcp;
 mod tls;
 mod wire;
 
@@ -35,4 +38,7 @@ pub use address::advertised_address;
 pub use connect::{connect, connect_encrypted};
 pub use credentials::Credentials;
 pub use listener::Listener;
-pub use stream::Stream;
+pub use resumable::{
+    End, Opening, Path, Piece, RELAY_GREETING, RESUMPTION_GREETING, Resumable, Sounding, Streams,
+};
+pub use stream::{Route, Stream};

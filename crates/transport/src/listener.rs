@@ -6,15 +6,18 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use socket2::SockRef;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Mutex, mpsc};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::stream::configure;
+use crate::tcp::configure;
 use crate::wire::Wire;
-use crate::{Credentials, Stream, challenge, tls};
+use crate::{Credentials, Route, Stream, challenge, tls};
 
+/// A relay sends this before the first byte of the end that has asked it.
+pub const RELAYED: u8 = b'r';
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Room for every worker of the largest cluster to dial at once.
 const MOST_HANDSHAKES: usize = 1280;
@@ -128,11 +131,14 @@ async fn authenticate(mut socket: TcpStream, credentials: Credentials) -> io::Re
     configure(&socket)?;
     let mut first = [0];
     socket.peek(&mut first).await?;
-    if first != [tls::HANDSHAKE_RECORD] && challenge::applies(&socket)? {
+    let route = if first == [RELAYED] { Route::Relayed } else { Route::Direct };
+    if route == Route::Relayed {
+        socket.read_u8().await?;
+    } else if first != [tls::HANDSHAKE_RECORD] && challenge::applies(&socket)? {
         challenge::as_server(&mut socket, &credentials.0.challenge).await?;
         return Ok(Stream::plain(socket));
     }
     // Boxed, so that a peer that says nothing costs little.
     let session = Box::pin(credentials.0.tls.acceptor.accept(Wire::new(socket))).await?;
-    Ok(Stream::encrypted(session.into()))
+    Ok(Stream::encrypted(session.into()).by(route))
 }

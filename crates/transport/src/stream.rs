@@ -2,12 +2,11 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
@@ -15,21 +14,26 @@ use tokio_rustls::TlsStream;
 use crate::socket::Socket;
 use crate::wire::Wire;
 
-const DEAD_PATH_TIMEOUT: Duration = Duration::from_secs(5);
-const KEEPALIVE: TcpKeepalive =
-    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
-/// Often enough that routers and tunnels don't forget the path.
-const LONG_IDLE: Duration = Duration::from_secs(20);
-/// TCP doubles its pause after each loss, so a path could stay unused for as long again as it was dead.
-const LONGEST_RESEND_PAUSE_MS: libc::c_int = 1000;
 /// rustls would cut a large write into system calls of 64 KiB.
 const LONGEST_WRITE: usize = 512 << 10;
 
-/// A connection to a member of the cluster. It fails about five seconds after its path dies.
+/// A connection to a member of the cluster. It fails about 16 s after its path dies, or, with bytes in flight on
+/// Linux before 6.15, after many minutes. A peer that doesn't read never fails it.
 ///
 /// Reads are buffered. Flush it after writing: TLS may hold the last bytes back.
 #[derive(Debug)]
-pub struct Stream(Kind);
+pub struct Stream(Kind, pub(crate) Route);
+
+/// How a connection gets to its far end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// With no other member between.
+    Direct,
+    /// Through this member, which this end has asked.
+    Through(SocketAddr),
+    /// Through one that the far end has asked.
+    Relayed,
+}
 
 #[derive(Debug)]
 enum Kind {
@@ -41,12 +45,21 @@ impl Stream {
     pub(crate) fn plain(socket: TcpStream) -> Self {
         let mut wire = Wire::new(socket);
         wire.trust();
-        Self(Kind::Plain(wire))
+        Self(Kind::Plain(wire), Route::Direct)
     }
 
     pub(crate) fn encrypted(mut session: TlsStream<Wire>) -> Self {
         session.get_mut().0.trust();
-        Self(Kind::Encrypted(Box::new(session)))
+        Self(Kind::Encrypted(Box::new(session)), Route::Direct)
+    }
+
+    pub(crate) fn by(self, route: Route) -> Self {
+        Self(self.0, route)
+    }
+
+    /// The socket alone. The far end must have sent nothing that is unread.
+    pub(crate) fn into_bare(self) -> io::Result<TcpStream> {
+        TcpStream::from_std(self.duplicate()?)
     }
 
     /// Whether the bytes travel under TLS.
@@ -58,17 +71,6 @@ impl Stream {
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
         let address = SockRef::from(self).peer_addr()?;
         Ok(address.as_socket().expect("TCP has IP addresses"))
-    }
-
-    /// Lets bytes go unacknowledged this long before it fails. The more patient it is, the less often it is
-    /// probed while idle, which suits a member that has hundreds of connections. A path that heals is soon used again.
-    pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
-        // The kernel counts the patience from the last packet heard. Probes must begin well within it, or the
-        // loss of a single one is fatal.
-        let (idle, interval) = (LONG_IDLE.min(patience / 2), patience / 10);
-        let [idle, interval] = [idle, interval].map(|span| span.max(Duration::from_secs(1)));
-        resend_often(self.socket());
-        set_timeouts(self.socket(), patience, &TcpKeepalive::new().with_time(idle).with_interval(interval))
     }
 
     /// Has the current runtime watch the socket, in place of the one that opened it.
@@ -113,29 +115,6 @@ impl Stream {
 impl AsFd for Stream {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket().as_fd()
-    }
-}
-
-pub(crate) fn configure(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    set_timeouts(socket, DEAD_PATH_TIMEOUT, &KEEPALIVE)
-}
-
-fn set_timeouts(socket: &impl AsFd, patience: Duration, keepalive: &TcpKeepalive) -> io::Result<()> {
-    let options = SockRef::from(socket);
-    #[cfg(target_os = "linux")]
-    options.set_tcp_user_timeout(Some(patience))?;
-    options.set_tcp_keepalive(keepalive)
-}
-
-/// Linux before 6.15 refuses the option, and the connection does without.
-fn resend_often(socket: &impl AsFd) {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let (socket, pause) = (socket.as_fd().as_raw_fd(), LONGEST_RESEND_PAUSE_MS);
-    let (value, length) = ((&raw const pause).cast(), size_of_val(&pause) as libc::socklen_t);
-    // SAFETY: the socket is open, and the call only reads `pause`.
-    if unsafe { libc::setsockopt(socket, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) } != 0 {
-        tracing::debug!("TCP's pause between resends cannot be limited: {}", io::Error::last_os_error());
     }
 }
 

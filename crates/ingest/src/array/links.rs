@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kahn_journal::{Block, Cluster, Epoch, Holder, Reply, Request, Station, blocks};
 use kahn_store::{FLEETING_LOGS, Store};
-use kahn_transport::Stream;
+use kahn_transport::{End, Streams};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
@@ -20,10 +20,11 @@ use crate::journal::Opened;
 use crate::lane::unless_absent;
 use crate::packets::moment;
 use crate::replica::{Replica, State};
-use crate::wire;
+use crate::wire::{self, Lasting, Line};
 
 /// The first four bytes of a connection to a worker's holder. As the length of a worker's own greeting it is too great.
-pub const HOLDER_GREETING: u32 = u32::from_le_bytes(*b"hld\xf1");
+/// A message follows, with where the caller listens and the holder's end of the stream.
+pub const HOLDER_GREETING: u32 = u32::from_le_bytes(*b"hld\xf2");
 /// Well within the time after which a server hangs up.
 const LONGEST_IDLE: Duration = Duration::from_secs(20);
 
@@ -31,7 +32,9 @@ pub struct Links {
     pub store: Store,
     /// This process's own holder, if it has one.
     pub here: OnceLock<(SocketAddr, Arc<Holder<Machine>>)>,
-    idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Stream)>>>,
+    /// A worker sets its own.
+    pub streams: OnceLock<Arc<Streams>>,
+    idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Lasting)>>>,
     histories: Opened<Replica<History>>,
     signs: Opened<Replica<Signs>>,
 }
@@ -53,6 +56,7 @@ impl Links {
         Self {
             store,
             here: OnceLock::new(),
+            streams: OnceLock::new(),
             idle: Mutex::default(),
             histories: Opened::default(),
             signs: Opened::default(),
@@ -70,7 +74,7 @@ impl Links {
         self.signs.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
     }
 
-    fn take_idle(&self, to: SocketAddr) -> Option<Stream> {
+    fn take_idle(&self, to: SocketAddr) -> Option<Lasting> {
         let mut idle = self.idle.lock().expect("no holder panics");
         let streams = idle.get_mut(&to)?;
         streams.retain(|(since, _)| since.elapsed() < LONGEST_IDLE);
@@ -84,8 +88,12 @@ impl Cluster for Links {
             return holder.answer(request).await;
         }
         let connect = async {
-            let mut stream = kahn_transport::connect(to, &self.store.credentials()).await?;
-            stream.write_u32_le(HOLDER_GREETING).await.map(|()| stream)
+            let streams = self.streams.get_or_init(|| Streams::for_client(self.store.credentials()));
+            let (mut first, end) = (streams.connect(to).await?, End::random());
+            first.write_u32_le(HOLDER_GREETING).await?;
+            let opening = crate::replica::encode(&(streams.address(), end.other()));
+            first.send((opening.len() as u32).to_be_bytes(), opening).await?;
+            Ok(Lasting(streams.watched(end, Some(to), first)))
         };
         let (reply, stream) = wire::call(self.take_idle(to), connect, &request).await?;
         self.idle.lock().expect("no holder panics").entry(to).or_default().push((Instant::now(), stream));

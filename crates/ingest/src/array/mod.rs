@@ -80,6 +80,11 @@ impl Array {
         }))
     }
 
+    /// Has its calls to holders go over a worker's streams, which outlive their connections. It must have made none yet.
+    pub fn call_over(&self, streams: Arc<kahn_transport::Streams>) {
+        assert!(self.0.links.streams.set(streams).is_ok(), "it has called a holder already");
+    }
+
     async fn log(&self) -> Result<&Arc<Replica<map::Array>>> {
         let open = || async { Replica::open(self.0.links.store.named_log("array/map").await?).await };
         self.0.log.get_or_try_init(open).await

@@ -11,6 +11,7 @@ use bytes::BufMut;
 use kahn_process::{Buffer, Filling};
 use kahn_protocol::lives::Tenure;
 use kahn_shard::Letter;
+use kahn_transport::Piece;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -37,21 +38,31 @@ pub(super) struct Turn {
 }
 
 impl Turn {
-    fn len(&self) -> usize {
-        self.frames.len() + self.slice_bytes
-    }
-
     fn add_slice(&mut self, token: Buffer, range: Range<usize>) {
         self.slice_bytes += range.len();
         self.slices.push((self.frames.len(), token, range));
     }
+}
 
-    fn chunks(&self) -> impl Iterator<Item = &[u8]> {
+impl Piece for Turn {
+    fn size(&self) -> usize {
+        self.frames.len() + self.slice_bytes
+    }
+
+    /// A token counts whole with its last slice, which is kept longest.
+    fn weight(&self) -> usize {
+        let ended = self.slices.iter().filter(|(_, token, range)| range.end == token.len());
+        let places = self.slices.capacity() * size_of::<(usize, Buffer, Range<usize>)>();
+        self.frames.capacity() + places + ended.map(|(_, token, _)| token.len()).sum::<usize>()
+    }
+
+    fn visit<'a>(&'a self, take: &mut dyn FnMut(&'a [u8])) {
         let mut from = 0;
-        let chunks = self.slices.iter().flat_map(move |(at, token, range)| {
-            [&self.frames[std::mem::replace(&mut from, *at)..*at], &token[range.clone()]]
-        });
-        chunks.chain([&self.frames[self.slices.last().map_or(0, |&(at, ..)| at)..]])
+        for (at, token, range) in &self.slices {
+            take(&self.frames[std::mem::replace(&mut from, *at)..*at]);
+            take(&token[range.clone()]);
+        }
+        take(&self.frames[from..]);
     }
 }
 
@@ -59,7 +70,7 @@ pub(super) fn encode(run: Tenure, messages: impl Iterator<Item = (u32, Letter)>)
     let (mut turns, mut turn) =
         (vec![], Turn { frames: Vec::with_capacity(512), slices: Vec::with_capacity(16), slice_bytes: 0 });
     for (thread, mut letter) in messages {
-        if turn.len() >= SLICE_BYTES {
+        if turn.size() >= SLICE_BYTES {
             turns.push(std::mem::take(&mut turn));
         }
         wire::encode(&mut turn.frames, &Frame::Message(run, thread, &letter));
@@ -80,54 +91,27 @@ pub(super) fn encode(run: Tenure, messages: impl Iterator<Item = (u32, Letter)>)
     turns
 }
 
-/// What waits for room in a socket.
+/// What waits for room in a stream.
 #[derive(Default)]
-pub(super) struct Backlog {
-    /// The next turns, in order.
-    round: VecDeque<Turn>,
-    /// How much of the first has been written.
-    written: usize,
-    later: BTreeMap<Tenure, VecDeque<Turn>>,
-}
+pub(super) struct Backlog(BTreeMap<Tenure, VecDeque<Turn>>);
 
 impl Backlog {
     pub fn add(&mut self, run: Tenure, turns: Vec<Turn>) {
-        let mut turns = VecDeque::from(turns);
-        turns.retain(|turn| turn.len() > 0);
-        if self.round.is_empty() && self.later.is_empty() {
-            self.round.extend(turns.pop_front());
-        }
-        if !turns.is_empty() {
-            self.later.entry(run).or_default().append(&mut turns);
-        }
+        self.0.entry(run).or_default().extend(turns);
     }
 
-    /// Gives each run a turn, if the last round has been written. Returns whether there are bytes to write.
-    pub fn refill(&mut self) -> bool {
-        if self.round.is_empty() {
-            self.later.retain(|_, turns| {
-                self.round.extend(turns.pop_front());
-                !turns.is_empty()
-            });
-        }
-        !self.round.is_empty()
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
-    /// The next bytes, in order.
-    pub fn chunks(&self) -> impl Iterator<Item = &[u8]> {
-        let mut skipped = self.written;
-        self.round.iter().flat_map(Turn::chunks).filter_map(move |chunk| {
-            let written = skipped.min(chunk.len());
-            skipped -= written;
-            Some(&chunk[written..]).filter(|rest| !rest.is_empty())
-        })
-    }
-
-    pub fn advance(&mut self, written: usize) {
-        self.written += written;
-        while let Some(turn) = self.round.pop_front_if(|turn| turn.len() <= self.written) {
-            self.written -= turn.len();
-        }
+    /// Gives each run a turn. Returns whether there was any.
+    pub fn take_round(&mut self, mut take: impl FnMut(Turn)) -> bool {
+        let has_any = !self.is_empty();
+        self.0.retain(|_, turns| {
+            turns.pop_front().map(&mut take);
+            !turns.is_empty()
+        });
+        has_any
     }
 }
 
@@ -219,11 +203,7 @@ mod tests {
         );
         backlog.add(run(2), encode(run(2), [message(&[4096, 0])].into_iter()));
         let mut bytes = vec![];
-        while backlog.refill() {
-            let some: Vec<u8> = backlog.chunks().flatten().copied().take(100_003).collect();
-            backlog.advance(some.len());
-            bytes.extend(some);
-        }
+        while backlog.take_round(|turn| turn.visit(&mut |chunk| bytes.extend(chunk))) {}
         let (mut decoder, mut rest) = (Decoder::default(), &bytes[..]);
         for (number, lengths) in [(2, &[4096, 0][..]), (1, &huge), (1, &[SLICE_BYTES]), (1, &[9])] {
             let (read_run, thread, mut letter) = loop {

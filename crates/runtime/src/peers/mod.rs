@@ -1,4 +1,4 @@
-//! Connections that carry shards' messages between workers.
+//! Streams that carry shards' messages between workers.
 //!
 //! A worker sends on whichever connection it has to the other, and opens one if there is none. If both open
 //! one at once there are two, which does no harm. A task opens it, and from then on the lanes read and write it
@@ -14,6 +14,7 @@ mod sockets;
 use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::{Arc, Mutex, Weak};
+use std::task::{Wake, Waker};
 use std::time::{Duration, Instant};
 
 use kahn_core::io::Input;
@@ -23,7 +24,7 @@ use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_retry::Backoff;
 use kahn_shard::Letter;
-use kahn_transport::{Credentials, Stream};
+use kahn_transport::{End, Opening, Path, Stream, Streams};
 use tokio::runtime::Handle;
 
 pub(crate) use self::connection::Connection;
@@ -34,7 +35,6 @@ use crate::inputs::Inputs;
 use crate::lane::{Lanes, lock};
 use crate::wire::{self, Greeting};
 
-const PATH_TIMEOUT: Duration = Duration::from_nanos(limits::PATH_TIMEOUT);
 const DIAL_TIMEOUT: Duration = Duration::from_nanos(limits::DIAL_TIMEOUT);
 
 #[derive(Default)]
@@ -48,9 +48,10 @@ struct Connections {
 }
 
 impl Connections {
-    fn add(&mut self, peer: WorkerId) -> Arc<Connection> {
+    fn add(&mut self, peers: &Arc<Peers>, peer: WorkerId) -> Arc<Connection> {
         self.last_key += 1;
-        let connection = Arc::new(Connection::new(self.last_key, peer));
+        let waker = Waker::from(Arc::new(Bell(Arc::downgrade(peers), self.last_key)));
+        let connection = Arc::new(Connection::new(self.last_key, peer, waker));
         self.by_key.insert(connection.key, connection.clone());
         self.by_peer.insert(peer, connection.clone());
         connection
@@ -64,35 +65,47 @@ impl Connections {
     }
 }
 
+/// Has the lanes serve the connection with this key.
+struct Bell(Weak<Peers>, u64);
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.0.upgrade().into_iter().for_each(|peers| peers.serve_soon(self.1));
+    }
+}
+
+/// The first socket of a stream, this end of that, and the rings if there are any.
+type Opened = (Stream, End, Option<Memory>);
+
 pub(crate) struct Peers {
-    id: WorkerId,
+    own: Contact,
     connections: Mutex<Connections>,
     pub sockets: Sockets,
     sharing: Sharing,
-    credentials: Credentials,
+    pub streams: Arc<Streams>,
     runtime: Handle,
     inputs: Inputs,
     lanes: Weak<Lanes>,
 }
 
 impl Peers {
-    pub fn new(id: WorkerId, credentials: Credentials, inputs: Inputs, lanes: Weak<Lanes>) -> Arc<Self> {
+    pub fn new(own: Contact, streams: Arc<Streams>, inputs: Inputs, lanes: Weak<Lanes>) -> Arc<Self> {
         let (connections, runtime) = (Mutex::default(), Handle::current());
         let sockets = Sockets::new().expect("a worker that starts can open two more files");
         let sharing = Sharing::new(crate::memory::cap());
-        Arc::new(Self { id, connections, sockets, sharing, credentials, runtime, inputs, lanes })
+        Arc::new(Self { own, connections, sockets, sharing, streams, runtime, inputs, lanes })
     }
 
-    /// The way to the worker with this index in a run. A run keeps the one that it first got: after a break
-    /// it must not carry on over a new connection, since messages may have been lost in between.
+    /// The way to the worker with this index in a run. A run keeps the one that it first got: once that
+    /// has ended it must not carry on over a new one, since messages may have been lost in between.
     pub fn connection(self: &Arc<Self>, run: Tenure, workers: &[Contact], index: u32) -> Arc<Connection> {
         let (mut connections, to) = (lock(&self.connections), workers[index as usize]);
         if let Some(open) = connections.by_peer.get(&to.id).filter(|open| open.enrol(run)) {
             return open.clone();
         }
-        let connection = connections.add(to.id);
+        let connection = connections.add(self, to.id);
         connection.enrol(run);
-        self.begin_dialling(connection.clone(), workers, to);
+        self.begin_dialling(connection.clone(), to);
         connection
     }
 
@@ -100,46 +113,51 @@ impl Peers {
     pub fn warm(self: &Arc<Self>, workers: &[Contact]) {
         let mut connections = lock(&self.connections);
         for &to in workers {
-            if to.id != self.id && !connections.by_peer.contains_key(&to.id) {
-                self.begin_dialling(connections.add(to.id), workers, to);
+            if to.id != self.own.id && !connections.by_peer.contains_key(&to.id) {
+                self.begin_dialling(connections.add(self, to.id), to);
             }
         }
     }
 
-    fn begin_dialling(self: &Arc<Self>, opening: Arc<Connection>, workers: &[Contact], to: Contact) {
+    fn begin_dialling(self: &Arc<Self>, opening: Arc<Connection>, to: Contact) {
         let peers = self.clone();
-        let is_near = workers.iter().any(|own| own.id == self.id && own.address.ip() == to.address.ip());
+        let is_near = self.own.address.ip() == to.address.ip();
         self.runtime.spawn(async move {
             let sharing = is_near.then_some(&peers.sharing);
-            peers.open(&opening, dial(peers.id, to, &peers.credentials, sharing, DIAL_TIMEOUT).await);
+            let opened = dial(peers.own, to, &peers.streams, sharing, DIAL_TIMEOUT).await;
+            peers.open(&opening, to, opened);
         });
     }
 
     /// Takes a connection that another worker has opened.
-    pub async fn accept(&self, mut stream: Stream, from: WorkerId, to: WorkerId, patience: Duration) {
-        if wire::write(&mut stream, &self.id).await.is_ok()
-            && to == self.id
+    pub async fn accept(self: &Arc<Self>, mut stream: Stream, from: Contact, to: WorkerId, end: End) {
+        if wire::write(&mut stream, &self.own.id).await.is_ok()
+            && to == self.own.id
             && let Ok(memory) = self.sharing.answer(&mut stream).await
         {
-            // The other may have opened it because the last one broke, which this side has yet to notice.
-            let connection = lock(&self.connections).add(from);
-            self.open(&connection, stream.set_patience(patience).map(|()| (stream, memory)));
+            // The other may have opened it because the last one has ended, which this side has yet to notice.
+            let connection = lock(&self.connections).add(self, from.id);
+            self.open(&connection, from, Ok((stream, end, memory)));
         }
     }
 
-    fn open(&self, connection: &Connection, stream: io::Result<(Stream, Option<Memory>)>) {
-        let opened = stream.and_then(|(stream, memory)| {
-            let (stream, lanes) =
-                (stream.into_polled()?, self.lanes.upgrade().expect("lanes last as long as their worker"));
-            if let Some(memory) = memory {
-                let (rings, reader, writer) = Rings::open(memory, stream)?;
-                connection.open(reader, writer, lanes);
-                self.sockets.add_rings(&rings, connection.key)?;
+    fn open(self: &Arc<Self>, connection: &Connection, far: Contact, opened: io::Result<Opened>) {
+        let (peers, key) = (self.clone(), connection.key);
+        let prepare = move |stream: Stream| {
+            let stream = stream.into_polled()?;
+            peers.sockets.add(&stream, key).map(|()| stream)
+        };
+        let opened = opened.and_then(|(stream, end, memory)| {
+            let opening = Opening { end, far: Some(far.address), keeps: stream.is_encrypted() };
+            let first: Box<dyn Path> = if let Some(memory) = memory {
+                let (rings, way) = Rings::open(memory, stream)?;
+                self.sockets.add_rings(&rings, key)?;
+                Box::new(way)
             } else {
-                self.sockets.add(&stream, connection.key)?;
-                let (reader, writer) = tokio::io::split(stream);
-                connection.open(reader, writer, lanes);
-            }
+                Box::new(prepare(stream)?)
+            };
+            let lanes = self.lanes.upgrade().expect("lanes last as long as their worker");
+            connection.open(self.streams.open(opening, first, prepare), lanes);
             // A lane may have been told of it too early, and the end of a stream takes a second read.
             connection.serve().and_then(|_| connection.serve())
         });
@@ -169,14 +187,16 @@ impl Peers {
         }
     }
 
+    fn serve_soon(&self, key: u64) {
+        lock(&self.connections).paused.insert(key);
+        self.sockets.interrupt();
+    }
+
     /// A connection that fails ends the runs that used it.
     fn check(&self, connection: &Connection, outcome: io::Result<Progress>) {
         match outcome {
             Ok(Progress::Blocked) => {}
-            Ok(Progress::Paused) => {
-                lock(&self.connections).paused.insert(connection.key);
-                self.sockets.interrupt();
-            }
+            Ok(Progress::Paused) => self.serve_soon(connection.key),
             Err(error) => {
                 tracing::debug!("the connection with worker {:x} failed: {error}", connection.peer);
                 connection
@@ -191,22 +211,22 @@ impl Peers {
 
 /// No message is sent until the other has answered, so until then a failure loses nothing.
 async fn dial(
-    from: WorkerId,
+    from: Contact,
     to: Contact,
-    credentials: &Credentials,
+    streams: &Streams,
     sharing: Option<&Sharing>,
     timeout: Duration,
-) -> io::Result<(Stream, Option<Memory>)> {
+) -> io::Result<Opened> {
     let (give_up_at, mut backoff) = (Instant::now() + timeout, Backoff::default());
     loop {
         let attempt = async {
-            let greeting = Greeting::Shards { from, to: to.id, patience: PATH_TIMEOUT };
-            let mut stream = wire::connect(to, credentials, greeting).await?;
-            stream.set_patience(PATH_TIMEOUT)?;
+            let end = End::random();
+            let greeting = Greeting::Shards { from, to: to.id, end: end.other() };
+            let mut stream = wire::greet(streams.connect(to.address).await?, greeting).await?;
             if wire::read::<WorkerId>(&mut stream).await? != to.id {
                 return Err(io::Error::from(io::ErrorKind::ConnectionRefused));
             }
-            shared::offer(sharing, &mut stream).await.map(|memory| (stream, memory))
+            shared::offer(sharing, &mut stream).await.map(|memory| (stream, end, memory))
         };
         match attempt.await {
             Err(error) if error.kind() != io::ErrorKind::ConnectionRefused && Instant::now() < give_up_at => {
@@ -219,7 +239,7 @@ async fn dial(
 
 #[cfg(test)]
 mod tests {
-    use kahn_transport::Listener;
+    use kahn_transport::{Credentials, Listener};
 
     use super::*;
 
@@ -228,6 +248,7 @@ mod tests {
         let credentials = Credentials::generate();
         let listener = Listener::bind(([127, 0, 0, 1], 0).into(), credentials.clone()).await?;
         let to = Contact { id: 7, address: listener.local_addr() };
+        let streams = Streams::for_client(credentials);
         let answering = async {
             let began = Instant::now();
             while began.elapsed() < outage {
@@ -237,7 +258,7 @@ mod tests {
             wire::read_greeting(&mut stream).await?;
             wire::write(&mut stream, &id).await.map(|()| stream)
         };
-        tokio::try_join!(dial(1, to, &credentials, None, timeout), answering).map(drop)
+        tokio::try_join!(dial(Contact { id: 1, ..to }, to, &streams, None, timeout), answering).map(drop)
     }
 
     #[tokio::test]

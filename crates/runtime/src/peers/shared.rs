@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Context, Poll};
 
-use kahn_transport::Stream;
+use kahn_transport::{Path, Sounding, Stream};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use serde::{Deserialize, Serialize};
@@ -63,7 +63,7 @@ pub(super) struct Memory {
     _permit: OwnedSemaphorePermit,
 }
 
-// SAFETY: the sides are atomics, and a ring's bytes are reached only through its one `Reader` or `Writer`.
+// SAFETY: the sides are atomics, and a ring's bytes are reached only through the one `Way`.
 unsafe impl Send for Memory {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Memory {}
@@ -159,16 +159,21 @@ pub(super) struct Rings {
     has_hung_up: AtomicBool,
 }
 
-pub(super) struct Reader(Arc<Rings>);
+/// Reads the one ring and writes the other.
+pub(super) struct Way(Arc<Rings>);
 
-pub(super) struct Writer(Arc<Rings>);
+impl Path for Way {
+    fn sound(&self) -> Sounding {
+        if self.0.room() == 0 { Sounding::Full } else { Sounding::Idle }
+    }
+}
 
 impl Rings {
     /// The socket must not block.
-    pub fn open(memory: Memory, socket: impl AsFd) -> io::Result<(Arc<Self>, Reader, Writer)> {
+    pub fn open(memory: Memory, socket: impl AsFd) -> io::Result<(Arc<Self>, Way)> {
         let socket = socket.as_fd().try_clone_to_owned()?.into();
         let rings = Arc::new(Self { memory, socket, has_hung_up: AtomicBool::new(false) });
-        Ok((rings.clone(), Reader(rings.clone()), Writer(rings)))
+        Ok((rings.clone(), Way(rings)))
     }
 
     pub fn socket(&self) -> &TcpStream {
@@ -214,7 +219,7 @@ impl Rings {
     }
 }
 
-impl AsyncRead for Reader {
+impl AsyncRead for Way {
     fn poll_read(self: Pin<&mut Self>, _: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let (Rings { memory, has_hung_up, .. }, (own, other)) = (&*self.0, self.0.memory.sides());
         let (is_last, written) = (has_hung_up.load(SeqCst), other.written.load(SeqCst));
@@ -237,7 +242,7 @@ impl AsyncRead for Reader {
     }
 }
 
-impl AsyncWrite for Writer {
+impl AsyncWrite for Way {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
@@ -300,7 +305,7 @@ mod tests {
 
     use super::*;
 
-    fn pair() -> [(Arc<Rings>, Reader, Writer); 2] {
+    fn pair() -> [(Arc<Rings>, Way); 2] {
         let (sharing, listener) =
             (Sharing(Arc::new(Semaphore::new(2))), TcpListener::bind("127.0.0.1:0").unwrap());
         let (offer, _file, made) = sharing.create().unwrap();
@@ -336,14 +341,14 @@ mod tests {
 
     #[test]
     fn bytes_arrive_in_order_between_sleeping_ends_and_before_the_end() {
-        let [(near, near_reader, mut writer), (far, mut reader, _writer)] = pair();
+        let [(near, mut writer), (far, mut reader)] = pair();
         let size = |random: &mut fastrand::Rng| 1 + (random.usize(..2 << 20) >> random.u32(..20));
         let mut random = fastrand::Rng::with_seed(1);
         let sent: Arc<[u8]> =
             std::iter::repeat_with(|| random.u128(..).to_le_bytes()).take(4 << 20).flatten().collect();
         let (bytes, mut writer_random) = (sent.clone(), random.fork());
         let writing = std::thread::spawn(move || {
-            let (mut rest, _reader) = (&bytes[..], near_reader);
+            let mut rest = &bytes[..];
             while !rest.is_empty() {
                 let some = &rest[..size(&mut writer_random).min(rest.len())];
                 let slices = [&some[..some.len() / 3], &[], &some[some.len() / 3..]].map(IoSlice::new);

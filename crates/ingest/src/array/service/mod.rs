@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use kahn_disk::Disk;
 use kahn_journal::{Holder, Place, Plan};
-use kahn_transport::Stream;
+use kahn_transport::{Stream, Streams};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -218,10 +218,15 @@ impl Service {
     }
 
     /// Serves a connection that began with [`HOLDER_GREETING`](super::HOLDER_GREETING).
-    pub fn accept(&self, stream: Stream) {
+    pub fn accept(&self, first: Stream, streams: Arc<Streams>) {
         let holder = self.holder.clone();
         self.runtime.spawn(async move {
-            wire::answer_calls(stream.into_this_runtime()?, |request| holder.answer(request)).await
+            let mut first = first.into_this_runtime()?;
+            let (from, end) = wire::receive(&mut first).await?;
+            wire::answer_calls(wire::Lasting(streams.watched(end, from, first)), |request| {
+                holder.answer(request)
+            })
+            .await
         });
     }
 }
