@@ -7,7 +7,7 @@ use std::net::{IpAddr, SocketAddr};
 use kahn_core::io::{Closing, Input, Link};
 use kahn_network::placement::Slot;
 use kahn_protocol::control::Control;
-use kahn_protocol::limits::LONGEST_SILENCE;
+use kahn_protocol::limits::{CONNECT_TIMEOUT, DIAL_TIMEOUT, LONGEST_SILENCE, PATH_TIMEOUT};
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, SECOND, Time};
@@ -17,9 +17,7 @@ use super::lane::Mail;
 use super::{Event, World};
 use crate::spread;
 
-const CONNECT_TIMEOUT: Time = 3 * SECOND;
 pub(super) const SLOWEST_OPENING: Time = 15 * SECOND;
-const DEAD_PATH_TIMEOUT: Time = 5 * SECOND;
 
 enum Packet {
     Open,
@@ -41,6 +39,16 @@ pub(super) struct Connection {
     users: BTreeSet<Tenure>,
     is_broken: bool,
     is_known_broken: bool,
+}
+
+impl Connection {
+    fn patience(&self, is_opening: bool) -> Time {
+        match (is_opening, self.links) {
+            (true, Some(_)) => CONNECT_TIMEOUT,
+            (true, None) => DIAL_TIMEOUT,
+            (false, _) => PATH_TIMEOUT,
+        }
+    }
 }
 
 fn machine_at(address: SocketAddr) -> usize {
@@ -149,7 +157,7 @@ impl World<'_> {
             } else if !(is_cut(side) || is_opening && is_cut(1)) {
                 let (_, packet) = self.connections[index].packets[side].pop_front().expect("one is due");
                 self.deliver(index, 1 - side, packet);
-            } else if self.now > due + if is_opening { CONNECT_TIMEOUT } else { DEAD_PATH_TIMEOUT } {
+            } else if self.now > due + self.connections[index].patience(is_opening) {
                 return self.break_connection(index, Closing::TimedOut);
             } else {
                 let retransmission = self.random.u64(50 * MILLISECOND..200 * MILLISECOND);
