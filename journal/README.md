@@ -98,6 +98,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 
 - [Clients](decisions/client.md): they read the log, so they work with no worker up.
 - [Distant clients](decisions/distant-clients.md): a client that keeps losing the race to append gets a turn.
+- [Holding a feeder back](decisions/holding-a-feeder-back.md): a source keeps at most twice what is free, unless the job waits for it.
 - [`feed`](decisions/feed-command.md): it can run its producer, since a pipe cannot tell a crash from an end.
 - [Awkward surroundings](decisions/operating-commands.md): commands survive interruptions, full disks and a broken standard error.
 - [Starting a cluster](decisions/starting-a-cluster.md): files that sites edit, tested under real Slurm and systemd.

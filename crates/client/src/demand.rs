@@ -1,13 +1,18 @@
 //! How much of a live source's stream a job will still read.
 
 use anyhow::{Context, Result};
+use futures_util::future::BoxFuture;
 use kahn_ingest::{Demand, Journal};
-use kahn_network::Graph;
+use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
+use kahn_protocol::control::Overview;
 use kahn_protocol::ledger::{Job, JobState};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Client;
+
+/// Asks a client's leader how its jobs are doing. `None` if it does not answer.
+pub type AskLeader = fn(&Client) -> BoxFuture<'_, Option<Overview>>;
 
 /// A job's demand for one source's bytes, as the log has it.
 ///
@@ -19,13 +24,43 @@ pub struct JobDemand<'a> {
     name: &'a str,
     source: &'a str,
     is_lockstep: bool,
+    ask_leader: AskLeader,
 }
 
 impl<'a> JobDemand<'a> {
     /// Does no I/O.
     pub fn new(client: &Client, journal: &'a Journal, name: &'a str, source: &'a str) -> Result<Self> {
         let is_lockstep = client.job(name)?.submission.lockstep;
-        Ok(Self { client: client.clone().into(), journal, name, source, is_lockstep })
+        let ask_leader: AskLeader = |_| Box::pin(async { None });
+        Ok(Self { client: client.clone().into(), journal, name, source, is_lockstep, ask_leader })
+    }
+
+    /// Has it ask the leader whether the job waits for input. The log tells that later, and not behind a join.
+    pub fn asking(self, ask_leader: AskLeader) -> Self {
+        Self { ask_leader, ..self }
+    }
+
+    fn id(&self, job: &Job) -> Result<ProcessId> {
+        let mut sources = job.submission.live_sources.iter();
+        Ok(sources.find(|(_, name)| name == self.source).context("the source was removed")?.0)
+    }
+
+    /// Whether the job has read all the whole tokens before `end`. Input is refused at once by one that has finished or that
+    /// a stop keeps from reading more.
+    async fn has_read(&self, end: u64) -> Result<bool> {
+        let client = self.refreshed().await?;
+        let job = client.job(self.name)?;
+        if job.state == JobState::Finished || self.before_stop(&client, end + 1).await? == Some(end) {
+            return Ok(true);
+        }
+        let id = self.id(job)?;
+        if let Some(overview) = (self.ask_leader)(&client).await {
+            let next = overview.jobs.get(self.name).and_then(|usage| usage.next_tokens.get(&id));
+            return Ok(next.is_some_and(|token| token.end > end));
+        }
+        let read = job.checkpoint.iter().flat_map(|last| &last.fed).find(|(source, _)| *source == id);
+        let each = client.stored_graph(job).await?.and_then(|graph| token_bytes(&graph, id));
+        Ok(read.is_some_and(|&(_, read)| read.saturating_add(each.unwrap_or(1)) > end))
     }
 
     async fn refreshed(&self) -> Result<MutexGuard<'_, Client>> {
@@ -52,18 +87,21 @@ impl<'a> JobDemand<'a> {
 
     /// The offset in this source that the furthest had been fed at the stop.
     fn least_position(&self, job: &Job, graph: Option<&Graph>) -> Result<u64> {
-        let mut sources = job.submission.live_sources.iter();
-        let &(own, _) = sources.find(|(_, name)| name == self.source).context("the source was removed")?;
+        let own = self.id(job)?;
         let fed = job.stopping.iter().flat_map(|stopping| &stopping.fed);
-        let token_bytes = |source| match graph?.process(source).role {
-            Role::Live { token_bytes } => Some(token_bytes as u64),
-            _ => None,
-        };
+        let token_bytes = |source| token_bytes(graph?, source);
         let offset = |(&source, &bytes): (_, &u64)| match token_bytes(source).zip(token_bytes(own)) {
             Some((its, own)) => Some(bytes.div_ceil(its).saturating_mul(own)),
             None => (source == own).then_some(bytes),
         };
         Ok(fed.filter_map(offset).max().unwrap_or(0))
+    }
+}
+
+fn token_bytes(graph: &Graph, source: ProcessId) -> Option<u64> {
+    match graph.process(source).role {
+        Role::Live { token_bytes } => Some(token_bytes as u64),
+        _ => None,
     }
 }
 
@@ -84,5 +122,9 @@ impl Demand for JobDemand<'_> {
             true => self.before_stop(&*self.refreshed().await?, end).await,
             false => Ok(Some(end)),
         }
+    }
+
+    async fn is_waiting(&self, end: u64) -> bool {
+        self.has_read(end).await.unwrap_or(false)
     }
 }

@@ -37,7 +37,7 @@ mod tests;
 
 pub use client::Client;
 pub use damage::{Damage, Loss};
-pub use demand::JobDemand;
+pub use demand::{AskLeader, JobDemand};
 pub use destination::{Durability, PartialFolder};
 pub use export::SinkFiles;
 pub use freeing::{Archived, Freed};

@@ -9,13 +9,16 @@ use crate::troubles::Troubles;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
-/// A job's say in what is fed to it. Each answer is an offset of at most `end`, or `None` while that is being decided.
+/// A job's say in what is fed to it. Each offset that it gives is at most `end`, or `None` while that is being decided.
 pub trait Demand {
     /// How far the stream should be written.
     fn wanted(&self, end: u64) -> impl Future<Output = Result<Option<u64>>> + Send;
 
     /// How much of the stream, which is durable up to `end`, may be acknowledged.
     fn confirmed(&self, end: u64) -> impl Future<Output = Result<Option<u64>>> + Send;
+
+    /// Whether there is no use in waiting for it to read more of the stream, which is durable up to `end`.
+    fn is_waiting(&self, end: u64) -> impl Future<Output = bool> + Send;
 }
 
 /// The job will not read the stream from this offset on.
@@ -32,6 +35,10 @@ impl Demand for Everything {
 
     async fn confirmed(&self, end: u64) -> Result<Option<u64>> {
         Ok(Some(end))
+    }
+
+    async fn is_waiting(&self, _: u64) -> bool {
+        true
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod comparison;
 mod demand;
+mod room;
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use self::comparison::Comparison;
 pub use self::demand::{Demand, Unwanted};
 use self::demand::{Everything, decided};
+use self::room::Room;
 use crate::lane::{Content, Piece, beyond};
 use crate::{Journal, Progress};
 
@@ -53,7 +55,8 @@ impl Feed {
     }
 
     /// Like [`Feed::run`], but acknowledges only what the job will read, and is [`Unwanted`] if there is more. The
-    /// stream stays open unless `is_whole` says, at the input's end, that it has not been cut short.
+    /// stream stays open unless `is_whole` says, at the input's end, that it has not been cut short. While the store is short
+    /// of space, it waits for the job.
     pub async fn run_for(
         self,
         demand: &impl Demand,
@@ -91,12 +94,19 @@ impl Feed {
         let upload = async {
             let uploading = uploading;
             let (mut offset, mut due) = (self.offset, Instant::now());
+            let (mut room, mut unsent, mut has_ended) = (Room::default(), Bytes::new(), false);
             loop {
-                let room = uploading.reserve().await?;
-                let (bytes, is_last) = read_batch(&mut input, due).await.context("cannot read the input")?;
-                let bytes = Bytes::from(bytes);
-                due = Instant::now() + BATCH_INTERVAL;
-                let end = offset + bytes.len() as u64;
+                let turn = uploading.reserve().await?;
+                if unsent.is_empty() {
+                    let batch = read_batch(&mut input, due).await.context("cannot read the input")?;
+                    (unsent, has_ended, due) = (batch.0.into(), batch.1, Instant::now() + BATCH_INTERVAL);
+                }
+                let mut end = offset + unsent.len() as u64;
+                if end > progress().durable.max(offset) {
+                    end = end.min(Box::pin(room.beyond(offset, &writer.lane, seat.source, demand)).await?);
+                }
+                let bytes = unsent.split_to((end - offset) as usize);
+                let is_last = has_ended && unsent.is_empty();
                 let mut pieces = Vec::new();
                 if end > progress().durable.max(offset) {
                     pieces.push(piece(offset, Content::Bytes(bytes.clone())));
@@ -105,7 +115,7 @@ impl Feed {
                     pieces.push(piece(end, Content::End));
                 }
                 let writer = writer.clone();
-                room.send((offset, bytes, is_last, tokio::spawn(async move { writer.stage(pieces).await })));
+                turn.send((offset, bytes, is_last, tokio::spawn(async move { writer.stage(pieces).await })));
                 offset = end;
                 if is_last {
                     return anyhow::Ok(());

@@ -76,9 +76,12 @@ impl Feed {
         {
             bail!(finished(name));
         }
-        let (watcher, demand) = (client.clone(), JobDemand::new(&client, &journal, name, source)?);
+        let demand = JobDemand::new(&client, &journal, name, source)?.asking(|client| {
+            Box::pin(async { kahn_runtime::overview(client.store(), client.leader()?).await.ok() })
+        });
+        let watcher = client.clone();
         let (reporter, fed) =
-            (client.clone(), self.journal_input(writers, &demand, &journal, &folder, acknowledge));
+            (client.clone(), Box::pin(self.journal_input(writers, &demand, &journal, &folder, acknowledge)));
         let told = async {
             journal.wait_for_end(&folder, source).await.ok()?;
             news_of_stop(&mut client, &journal, name, source).await
