@@ -59,6 +59,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [What a life waited for on real workers](decisions/lives-on-real-workers.md): readers, holders and gatherers.
 - [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
 - [Spares after a new leader](decisions/spares-after-a-new-leader.md): the log keeps who has lost a seat, and they are chosen last.
+- [Sinks that fail alone](decisions/sinks-that-fail-alone.md): after its first error, a sink's tokens leave their queue only once it has synced them.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
 - [Rescues and waits](decisions/waits-for-a-rescue-and-the-store.md): the checkpoint before a failure goes on while it makes progress, and a live job outwaits its store.
 - [Floors and endings](decisions/floors-and-endings.md): a floor holds an ending only after a checkpoint.

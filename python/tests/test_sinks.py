@@ -79,7 +79,8 @@ def test_a_sink_has_each_row_once_after_a_kill_a_stall_and_a_failure(empty, star
     empty.submit(network).wait(60)
     assert table(tmp_path, "rows") == [(number, number) for number in range(ROWS)]
     runs, are_fresh, _ = zip(*table(tmp_path, "starts")[1:], strict=True)
-    assert list(runs) == sorted(set(runs)) and are_fresh[0] and not any(are_fresh[-3:])
+    # The kill has set it apart, so the stall costs no run.
+    assert list(runs) == sorted([*set(runs), runs[1]]) and are_fresh[0] and not any(are_fresh[-3:])
     assert any(event["event"] == "stall" and "it is locked" in str(event) for event in job.events())
     with pytest.raises(kahn.BadInput, match="elsewhere"):
         list(job.stream("rows"))

@@ -3,7 +3,8 @@
 /// Marks an error as one that waiting may mend, such as a locked database or a server that is down:
 /// `connect().context(Temporary)?`.
 ///
-/// The job then reports a `stall`, waits a little, and starts again from its checkpoint, for as long as it takes.
+/// The job then reports a `stall`, and tries again for as long as it takes. A sink does so alone, from where `sync` last
+/// returned. For any other process the whole job waits, and starts again from its checkpoint.
 #[derive(Clone, Copy, Debug)]
 pub struct Temporary;
 

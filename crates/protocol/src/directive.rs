@@ -140,6 +140,10 @@ pub enum Notice {
     AskFor(Permit),
     /// This sink of a user's has a `sync`, so it writes outside the store.
     WritesOutside(ProcessId),
+    /// As [`Notice::FailedForNow`], for a user's sink. It can fail alone once it is set apart.
+    SinkFailedForNow(ProcessId, String),
+    /// Why a sink that is set apart gets nowhere, or that it does get on. It is repeated every second.
+    Down(ProcessId, Option<String>),
 }
 
 /// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.

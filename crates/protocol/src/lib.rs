@@ -22,5 +22,6 @@ pub mod load;
 pub mod mend;
 pub mod plan;
 pub mod planted;
+pub mod retries;
 pub mod time;
 pub mod usage;

@@ -54,6 +54,10 @@ impl Shard {
         self.with_snapshots(Snapshots::wait_for_nothing);
     }
 
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.pausing.as_ref().is_some_and(|pausing| pausing.is_frozen)
+    }
+
     pub(crate) fn is_stopped(&self, index: ProcessIndex) -> bool {
         self.pausing.as_ref().is_some_and(|pausing| pausing.doomed.get(&index) == Some(&STOPPED))
     }

@@ -35,14 +35,24 @@ pub(crate) struct Permits {
     /// When the last one that came was asked for, and how many have been too old for a fresh start.
     last: Option<Time>,
     stale: u32,
+    /// One that was asked for before this time is no leave to start afresh.
+    leave_since: Time,
     /// How long the last one took to come.
     waited: Time,
+}
+
+impl Permits {
+    /// A fresh start has come up, of which the leader must hear before it gives leave.
+    pub fn forget_leave(&mut self, now: Time) {
+        self.leave_since = now;
+    }
 }
 
 impl Shard {
     /// Starts sinks afresh, if the log has just shown that this run is the job's latest. If not, this asks.
     pub(crate) fn with_leave_to_start(&mut self, clock: &impl Clock, start: impl FnOnce(&mut Self)) {
-        let Some(asked_at) = self.permits.last.take() else { return self.ask_for_permit() };
+        let last = self.permits.last.take().filter(|&asked_at| asked_at >= self.permits.leave_since);
+        let Some(asked_at) = last else { return self.ask_for_permit() };
         clock.unless_paused(|| {
             if clock.now() < asked_at + (FRESH_FOR << self.permits.stale) {
                 return start(self);
@@ -206,7 +216,8 @@ impl Shard {
     /// For a shard that is frozen, so that a mend finds each sink just where the log has it.
     pub(crate) fn surrender_permits(&mut self) {
         let read = |&index: &ProcessIndex| {
-            let process = &self.processes[index];
+            let process =
+                Some(&self.processes[index]).filter(|it| !it.has_tried_more(self.channels.queues()))?;
             Some((process.id, self.channels.surrender_permit(process.output(0))?))
         };
         let consumed = Vec::from_iter(self.permits.sinks.iter().filter_map(read));

@@ -127,6 +127,10 @@ impl Shard {
             Wait::Read(awaited) => {
                 awaited == index && (queue.pushed() >= queue.wanted() || queue.ending().is_some())
             }
+            Wait::Timer if self.processes[reader].is_apart() => {
+                self.widen_for_attempts(index);
+                false
+            }
             wait => wait == Wait::Ready && end.writer != Some(reader),
         };
         if is_next {

@@ -110,7 +110,10 @@ impl Shard {
     }
 
     /// The process has not fired while it was away, so its positions are still those of its state.
-    pub(crate) fn end_saving(&mut self, saving: Saving) {
+    pub(crate) fn end_saving(&mut self, mut saving: Saving) {
+        if let Some(attempt) = saving.attempt.take() {
+            return self.take_attempt(saving.process, attempt);
+        }
         let (process, checkpoint) = (saving.process, saving.checkpoint);
         match (self.processes.end_saving(saving), checkpoint) {
             (Err(error), _) => return self.fail(process, &error),

@@ -20,7 +20,9 @@ impl Shard {
                 self.repeat_trials();
                 // A queue that spills, or whose share falls, comes to lack room with no news of that.
                 self.processes.indexes().for_each(|index| self.spur(index));
-                let stopped = self.permits.sinks.iter().copied().filter(|&index| self.is_stopped(index));
+                let cannot_fire =
+                    |&index: &ProcessIndex| self.is_stopped(index) || self.why_down(index).is_some();
+                let stopped = self.permits.sinks.iter().copied().filter(cannot_fire);
                 let awaited =
                     Vec::from_iter(stopped).into_iter().map(|index| self.await_permitted(index)).sum();
                 let left = self.processes.indexes().map(|index| self.left_to_stand(index));
@@ -76,7 +78,13 @@ impl Shard {
                 }
                 held.is_waiting |= self.processes[index].is_at_hold(self.channels.queues());
             }
-            held.left = held.left.saturating_add(self.left_to_replay(index));
+            // The bound of a sink that is set apart is beyond all that it may have written, so those tokens need only come.
+            held.left = held.left.saturating_add(match &self.processes[index] {
+                sink if sink.is_apart() => {
+                    self.channels.input_to_replay(sink.output(0)).max(sink.left_outside)
+                }
+                _ => self.left_to_replay(index),
+            });
             held.is_busy |= matches!(self.processes[index].wait, Wait::Ready | Wait::Firing | Wait::Saving);
         }
         held
@@ -93,9 +101,11 @@ impl Shard {
             .fold(self.written_to_replay(index), u64::saturating_add)
     }
 
-    /// The part of that which a stand waits for. The permit of a sink that is kept from a firing may cover that firing.
+    /// The part of that which a stand waits for. The permit of a sink that is kept from a firing may cover that firing, and
+    /// one that is down can repeat nothing.
     pub(crate) fn left_to_stand(&self, index: ProcessIndex) -> u64 {
         match self.is_stopped(index) {
+            _ if self.why_down(index).is_some() => 0,
             true => self.written_to_replay(index),
             false => self.left_to_replay(index).saturating_add(self.left_owed(index)),
         }

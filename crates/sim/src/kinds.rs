@@ -29,6 +29,27 @@ thread_local! {
     pub static METER: RefCell<Meter> = RefCell::default();
     /// What [`Outside`] sinks have done, by job and process.
     pub static OUTSIDE: RefCell<BTreeMap<[usize; 2], Rows>> = RefCell::default();
+    /// When their destination fails them.
+    pub static OUTAGES: RefCell<Outages> = RefCell::default();
+}
+
+/// The temporary errors of [`Outside`] sinks.
+#[derive(Default)]
+pub struct Outages {
+    pub now: Time,
+    /// In each of these spans, one call in so many fails.
+    pub spans: Vec<(std::ops::Range<Time>, u64)>,
+    pub calls: u64,
+    pub has_failed: bool,
+}
+
+fn reach_destination() -> Result<()> {
+    OUTAGES.with_borrow_mut(|Outages { now, spans, calls, has_failed }| {
+        *calls += 1;
+        let fails = spans.iter().any(|(span, every)| span.contains(now) && calls.is_multiple_of(*every));
+        *has_failed |= fails;
+        if fails { Err(anyhow::anyhow!("a simulated outage").context(Temporary)) } else { Ok(()) }
+    })
 }
 
 /// Counts firings, and the virtual time that they take.
@@ -197,8 +218,14 @@ impl Kind for Outside {
         self.sink.declare(declare)
     }
 
-    fn start(&mut self, _: &usize, start: Start) -> Result<()> {
+    fn start(&mut self, &position: &usize, start: Start) -> Result<()> {
         self.is_real = start != Start::Reference;
+        if self.is_real {
+            reach_destination()?;
+            let synced =
+                OUTSIDE.with_borrow(|outside| outside.get(&self.sink.id).map_or(0, |rows| rows.synced));
+            assert!(position <= synced, "a sink goes on from beyond what it has synced");
+        }
         Ok(())
     }
 
@@ -214,6 +241,7 @@ impl Kind for Outside {
                 assert!(written[*position..][..known] == token[..known], "a sink writes other bytes outside");
                 written.extend_from_slice(&token[known..]);
             });
+            reach_destination()?;
         }
         *position += token.len();
         self.sink.fire(&mut (), token, writes)
@@ -221,6 +249,7 @@ impl Kind for Outside {
 
     fn sync(&mut self, &position: &usize) -> Result<()> {
         if self.is_real {
+            reach_destination()?;
             OUTSIDE.with_borrow_mut(|outside| {
                 let Rows { synced, .. } = outside.entry(self.sink.id).or_default();
                 *synced = position.max(*synced);

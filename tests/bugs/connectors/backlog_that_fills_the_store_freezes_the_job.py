@@ -9,7 +9,6 @@ import threading
 import time
 
 import numpy as np
-
 from _connectors import Site, comes_true, is_control, kahn, verdict
 
 MIB = 1 << 20

@@ -58,6 +58,8 @@ pub(crate) struct Planner<'a> {
     /// Whether any has a disk, and so needs a larger `--memory` for the same budget.
     pub has_disks: bool,
     pub audit: bool,
+    /// As in [`ProcessPlan::is_apart`].
+    pub apart: &'a BTreeSet<ProcessId>,
     /// Whether no more memory is to be had by waiting. If its reservations don't fit, the job then starts in the
     /// hope that its queues won't all fill at once, and its workers stop it if they do.
     pub may_overdraw: bool,
@@ -379,6 +381,7 @@ impl Planner<'_> {
                 state_bytes: process.state_bytes + FREE_STATE_BYTES,
                 heap_bytes: process.state_bytes + process.table_bytes + process.scratch_bytes,
                 may_wait: process.may_wait > 0.0,
+                is_apart: self.apart.contains(&id),
                 inputs,
                 outputs,
             });

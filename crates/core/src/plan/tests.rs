@@ -65,6 +65,7 @@ fn with_planner<T>(graph: &Graph, workers: u64, plan: impl FnOnce(Planner) -> T)
         bound: &[],
         has_disks: false,
         audit: false,
+        apart: const { &std::collections::BTreeSet::new() },
         may_overdraw: false,
         grows_largest: false,
     })

@@ -33,7 +33,7 @@ fn keep(news: &News) -> Keep {
         News::Part(part) => Keep::ForCheckpoint(part.number),
         News::StillStalled(..) => Keep::Not,
         News::StoreWait(_) | News::Raised => Keep::Not,
-        News::Notice(Notice::Consumed(_)) => Keep::Not,
+        News::Notice(Notice::Consumed(_) | Notice::Down(..)) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
         News::Notice(Notice::Load(_) | Notice::Setting(..) | Notice::Surveyed(_) | Notice::Replaying(..)) => {
             Keep::Not

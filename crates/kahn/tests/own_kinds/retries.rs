@@ -80,7 +80,10 @@ pub fn a_temporary_error_is_a_stall_and_any_other_fails() {
     fs::write(scene.path("down"), "").unwrap();
     let stall = scene.await_stall("job", "the server is down");
     assert!(stall["cause"].as_str().unwrap().contains("`out`"));
-    eventually("a second try", || scene.events("job", "failure").get(1).map(drop));
+    let started = || fs::metadata(scene.path("sink.pid")).unwrap().modified().unwrap();
+    let first = started();
+    eventually("a second try", || (started() > first).then_some(()));
+    assert_eq!(scene.events("job", "failure").len(), 1, "only its first error ends a run");
     fs::remove_file(scene.path("down")).unwrap();
     let saved = scene.await_saved("job", "out", saved + 8 * 200);
     let words = scene.expect(0, "cat job out").out;

@@ -7,6 +7,7 @@ mod prefetch;
 mod process;
 mod queue;
 mod scope;
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 
@@ -17,5 +18,6 @@ pub(crate) use process::Instance;
 pub use process::{Blocked, Burst, Oversized, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes, checksum};
 pub use scope::{JobRun, Scope, ScopeOwner};
+pub use stand_ins::StandIns;
 
 pub use crate::buffer::renew_spares;

@@ -52,6 +52,10 @@ impl InputPort {
         Self { queue, quota, lease: ReadLease::default(), listed: false }
     }
 
+    pub(super) fn most_tokens(&self) -> u32 {
+        self.quota.most
+    }
+
     /// What the read phase of this firing has taken stays taken.
     #[inline]
     fn return_lease(&mut self, port: usize, queue: &mut Queue, firing: u64, consumed: &mut Vec<usize>) {
@@ -229,6 +233,16 @@ impl Ports {
         for port in detached.written.drain(..) {
             queues[self.outputs[port].queue].take_all(&mut written[port]);
             self.list_written(port);
+        }
+    }
+
+    /// Consumes an input's tokens below an index, as firings would have.
+    pub(super) fn consume_below(&mut self, queues: &mut [Queue], port: usize, end: u64) {
+        let queue = &mut queues[self.inputs[port].queue];
+        if queue.head() < end {
+            (queue.head()..end).for_each(|_| drop(queue.take()));
+            self.reading.push(port);
+            self.consume_from_queues(queues);
         }
     }
 

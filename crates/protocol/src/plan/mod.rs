@@ -132,6 +132,8 @@ pub struct ProcessPlan {
     pub heap_bytes: u64,
     /// Whether its thread runs other processes first.
     pub may_wait: bool,
+    /// It is a user's sink that has had a temporary error, and from now on fails alone.
+    pub is_apart: bool,
     /// Indexes of ends, by port.
     pub inputs: Vec<u32>,
     /// Indexes of ends, by port.

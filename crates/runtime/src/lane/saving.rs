@@ -1,4 +1,4 @@
-//! Threads for the work on a large state, which would hold up a lane or the node.
+//! Threads for the work on a large state, and for the attempts of a sink that is set apart, which would hold up a lane or the node.
 
 use std::sync::Arc;
 
@@ -8,6 +8,9 @@ use kahn_shard::{Order, Saving};
 
 use super::{Lanes, Mail, lower_priority};
 use crate::{crash, memory};
+
+/// A kind's code gets as much here as on a lane.
+const STACK_BYTES: usize = 8 << 20;
 
 impl Lanes {
     pub fn save(self: &Arc<Self>, run: Tenure, thread: u32, mut saving: Box<Saving>) {
@@ -28,11 +31,12 @@ impl Lanes {
 
     fn beside(self: &Arc<Self>, work: impl FnOnce(&Self) + Send + 'static) {
         let lanes = self.clone();
-        let thread = std::thread::Builder::new().name("saving".into()).spawn(move || {
-            lower_priority();
-            work(&lanes);
-            memory::tidy();
-        });
+        let thread =
+            std::thread::Builder::new().name("saving".into()).stack_size(STACK_BYTES).spawn(move || {
+                lower_priority();
+                work(&lanes);
+                memory::tidy();
+            });
         thread.expect("a thread can be started");
     }
 }

@@ -56,6 +56,17 @@ impl Channels {
         input.inputs.iter().zip(&permitted.until).filter_map(firings).min().unwrap_or(u64::MAX)
     }
 
+    /// By port, the index below which a sink may read.
+    pub fn permit_of(&self, output: QueueIndex) -> &[u64] {
+        self.permitted(output).map_or(&[], |(_, permitted)| &permitted.until)
+    }
+
+    /// The same, or more if an earlier run was permitted more.
+    pub fn permitted_earlier(&self, output: QueueIndex) -> Vec<u64> {
+        let Some((_, Permitted { until, earlier, .. })) = self.permitted(output) else { return vec![] };
+        until.iter().zip(earlier.as_ref().unwrap_or(until)).map(|(&now, &earlier)| now.max(earlier)).collect()
+    }
+
     /// By port, the index below which a sink may read, unless it has read all of that.
     pub fn rest_of_permit(&self, output: QueueIndex) -> Option<Vec<u64>> {
         let (input, Permitted { until, .. }) = self.permitted(output)?;

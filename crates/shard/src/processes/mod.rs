@@ -1,7 +1,8 @@
 //! The shard's processes: their instances, what each waits for, and what they have cost.
 //!
-//! `stage` and `saving` have every call of a kind's code, and `sources` the limits that end a stopped job.
+//! `stage`, `saving` and `apart` have every call of a kind's code, and `sources` the limits that end a stopped job.
 
+mod apart;
 mod saving;
 mod settings;
 mod sources;
@@ -18,6 +19,7 @@ use kahn_protocol::plan::{Beyond, ShardPlan};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::StageId;
 
+pub(crate) use self::apart::Attempt;
 pub use self::saving::Saving;
 pub(crate) use self::sources::Limit;
 pub use self::stage::Firing;
@@ -34,7 +36,7 @@ pub(crate) enum Wait {
     Read(QueueIndex),
     /// For this queue to stop being overfull.
     Write(QueueIndex),
-    /// For its clock, or to learn where it ends.
+    /// For its clock, to learn where it ends, or for an attempt.
     Timer,
     /// For its part of a checkpoint to be taken.
     Saving,
@@ -86,6 +88,8 @@ pub(crate) struct Process {
     pub firing_time: Time,
     /// `None` during a long firing, and once it has been closed.
     instance: Option<Box<dyn engine::Process>>,
+    /// It has this instead, while it is an open sink that is set apart.
+    apart: Option<Box<apart::Apart>>,
     /// Its instance is with another thread, which saves it.
     pub is_away: bool,
     /// The size of its serialized state: as declared, and when that was last large.
@@ -130,7 +134,7 @@ impl Process {
 
     /// Whether its kind's code has yet to be synced and dropped.
     pub fn is_open(&self) -> bool {
-        self.instance.is_some() || self.is_away || self.wait == Wait::Firing
+        self.instance.is_some() || self.is_away || self.wait == Wait::Firing || self.is_apart()
     }
 }
 
@@ -210,6 +214,7 @@ impl Processes {
                 settable: None,
                 firing_time,
                 instance: None,
+                apart: None,
                 is_away: false,
                 state_bytes: plan.state_bytes,
                 saved_bytes: 0,

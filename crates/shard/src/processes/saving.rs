@@ -7,10 +7,12 @@ use kahn_network::ProcessId;
 use kahn_process::engine::{Oversized, Process, guarded};
 use kahn_protocol::budget::{Budget, Staged};
 
-use super::Processes;
+use super::apart::discard;
+use super::{Attempt, Processes};
 use crate::index::ProcessIndex;
 
-/// A process on its way to a thread that serializes its state, or back.
+/// A process on its way to a thread that serializes its state, or back. The attempts of a sink that is set apart
+/// travel in the same way.
 pub struct Saving {
     pub(crate) process: ProcessIndex,
     /// The checkpoint that it is for, unless it is for a floor.
@@ -21,9 +23,24 @@ pub struct Saving {
     covered: u64,
     charge: Option<Staged>,
     state: Result<Result<Vec<u8>, Oversized>>,
+    pub(crate) attempt: Option<Attempt>,
 }
 
 impl Saving {
+    pub(super) fn of_attempt(process: ProcessIndex, id: ProcessId, attempt: Attempt) -> Self {
+        let (checkpoint, instance, covered, charge) = Default::default();
+        Self {
+            process,
+            checkpoint,
+            id,
+            instance,
+            covered,
+            charge,
+            state: Ok(Ok(vec![])),
+            attempt: Some(attempt),
+        }
+    }
+
     /// Whose state it is.
     pub fn process_id(&self) -> ProcessId {
         self.id
@@ -31,6 +48,7 @@ impl Saving {
 
     /// Runs the kind's code.
     pub fn save(&mut self) {
+        self.attempt.iter_mut().for_each(Attempt::run);
         let Self { instance: Some(instance), charge: Some(charge), .. } = self else { return };
         self.state = guarded(|| instance.save_within(self.covered)).map(Ok).or_else(|error| {
             let Oversized(size) = error.downcast()?;
@@ -45,10 +63,7 @@ impl Saving {
 impl Drop for Saving {
     /// Its run may have stopped, and a kind may panic as it is dropped.
     fn drop(&mut self) {
-        _ = guarded(|| {
-            self.instance = None;
-            Ok(())
-        });
+        discard(self.instance.take());
     }
 }
 
@@ -65,6 +80,8 @@ impl Processes {
         let process = &self.all[index];
         if !process.is_open() {
             return Ok(Some(vec![]));
+        } else if let Some(apart) = &process.apart {
+            return Ok((apart.state.len() as u64 <= most).then(|| apart.state.clone()));
         }
         // Even finding the size of a large state takes long.
         let is_large = process.saved_bytes > most || process.heap_bytes() > Budget::LARGE_STATE;
@@ -98,7 +115,8 @@ impl Processes {
             instance,
             covered,
             charge: Some(charge),
-            state: Ok(Ok(vec![])),
+            state: Ok(Ok(process.apart.as_ref().map_or(vec![], |apart| apart.state.clone()))),
+            attempt: None,
         }
     }
 

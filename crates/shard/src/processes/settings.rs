@@ -25,13 +25,18 @@ pub(super) struct Settable {
     hold: Option<(u64, u32)>,
 }
 
-struct Maker {
+#[derive(Clone, Copy)]
+pub(super) struct Maker {
     kind: KindEntry,
     heap_bytes: u64,
 }
 
 impl Maker {
-    fn make(&self, params: Params) -> Result<Box<dyn engine::Process>> {
+    pub fn new(kind: &KindEntry, plan: &ProcessPlan) -> Self {
+        Self { kind: *kind, heap_bytes: plan.heap_bytes }
+    }
+
+    pub fn make(&self, params: Params) -> Result<Box<dyn engine::Process>> {
         kahn_network::instantiate_checked(&self.kind, params, Heap::new(Excess::limit(self.heap_bytes)))
     }
 }
@@ -44,7 +49,7 @@ impl Settable {
             schedule.push(*position, serde_json::from_str(values).expect("the leader sends a JSON object"));
         }
         Some(Box::new(Self {
-            maker: Maker { kind: *kind, heap_bytes: plan.heap_bytes },
+            maker: Maker::new(kind, plan),
             schedule,
             planned: plan.changes.last().map_or(0, |(number, ..)| number + 1),
             is_unopened: !plan.changes.is_empty(),
@@ -68,7 +73,10 @@ impl Process {
 
     /// If it has settings, the least position at which none of its firings has begun. One that is over has none.
     pub fn setting_bound(&self, queues: &[Queue]) -> Option<u64> {
-        let (position, step) = self.settable.as_ref()?.schedule.position(&self.ports, queues);
+        let schedule = &self.settable.as_ref()?.schedule;
+        let (position, step) = schedule.position(&self.ports, queues);
+        let tried = self.apart.as_ref().map_or(0, |apart| schedule.counted(&apart.tried).iter().sum());
+        let position = position.max(tried);
         let unwritten = if self.wait == Wait::Firing && self.ports.inputs.is_empty() { step } else { 0 };
         Some(if self.is_open() { position.saturating_add(unwritten + 1) } else { u64::MAX })
     }
@@ -82,12 +90,12 @@ impl Process {
 
     /// Whether it is in the shard, and has reached a change.
     pub fn has_change_due(&self, queues: &[Queue]) -> bool {
-        self.settable.as_ref().filter(|_| self.instance.is_some()).is_some_and(|own| {
+        self.settable.as_ref().filter(|_| self.instance.is_some() || self.is_apart()).is_some_and(|own| {
             own.schedule.next().is_some_and(|next| next <= own.schedule.position(&self.ports, queues).0)
         })
     }
 
-    fn note_next_setting(&mut self) {
+    pub(super) fn note_next_setting(&mut self) {
         let settable = self.settable.as_ref();
         self.setting_at = settable
             .and_then(|own| own.hold.map(|(hold, _)| hold).into_iter().chain(own.schedule.next()).min());
@@ -179,7 +187,7 @@ impl Processes {
     /// Makes the changes that a process has reached. Returns whether it may then fire, which it may not if it is held.
     pub fn change_settings(&mut self, index: ProcessIndex, queues: &[Queue]) -> Result<bool> {
         let process = &mut self.all[index];
-        if process.instance.is_none() {
+        if process.instance.is_none() && !process.is_apart() {
             // It is being saved, which holds it anyway.
             return Ok(true);
         }
@@ -187,9 +195,13 @@ impl Processes {
             let Settable { maker, schedule, scope, .. } =
                 &mut **process.settable.as_mut().expect("it has settings");
             let (position, _) = schedule.position(&process.ports, queues);
-            let instance = process.instance.as_mut().expect("the process is open, and in the shard");
-            let make = |params| maker.make(params);
-            scope.enter(|| guarded(|| schedule.catch_up(instance, (position, Start::Restored), make)))?;
+            if let Some(apart) = &mut process.apart {
+                apart.change_params(schedule.params_at(position)?);
+            } else {
+                let instance = process.instance.as_mut().expect("the process is open, and in the shard");
+                let make = |params| maker.make(params);
+                scope.enter(|| guarded(|| schedule.catch_up(instance, (position, Start::Restored), make)))?;
+            }
         }
         process.note_next_setting();
         Ok(process.firings_before_setting(queues) > 0)

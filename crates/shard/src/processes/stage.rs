@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use kahn_process::engine::heap::Heap;
 use kahn_process::engine::{Blocked, Burst, Ports, Process, Quantum, Queue, Scope, guarded};
 use kahn_process::{Registry, Start, Temporary, is_defined};
 use kahn_protocol::budget::{Budget, Excess};
@@ -12,6 +11,8 @@ use kahn_protocol::directive::Notice;
 use kahn_protocol::plan::ProcessPlan;
 use kahn_protocol::time::Time;
 
+use super::apart::{Apart, discard};
+use super::settings::{Maker, Settable};
 use super::{Processes, Wait};
 use crate::index::ProcessIndex;
 
@@ -91,18 +92,19 @@ impl Processes {
         let kind =
             registry.get(&plan.kind).with_context(|| format!("this build has no kind `{}`", plan.kind))?;
         let process = &mut self.all[index];
-        process.is_own_sink = process.is_sink && registry.is_own(&plan.kind);
-        if process.is_own_sink && Scope::current().run().is_in_copy() {
+        let is_own_sink = process.is_sink && registry.is_own(&plan.kind);
+        if is_own_sink && Scope::current().run().is_in_copy() {
             let cause = "this job came with a copy of a store, and the original may yet write what this sink writes; if this \
                          is to take its place, run `kahn init --restored --take-over`";
             return Err(anyhow::anyhow!(cause).context(Temporary));
         }
-        process.instance = Some(guarded(|| {
-            let (params, heap) =
-                (serde_json::from_str(&plan.params)?, Heap::new(Excess::limit(plan.heap_bytes)));
-            kahn_network::instantiate_checked(kind, params, heap)
-        })?);
-        self.all[index].settable = super::settings::Settable::new(kind, plan);
+        process.is_own_sink = is_own_sink;
+        let (maker, params) = (Maker::new(kind, plan), serde_json::from_str(&plan.params)?);
+        match plan.is_apart {
+            true => process.apart = Some(Apart::new(maker, params)?),
+            false => process.instance = Some(guarded(|| maker.make(params))?),
+        }
+        self.all[index].settable = Settable::new(kind, plan);
         self.all[index].runs_users_code = !kind.is_trusted || kind.runs_other_code;
         self.all[index].left_outside =
             (self.all[index].is_sink && registry.may_write_outside(&plan.kind)).into();
@@ -110,7 +112,8 @@ impl Processes {
             true => kind.runs_other_code.then(|| Box::new(Excess::of_program(budget))),
             false => Some(Box::new(Excess::new(budget, plan.heap_bytes))),
         };
-        match self.all[index].settable.as_ref().is_some_and(|settable| settable.is_unopened) {
+        match plan.is_apart || self.all[index].settable.as_ref().is_some_and(|settable| settable.is_unopened)
+        {
             true => Ok(()),
             false => self.open_instance(index),
         }
@@ -127,8 +130,9 @@ impl Processes {
     #[inline]
     pub fn review_heap(&mut self, index: ProcessIndex, only_if_grown: bool) -> Result<()> {
         let process = &mut self.all[index];
-        let (Some(excess), Some(instance)) = (&mut process.excess, &process.instance) else { return Ok(()) };
-        let count = instance.heap_bytes();
+        let Some(excess) = &mut process.excess else { return Ok(()) };
+        let count = process.instance.as_ref().map(|instance| instance.heap_bytes());
+        let Some(count) = count.or_else(|| process.apart.as_ref()?.heap_bytes()) else { return Ok(()) };
         if only_if_grown && !excess.has_grown(count) {
             return Ok(());
         }
@@ -137,12 +141,16 @@ impl Processes {
 
     pub fn restore(&mut self, index: ProcessIndex, state: &[u8]) -> Result<()> {
         self.all[index].saved_bytes = state.len() as u64;
+        if let Some(apart) = &mut self.all[index].apart {
+            apart.state = state.into();
+            return Ok(());
+        }
         self.call(index, |instance, _| instance.restore(state))
     }
 
     /// Tells a restored process's inputs whose ends it had found, in case its snapshot doesn't say what it had then written.
     pub fn note_ended_inputs(&mut self, index: ProcessIndex, queues: &mut [Queue]) -> Result<()> {
-        for port in self.call(index, |instance, _| Ok(instance.ended_inputs()))? {
+        for port in self.ask(index, |instance| instance.ended_inputs())?.unwrap_or_default() {
             if let Some(input) = self.all[index].ports.inputs.get(port) {
                 queues[input.queue].note_end_seen(u64::MAX);
             }
@@ -266,6 +274,14 @@ impl Processes {
     }
 
     pub fn reads_below(&mut self, index: ProcessIndex, queues: &mut [Queue], limits: &[u64]) -> Result<bool> {
+        let process = &self.all[index];
+        if process.is_apart() {
+            // Only an attempt can tell, so this goes by what the last one lacked.
+            return Ok(process
+                .inputs()
+                .zip(limits)
+                .all(|(queue, &limit)| queues[queue.index()].wanted() <= limit));
+        }
         self.call(index, |instance, ports| Ok(instance.reads_below(queues, ports, limits)))
     }
 
@@ -286,30 +302,33 @@ impl Processes {
     }
 
     pub fn is_paced(&mut self, index: ProcessIndex) -> bool {
-        self.all[index].is_open() && self.call(index, |instance, _| Ok(instance.is_paced())).unwrap_or(false)
+        matches!(self.ask(index, |instance| instance.is_paced()), Ok(Some(true)))
     }
 
     pub fn is_cheap_to_save(&mut self, index: ProcessIndex) -> bool {
-        !self.all[index].is_open()
-            || self.call(index, |instance, _| Ok(instance.is_cheap_to_save())).unwrap_or(true)
+        !matches!(self.ask(index, |instance| instance.is_cheap_to_save()), Ok(Some(false)))
+    }
+
+    /// Gives nothing for a process whose instance is not here.
+    fn ask<T>(&mut self, index: ProcessIndex, question: impl FnOnce(&dyn Process) -> T) -> Result<Option<T>> {
+        let is_here = self.all[index].instance.is_some();
+        is_here.then(|| self.call(index, |instance, _| Ok(question(instance)))).transpose()
     }
 
     /// Syncs a process that will never fire again, and drops it.
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
         self.review_damage(index, 1)?;
-        self.all[index].excess = None;
-        let Some(mut instance) = self.all[index].instance.take() else { return Ok(()) };
+        let instance = self.all[index].instance.take();
+        self.discard(index);
+        let Some(mut instance) = instance else { return Ok(()) };
         guarded(move || instance.sync())
     }
 
     /// Drops a process that has nothing to sync, because it ended in an earlier run or this run has stopped.
     pub fn discard(&mut self, index: ProcessIndex) {
-        self.all[index].excess = None;
-        let instance = self.all[index].instance.take();
-        _ = guarded(move || {
-            drop(instance);
-            Ok(())
-        });
+        let process = &mut self.all[index];
+        process.excess = None;
+        discard((process.instance.take(), process.apart.take()));
     }
 
     #[inline]

@@ -65,7 +65,7 @@ pub(crate) fn describe(process: &Process, channels: &Channels, capacity: &Capaci
     let sink = process.outputs().next().and_then(|queue| channels[queue].sink());
     Snapshot {
         ending: process.ending(),
-        is_first: false,
+        is_first: process.is_unstarted(),
         inputs: process.inputs().map(input).collect(),
         outputs: process.outputs().map(output).collect(),
         written: sink.map(|sink| sink.written).unwrap_or_default(),

@@ -236,6 +236,7 @@ impl Network {
             let (kind, params) = (Script::NAME.into(), serde_json::to_string(&process.script).unwrap());
             processes.push(ProcessPlan {
                 counts_all_inputs: true,
+                is_apart: false,
                 id,
                 kind,
                 stage: 0,

@@ -20,6 +20,7 @@ mod misjudged;
 mod moves;
 mod nights;
 mod noise;
+mod outages;
 mod overload;
 mod own_sinks;
 mod planning;

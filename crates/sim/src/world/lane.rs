@@ -18,7 +18,7 @@ use kahn_shard::{ChannelMessage, Firing, Letter, Message, Order, Report, Shard, 
 use super::{Event, World};
 use crate::calm::Reach;
 use crate::faults::Occasion;
-use crate::kinds::{METER, MISHAP, REGISTRY};
+use crate::kinds::{METER, MISHAP, OUTAGES, REGISTRY};
 
 /// How late an alarm may be noticed during a long firing.
 const WATCH_PERIOD: Time = 20 * MILLISECOND;
@@ -127,6 +127,7 @@ impl World<'_> {
         };
         let (born, lane) = (worker.born, &mut worker.lanes[thread]);
         lane.wake_at = NEVER;
+        OUTAGES.with_borrow_mut(|outages| outages.now = now);
         if now < worker.paused_until.max(lane.busy_until) {
             return self.wake_lane(index, thread, now);
         }
@@ -201,11 +202,15 @@ impl World<'_> {
         let turn = on_own_thread(|| shard.run(clock, |_| {}));
         if !METER.with_borrow_mut(|meter| std::mem::take(&mut meter.has_mishap)) && is_doomed {
             self.mishaps.doomed = None;
-            self.availability.excuse([self.job_of(run)], self.now);
-            self.mishaps.calm.disturb(Reach::Log, self.now);
-            self.halt(run, worker);
+            self.note_failure(run, worker);
         }
         turn
+    }
+
+    fn note_failure(&mut self, run: RunId, worker: usize) {
+        self.availability.excuse([self.job_of(run)], self.now);
+        self.mishaps.calm.disturb(Reach::Log, self.now);
+        self.halt(run, worker);
     }
 
     fn open_mail(
@@ -333,6 +338,13 @@ impl World<'_> {
                 Report::Notice(Notice::Spoiled(_)) => self.tally.add("checkpoints spoiled", 1),
                 Report::Notice(Notice::Failed(process, error)) => {
                     assert!(error.contains(MISHAP), "process {process} failed: {error}")
+                }
+                Report::Notice(Notice::SinkFailedForNow(..)) => {
+                    self.tally.add("sinks that ended a run", 1);
+                    self.note_failure(run, index);
+                }
+                Report::Notice(Notice::Down(_, Some(_))) => {
+                    self.tally.add("reports of sinks that are down", 1)
                 }
                 Report::Notice(Notice::Finding(finding)) => {
                     let now = self.now;

@@ -7,12 +7,12 @@ use bytes::Bytes;
 use kahn_network::changes::{Positions, SettingChange};
 use kahn_network::{Graph, ProcessId};
 use kahn_protocol::checkpoint::{self, PieceEntry, Snapshot};
-use kahn_protocol::ledger::{Checkpoint, Extent, Job, JobChange, JobState, Submission};
+use kahn_protocol::ledger::{Checkpoint, Consumed, Extent, Job, JobChange, JobState, Submission};
 use kahn_protocol::mend::{self, Carried, Difference, Packer, Unaligned, Version};
 
 use super::World;
 use crate::calm::Reach;
-use crate::kinds::REGISTRY;
+use crate::kinds::{OUTAGES, REGISTRY};
 use crate::scenario::Workload;
 
 fn has_late_initial(workload: &Workload) -> bool {
@@ -159,6 +159,11 @@ impl<'a> World<'a> {
         let is_ready = job.pause.as_ref().is_some_and(|pause| pause.is_ready);
         let carried = match difference.carry(job, &entries, &snapshots) {
             Ok(carried) => carried,
+            Err(why) if is_ready && why.is::<Unaligned>() && is_behind_and_down(job, &old, &snapshots) => {
+                self.tally.add("mends refused for a sink that is down", 1);
+                self.end_pause(index, job);
+                return false;
+            }
             Err(why)
                 if why.downcast_ref::<Unaligned>().is_some_and(|it| !(is_ready && it.outlasts_a_stand())) =>
             {
@@ -227,4 +232,15 @@ impl<'a> World<'a> {
             self.change_job(index, JobChange::EndPause);
         }
     }
+}
+
+/// Whether a user's sink may have done more than its snapshot has, and an outage has kept it from repeating that.
+fn is_behind_and_down(job: &Job, graph: &Graph, snapshots: &BTreeMap<ProcessId, Snapshot>) -> bool {
+    let is_behind = |(&id, snapshot): (&ProcessId, &Snapshot)| {
+        let has_read_more = |consumed: &Consumed| consumed.positions[0] > snapshot.inputs[0].position;
+        graph.process(id).kind == "outside"
+            && (job.sink(id).position != snapshot.written
+                || job.sink(id).consumed.as_ref().is_some_and(has_read_more))
+    };
+    OUTAGES.with_borrow(|outages| outages.has_failed) && snapshots.iter().any(is_behind)
 }

@@ -19,7 +19,7 @@ use super::lane::{Lane, Mail};
 use super::{Event, World};
 use crate::calm::Reach;
 use crate::faults::Occasion;
-use crate::kinds::REGISTRY;
+use crate::kinds::{METER, REGISTRY};
 
 const UNIX_AT_START: f64 = 1.8e9;
 
@@ -272,10 +272,13 @@ impl World<'_> {
                 self.post(index, thread, Mail::Order(tenure, order));
             }
             Action::Save(run, thread, mut saving) => {
+                // A sink's attempt takes its time here, and not on a lane.
+                let earlier = METER.with_borrow_mut(|meter| std::mem::take(&mut meter.spent));
                 saving.save();
+                let took = METER.with_borrow_mut(|meter| std::mem::replace(&mut meter.spent, earlier));
                 self.tally.add("large states saved", 1);
                 let (time, mail) = (
-                    self.now + self.random.u64(..2000 * MICROSECOND),
+                    self.now + took + self.random.u64(..2000 * MICROSECOND),
                     Mail::Order(run, Order::Saved(saving)),
                 );
                 self.schedule(time, Event::Post { worker: index, thread, mail: mail.into() });

@@ -163,6 +163,12 @@ impl Job {
             }
             Outcome::Handover(Handover { worker, cause, .. }) => self.hand_over(scope, worker, cause),
             Outcome::Raised(began) => self.move_after(scope, false, began),
+            Outcome::Down(sink, cause) if !self.purpose.is_audit() => {
+                if !placement.apart.insert(sink) {
+                    self.retries.note_error(now, cause.clone());
+                }
+                self.restart(scope, Interruption::Failure(cause.into()));
+            }
             Outcome::Failed { cause, is_temporary, is_sink }
                 if !self.purpose.is_audit()
                     && (is_temporary || is_sink && self.retries.may_be_locked(now, run.is_started())) =>
@@ -184,7 +190,7 @@ impl Job {
                     job.take_outgrown(scope, (process, held), cause, planned)
                 });
             }
-            Outcome::Failed { cause, .. } => self.fail_in(scope, cause),
+            Outcome::Failed { cause, .. } | Outcome::Down(_, cause) => self.fail_in(scope, cause),
             Outcome::Replaying => {
                 if let Purpose::Rescue(rescue) = &mut self.purpose {
                     rescue.gained_at = now;

@@ -1,11 +1,11 @@
 //! What is known of a job's needs, and which workers a run gets by that.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use kahn_network::Graph;
 use kahn_network::placement::{Host, station_of};
+use kahn_network::{Graph, ProcessId};
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::plan::Contact;
 
@@ -56,15 +56,17 @@ pub(super) struct Placement {
     pub order: Order,
     /// Whether its runs try every firing twice.
     pub is_audit: bool,
+    /// The sinks that its runs set apart.
+    pub apart: BTreeSet<ProcessId>,
 }
 
 impl Placement {
     pub fn new(loaded: Loaded) -> Self {
         let costs = Costs::new(&loaded.graph);
         let has_antennas = loaded.graph.processes.iter().any(|process| station_of(process).is_some());
-        let (queued, states, last, wish, lack, order, is_audit, turn) = Default::default();
+        let (queued, states, last, wish, lack, order, is_audit, apart, turn) = Default::default();
         let loaded = Arc::new(loaded);
-        Self { loaded, turn, has_antennas, costs, queued, states, last, wish, lack, order, is_audit }
+        Self { loaded, turn, has_antennas, costs, queued, states, last, wish, lack, order, is_audit, apart }
     }
 
     pub fn is_large(&self, scope: &Scope) -> bool {
@@ -227,6 +229,7 @@ impl Placement {
             bound: &[],
             has_disks: scope.members.iter().any(|(_, member)| member.profile.set_aside > 0),
             audit: self.is_audit,
+            apart: &self.apart,
             may_overdraw: false,
             grows_largest: self.order.grows_largest,
         }

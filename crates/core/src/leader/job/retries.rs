@@ -1,23 +1,19 @@
 //! Which errors of a process are worth another run, and when.
 //!
-//! The whole job starts again from its checkpoint, so a sink is opened afresh and replays what it had not synced.
+//! The whole job starts again from its checkpoint. For a user's sink it does so only once, and at once: the sink is then set
+//! apart, and its shard has it try again alone.
 //!
 //! A worker that has fallen silent may only be paused, and still hold a sink's locks. So for two minutes after one is
 //! lost in that way, every error of a sink counts as temporary. A live worker drops a sink only after its present
 //! firing. So for two minutes after any restart, and for 5 s after a job is submitted again, so does an error in its
 //! `open` or `start`.
 
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::retries::{FIRST_RETRY, LOCKS_LINGER, LONGEST_RETRY};
+use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Backoff;
 
-const FIRST_DELAY: Time = 250 * MILLISECOND;
-const LONGEST_DELAY: Time = 8 * SECOND;
 /// A run that has lasted this long was a success, and the delay starts again.
 const CALM: Time = 60 * SECOND;
-/// A worker that was left for dead may only be paused, with its sinks' locks still held. For this long, any error of
-/// a sink is put down to that. A live worker lets go of them only after their present firings, so an error in
-/// starting a sink is put down to that for as long.
-const ZOMBIE_TIME: Time = 120 * SECOND;
 /// A job that is submitted again may have been stopped a moment ago. But its user waits to hear whether it can start.
 const STOPPED_TIME: Time = 5 * SECOND;
 
@@ -34,7 +30,7 @@ impl Default for Retries {
         Self {
             zombie_until: 0,
             lingering_until: 0,
-            backoff: Backoff::new(FIRST_DELAY, LONGEST_DELAY),
+            backoff: Backoff::new(FIRST_RETRY, LONGEST_RETRY),
             last: None,
         }
     }
@@ -43,12 +39,12 @@ impl Default for Retries {
 impl Retries {
     /// A run has ended with workers that may still be alive.
     pub fn note_zombie(&mut self, now: Time) {
-        self.zombie_until = now + ZOMBIE_TIME;
+        self.zombie_until = now + LOCKS_LINGER;
     }
 
     /// A run that had started has ended.
     pub fn note_end(&mut self, now: Time) {
-        self.lingering_until = now + ZOMBIE_TIME;
+        self.lingering_until = now + LOCKS_LINGER;
     }
 
     /// The job had run, and has been submitted again.

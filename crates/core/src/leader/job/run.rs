@@ -77,6 +77,8 @@ pub(super) enum Outcome {
         is_temporary: bool,
         is_sink: bool,
     },
+    /// A user's sink has had a temporary error, with this cause.
+    Down(ProcessId, String),
     /// A process holds so much that its worker has no room for more. Unless another has, it fails for this cause.
     Outgrown {
         process: ProcessId,

@@ -67,6 +67,11 @@ impl Queue {
         self.wanted = self.head + self.taken + 1;
     }
 
+    /// Says that the reader has come for the tokens below this index.
+    pub(crate) fn want_below(&mut self, index: u64) {
+        self.wanted = self.wanted.max(index);
+    }
+
     /// Says that the reader has found the end, and had then written at most so many tokens to its first output.
     pub fn note_end_seen(&mut self, written: u64) {
         self.written_at_end.get_or_insert(written);

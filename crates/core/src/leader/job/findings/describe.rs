@@ -110,6 +110,9 @@ impl Describer<'_> {
                         format!("`{name}` has been still for {seconds:.1} s, and waits for its thread")
                     }
                     Activity::Running => format!("`{name}` is running"),
+                    Activity::Quiet if self.graph.process(process).role == kahn_process::Role::Sink => {
+                        format!("sink `{name}` is down, or slow")
+                    }
                     Activity::Quiet => {
                         return (format!("the source `{name}` has sent no whole token"), Some(seconds));
                     }

@@ -182,6 +182,15 @@ impl Findings {
         scope.record_stall(vec![name], cause);
     }
 
+    /// The job's status shows a sink's error for as long as it has one.
+    pub fn note_down(&mut self, scope: &mut Scope, sink: ProcessId, name: String, error: Option<String>) {
+        let Some(error) = error else { return self.open_stalls.note_up(sink) };
+        let cause = Cause::from(format!("sink `{name}` is down, and keeps trying: {error}"));
+        if self.open_stalls.note_down(Stall { sink, since: scope.io.unix, cause: cause.clone() }) {
+            self.record_stall(scope, vec![name], cause);
+        }
+    }
+
     /// Its event was logged by an earlier leader.
     pub fn take_over_stall(&mut self, scope: &Scope, sink: ProcessId, waited: Time, cause: Cause) {
         self.open_stalls

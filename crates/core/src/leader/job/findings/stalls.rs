@@ -47,9 +47,11 @@ fn saved(job: &Job, sink: ProcessId) -> Option<u64> {
     job.sinks.get(&sink).map(|sink| sink.position.bytes)
 }
 
-/// The stalls that have not ended. The job's status has the longest.
+/// The stalls that have not ended. The job's status has the longest, or first that of a sink that is down.
 pub(super) struct OpenStalls {
     by_sink: BTreeMap<ProcessId, Open>,
+    /// These explain others, and no detector finds them.
+    down: BTreeMap<ProcessId, Stall>,
     logged: Option<Stall>,
     /// The sinks whose latest stall had no event, and so needs none at its end.
     eventless: BTreeSet<ProcessId>,
@@ -68,7 +70,8 @@ impl OpenStalls {
             (stall.sink, Open { stall: stall.clone(), saved, has_outlived: false, is_doubted: true })
         };
         let by_sink = logged.iter().map(open).collect();
-        Self { by_sink, logged, eventless: BTreeSet::new(), replayed_at: scope.io.now, has_doubts: true }
+        let (down, eventless) = Default::default();
+        Self { by_sink, down, logged, eventless, replayed_at: scope.io.now, has_doubts: true }
     }
 
     pub fn begin(&mut self, job: &Job, mut stall: Stall) {
@@ -81,6 +84,17 @@ impl OpenStalls {
             .insert(stall.sink, Open { stall, saved, has_outlived: earlier.is_some(), is_doubted: false });
     }
 
+    /// Returns whether the sink has been up until now.
+    pub fn note_down(&mut self, stall: Stall) -> bool {
+        let since = self.down.get(&stall.sink).map_or(stall.since, |known| known.since);
+        self.eventless.remove(&stall.sink);
+        self.down.insert(stall.sink, Stall { since, ..stall }).is_none()
+    }
+
+    pub fn note_up(&mut self, sink: ProcessId) {
+        self.down.remove(&sink);
+    }
+
     pub fn take_over(&mut self, job: &Job, stall: Stall) {
         let saved = saved(job, stall.sink);
         let open = self.by_sink.entry(stall.sink);
@@ -89,6 +103,7 @@ impl OpenStalls {
 
     /// These processes, which are in order, start again from their floors.
     pub fn note_life(&mut self, now: Time, processes: &[ProcessId]) {
+        self.down.retain(|id, _| processes.binary_search(id).is_err());
         self.by_sink.retain(|id, open| {
             let is_replaced = processes.binary_search(id).is_ok();
             (open.has_outlived, open.is_doubted) = (true, open.is_doubted || is_replaced);
@@ -134,11 +149,16 @@ impl OpenStalls {
         }
         let is_open =
             |logged: &Stall| self.by_sink.get(&logged.sink).is_some_and(|open| open.stall == *logged);
-        if self.logged.as_ref().map_or(self.by_sink.is_empty(), is_open) {
+        let by_age = |one: &&Stall, other: &&Stall| one.since.total_cmp(&other.since);
+        let down = self.down.values().min_by(by_age);
+        let is_current = match &self.logged {
+            logged if down.is_some() => logged.as_ref() == down,
+            logged => logged.as_ref().map_or(self.by_sink.is_empty(), is_open),
+        };
+        if is_current {
             return;
         }
-        let stalls = self.by_sink.values().map(|open| &open.stall);
-        let longest = stalls.min_by(|one, other| one.since.total_cmp(&other.since)).cloned();
+        let longest = down.or_else(|| self.by_sink.values().map(|open| &open.stall).min_by(by_age)).cloned();
         scope.commit(RunChange::Stalled(longest.clone()));
         if let (Some(ended), None) = (std::mem::replace(&mut self.logged, longest), &self.logged)
             && !self.eventless.contains(&ended.sink)
