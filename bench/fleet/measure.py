@@ -93,7 +93,8 @@ def sample(job: str) -> tuple[Json, Json]:
     asked = time.time()
     status = json.loads(kahn("status", job, "--json", timeout=PATIENCE))
     listing = json.loads(kahn("workers", "--json", timeout=PATIENCE))
-    kinds = listing["jobs"].get(job, {}).get("kinds", {})
+    usage = listing["jobs"].get(job, {})
+    kinds = usage.get("kinds", {})
     live = (status.get("live_sources") or {}).values()
     return status, {
         "time": round(time.time(), 2),
@@ -108,7 +109,8 @@ def sample(job: str) -> tuple[Json, Json]:
         "journalled": min((it["durable"] for it in live if it["durable"] is not None), default=None),
         "gap_bytes": sum(source["gap_bytes"] for source in live),
         "disks_last": status.get("disks", {}).get("seconds_left"),
-        "hops": status.get("hops"),
+        "hops": status.get("hops") and status["hops"] | {"workers": []},
+        "holdups": usage.get("holdups"),
     }
 
 

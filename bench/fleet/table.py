@@ -109,6 +109,25 @@ def phases(start: float, workers: list[Machine]) -> Cells:
     )
 
 
+def holdups(run: Json) -> Cells:
+    """By the job's own account, which does not go by what the hosts withhold."""
+    looks = [sample["holdups"] for sample in run["samples"] if sample["holdups"]]
+    causes: Counter[str] = Counter()
+    slowest = everyone = 0.0
+    for look in looks:
+        causes.update(look["causes"])
+        seats = sorted(look["workers"], key=lambda seat: -seat["cores"]["withheld"])
+        slowest += sum(seat["share"] for seat in seats[: len(seats) // 10])
+        everyone += sum(seat["share"] for seat in seats)
+    shares = ((cause, share / len(looks)) for cause, share in causes.most_common())
+    yield (
+        "the sinks waited for",
+        ", ".join(f"{cause} {share:.0%}" for cause, share in shares if share >= 0.005),
+    )
+    if everyone:
+        yield "of waits for workers, for the tenth that was slowest just then", f"{slowest / everyone:.0%}"
+
+
 def requests(run: Json) -> Cells:
     yield "a plain put of 256 kB: median; slowest 1%", typical_and_slowest(run["puts"])
     looks = typical_and_slowest([sample["took"] for sample in run["samples"]])
@@ -123,7 +142,15 @@ def column(file: Path, folder: Path) -> dict[str, str]:
     workers, servers = (machines(folder, role, start, end) for role in ("worker", "s3"))
     usual = statistics.median(it.rise("computing") for it in workers)
     workers = [it for it in workers if it.rise("computing") > SPARE * usual]
-    return dict([*outcome(run), *limits(run, workers, servers), *phases(start, workers), *requests(run)])
+    return dict(
+        [
+            *outcome(run),
+            *limits(run, workers, servers),
+            *phases(start, workers),
+            *holdups(run),
+            *requests(run),
+        ]
+    )
 
 
 def main() -> None:
