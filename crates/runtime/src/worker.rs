@@ -165,9 +165,17 @@ async fn listen_early(config: &WorkerConfig) -> Result<Option<Early>> {
     Ok(Some(Early { holder, budget, _port }))
 }
 
-/// A worker may be started before its store, or while that is down. Antennas do not wait for that.
-async fn open_store(config: &WorkerConfig) -> Result<(Store, Option<(Service, Budget)>)> {
-    let mut opening = std::pin::pin!(Patience::await_store(|| Store::open(&config.store)));
+/// A worker may be started before its store, or while that is down. Antennas do not wait for that, so the opening has all
+/// that a listener needs of the store.
+async fn open_store(config: &WorkerConfig) -> Result<((Store, Journal), Option<(Service, Budget)>)> {
+    let mut opening = std::pin::pin!(async {
+        let store = Patience::await_store(|| Store::open(&config.store)).await?;
+        let journal = Journal::with_room(store.clone(), config.memory / READS_PART);
+        if config.disk.is_some() {
+            Service::read_map(&journal).await?;
+        }
+        anyhow::Ok((store, journal))
+    });
     if let Ok(store) = tokio::time::timeout(OPENING_TIME, &mut opening).await {
         return Ok((store?, None));
     }
@@ -199,7 +207,7 @@ async fn open_store(config: &WorkerConfig) -> Result<(Store, Option<(Service, Bu
 
 async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> Result<()> {
     let mut terminations = signal(SignalKind::terminate())?;
-    let (store, early) = tokio::select! {
+    let ((store, journal), early) = tokio::select! {
         opened = open_store(&config) => opened?,
         _ = terminations.recv() => return Ok(()),
     };
@@ -211,7 +219,6 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let id = getrandom::u64().map_err(|error| anyhow::anyhow!("no random numbers: {error}"))?;
     let contact = Contact { id, address: kahn_transport::advertised_address(listener.local_addr()) };
     tracing::info!("worker {id:x} listens on {}", contact.address);
-    let journal = Journal::with_room(store.clone(), config.memory / READS_PART);
     // `KAHN_RELAYS` sends streams through a third worker when their own path is dead, so that a night rides out silent
     // pairs. It is off since it has not run on a large cluster, where starved machines look silent. Set it on all
     // workers of a network whose links fail in pairs. See journal/decisions/resumable-streams.md.

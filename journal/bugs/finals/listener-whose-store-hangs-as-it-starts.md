@@ -10,6 +10,8 @@ If etcd stops answering within that stretch, the worker takes no packet until it
 **The cause.** `open_store` in `crates/runtime/src/worker.rs` goes by the disk's map only if `Store::open` takes over half a second. After a quicker opening, `serve` waits without limit for the array's log, in
 `Service::needed_memory` and `Service::start`. Only then is the UDP socket bound.
 
-**A suggested fix.** Count the first read of the array's log as part of the opening, so that the same half second covers it.
+**The fix.** The first read of the array's log is part of the opening, so the same half second covers it. The budget and the listener go by what was read then.
+
+**The cost.** With a slow store, more starts go by the disk's map at first.
 
 **The test.** `tests/bugs/finals/listener_whose_store_hangs_as_it_starts_hears_nothing.py`. 36bdd967 fails it too.

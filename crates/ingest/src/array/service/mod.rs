@@ -62,10 +62,15 @@ impl Service {
         worker_memory / 8
     }
 
+    /// Waits for the store's map. Nothing up to [`Service::join`] needs the store again.
+    pub async fn read_map(journal: &Journal) -> Result<()> {
+        journal.troubles.persist(|| journal.array().map()).await.map(drop)
+    }
+
     /// What the map needs the worker at an address to set aside.
     pub async fn needed_memory(journal: &Journal, address: SocketAddr) -> Result<u64> {
-        let map = journal.troubles.persist(|| journal.array().map()).await?;
-        Ok(map.map_or(0, |map| map.memory_of(address)))
+        let log = journal.troubles.persist(|| journal.array().log()).await?;
+        Ok(log.view().state.map.as_ref().map_or(0, |map| map.memory_of(address)))
     }
 
     /// Opens the disk, and takes packets at `listen`. The map knows this worker by its `address`. It must then
