@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Workers talk only to builds with the same number. Raise it whenever a message changes.
-const PROTOCOL: u32 = 13;
+pub(crate) const PROTOCOL: u32 = 13;
 /// A worker's plan for the largest network is the longest frame.
 const LONGEST_FRAME: u32 = 1 << 30;
 
@@ -39,10 +39,13 @@ pub(crate) async fn greet(mut stream: Stream, greeting: Greeting) -> io::Result<
     Ok(stream)
 }
 
-pub(crate) async fn read_greeting(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Greeting> {
-    match read(stream).await? {
-        (PROTOCOL, greeting) => Ok(greeting),
-        (other, _) => Err(io::Error::other(format!("it speaks protocol {other}, and this build {PROTOCOL}"))),
+/// The inner error is the protocol of a build that has another. Its greeting may have any form.
+pub(crate) async fn read_greeting(
+    stream: &mut (impl AsyncRead + Unpin),
+) -> io::Result<Result<Greeting, u32>> {
+    match postcard::take_from_bytes(&read_frame(stream).await?).map_err(io::Error::other)? {
+        (PROTOCOL, rest) => postcard::from_bytes(rest).map(Ok).map_err(io::Error::other),
+        (other, _) => Ok(Err(other)),
     }
 }
 
@@ -62,13 +65,17 @@ pub(crate) async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl S
 }
 
 pub(crate) async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    postcard::from_bytes(&read_frame(stream).await?).map_err(io::Error::other)
+}
+
+async fn read_frame(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
     let length = stream.read_u32_le().await?;
     if length > LONGEST_FRAME {
         return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
     }
     let mut frame = vec![0; length as usize];
     stream.read_exact(&mut frame).await?;
-    postcard::from_bytes(&frame).map_err(io::Error::other)
+    Ok(frame)
 }
 
 #[cfg(test)]

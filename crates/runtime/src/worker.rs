@@ -30,6 +30,7 @@ use crate::gathering::Puts;
 use crate::inputs::{Event, Inputs};
 use crate::lane::Lanes;
 use crate::peers::Peers;
+use crate::releases::{self, Redials, Strangers};
 use crate::requests::Storage;
 use crate::spilling::Spiller;
 use crate::upkeep::keep_watch;
@@ -299,6 +300,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     let storage = Storage::new(store.clone(), journal, puts, config.memory);
     let mut driver = Driver::new(store.clone(), storage, bulk.clone(), inputs, lanes, runs);
     let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));
+    let mut redials = Redials::default();
     loop {
         memory::tidy();
         let began = Instant::now();
@@ -314,6 +316,8 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
                     }
                 }
                 return Ok(());
+            } else if let Action::Dial(_, leader) = action {
+                redials.note(leader, &credentials);
             }
             driver.carry_out(action);
         }
@@ -369,6 +373,7 @@ async fn accept(
     peers: Arc<Peers>,
     inputs: Inputs,
 ) {
+    let strangers = Arc::new(Strangers::default());
     loop {
         let mut stream = match listener.accept().await {
             Ok(stream) => stream,
@@ -379,10 +384,12 @@ async fn accept(
             }
         };
         let (puts, peers, inputs) = (puts.clone(), peers.clone(), inputs.clone());
-        let holder = holder.clone();
+        let (holder, strangers) = (holder.clone(), strangers.clone());
         tokio::spawn(async move {
             let Ok(start) = stream.read_u32_le().await else { return };
-            if start == HOLDER_GREETING {
+            if start == releases::QUESTION {
+                return strangers.answer(stream).await;
+            } else if start == HOLDER_GREETING {
                 return holder.map_or((), |holder| holder.accept(stream, peers.streams.clone()));
             } else if start == RESUMPTION_GREETING {
                 return peers.streams.resume(stream).await.unwrap_or(());
@@ -391,9 +398,10 @@ async fn accept(
             }
             let greeting = wire::read_greeting(&mut (&start.to_le_bytes()[..]).chain(&mut stream)).await;
             match greeting {
-                Ok(Greeting::Offers) => _ = puts.gatherer.serve(stream).await,
-                Ok(Greeting::Control { from, end }) => inputs.send(Event::Accepted(stream, from, end)),
-                Ok(Greeting::Shards { from, to, end }) => peers.accept(stream, from, to, end).await,
+                Ok(Ok(Greeting::Offers)) => _ = puts.gatherer.serve(stream).await,
+                Ok(Ok(Greeting::Control { from, end })) => inputs.send(Event::Accepted(stream, from, end)),
+                Ok(Ok(Greeting::Shards { from, to, end })) => peers.accept(stream, from, to, end).await,
+                Ok(Err(protocol)) => strangers.refuse(&stream, protocol),
                 Err(error) => tracing::info!("a connection was dropped: {error}"),
             }
         });

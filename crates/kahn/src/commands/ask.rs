@@ -42,9 +42,14 @@ pub async fn ask_leader<T>(
         client.refresh().await?;
         // Waiting for a silent leader takes longer than replacing it.
         if Instant::now() >= deadline && client.leader().is_none_or(|leader| Some(leader) == asked) {
-            return Err(error);
+            return Err(other_releases(client).await.into_iter().fold(error, anyhow::Error::context));
         }
     }
+}
+
+/// What the leader promptly shows of builds that cannot talk to this one.
+pub async fn other_releases(client: &Client) -> Option<String> {
+    timeout(STATUS_PATIENCE, kahn_runtime::other_releases(client.store(), client.leader()?)).await.ok()?
 }
 
 /// The workers and the counters, if the job has not stopped and the leader gives them promptly.

@@ -19,7 +19,7 @@ use kahn_watch::{
 use serde::Serialize;
 use tokio::time::timeout;
 
-use super::ask::overview_now;
+use super::ask::{other_releases, overview_now};
 use super::{JobArgument, StoreArgument};
 use crate::floor_status::Floors;
 use crate::journal_status::JournalStatus;
@@ -61,6 +61,8 @@ struct FullStatus<'a> {
     confirmed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     store_trouble: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    other_releases: Option<String>,
 }
 
 /// What a job's queues have on disks.
@@ -85,7 +87,10 @@ impl Status {
         let name = &self.job.name;
         let mut client =
             Client::open_to_look_at(&self.job.store.location, name).await?.look_for_leader().await?;
-        let (mut journal, mut now, unfit_workers) = sample(&client, name).await?;
+        let has_stopped = client.job(name)?.state.has_stopped();
+        let releases = async { if has_stopped { None } else { other_releases(&client).await } };
+        let (sampled, other_releases) = tokio::join!(sample(&client, name), releases);
+        let (mut journal, mut now, unfit_workers) = sampled?;
         let is_running = client.status(name)?.state == JobState::Running;
         let (mut before, mut outline) = (None, None);
         let later = tokio::time::sleep(TREND_SPAN);
@@ -145,6 +150,7 @@ impl Status {
                 no_checkpoint,
                 confirmed,
                 store_trouble,
+                other_releases,
             });
         }
         let facts = [
@@ -163,6 +169,7 @@ impl Status {
             ),
             ("workers", status.origin.map(|_| status.workers.len().to_string())),
             ("unfit", unfit_workers),
+            ("releases", other_releases),
             ("started", status.origin.map(local_time)),
             ("stopping", status.stop.map(|stop| local_time(stop.asked_at))),
             ("stopped", status.stopped_at.map(local_time)),
