@@ -60,7 +60,7 @@ with Site() as site:
             site.call("set", "job", "scale", f"gain={gain + 1}")
             until(lambda gain=gain: gains()[-1] == gain + 1, 90, "the change is made")
             worker.kill()
-    mend = site.call("submit", network_file("ones"), "--mend", "--keep-state", "scale", check=False)
+    mend = site.call("submit", network_file("ones"), "--mend", "--afresh", "scale", check=False)
     site.call("cancel", "job")
     saved = gains()
     (site.dir / "status.json").write_bytes(site.call("status", "job", "--json").stdout)

@@ -31,6 +31,8 @@ with Site() as site:
     has_waited, before = run.poll() is None, site.saved("job")
     if has_waited:
         until(lambda: site.saved("job") > before, 60, "the job goes on")
+        # `rm` may come to this first. If it takes the log first, the missing folder can end `run` sooner.
+        (disk / "store/kahn-store.json").unlink()
         until(lambda: site.execute("rm", "-r", site.store, check=False).returncode == 0, 30, "it is deleted")
         comes_true(lambda: run.poll() is not None, 30)
     site.execute("umount", "--lazy", data)
