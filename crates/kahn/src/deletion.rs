@@ -5,25 +5,30 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use kahn_store::{DESCRIPTOR, Store};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, statx};
 use rustix::io::Errno;
 
 const LOOK_GAP: Duration = Duration::from_millis(500);
 
-/// A mount's id, and its device.
-type Mount = (u64, u32, u32);
+/// Where a file system is mounted, and its device. A mount's id would not do, since it has another when it comes back.
+type Mount = (PathBuf, u32, u32);
 
 /// Returns once the store's descriptor is gone from a file system that is still mounted in its place. Nothing is held open,
 /// since that would refuse an unmount.
 pub async fn store_deleted(store: &Store) -> anyhow::Error {
     let path = PathBuf::from(store.to_string()).join(DESCRIPTOR);
-    if let Some((path, Some(home))) = off_thread(move || path.canonicalize().ok().map(with_mount)).await {
+    if let Some(path) = off_thread(move || path.canonicalize().ok()).await {
+        let mut home = None;
         loop {
-            tokio::time::sleep(LOOK_GAP).await;
             let path = path.clone();
-            if off_thread(move || mount_that_lacks(&path)).await == Some(home) {
-                return anyhow!("the store {store} has been deleted or moved, and the job with it");
+            match off_thread(move || look_for(&path)).await {
+                Some((true, mount)) => home = Some(mount),
+                Some((false, mount)) if home.as_ref() == Some(&mount) => {
+                    return anyhow!("the store {store} has been deleted or moved, and the job with it");
+                }
+                _ => {}
             }
+            tokio::time::sleep(LOOK_GAP).await;
         }
     }
     std::future::pending().await
@@ -33,19 +38,18 @@ async fn off_thread<T: Send + 'static>(look: impl FnOnce() -> Option<T> + Send +
     tokio::task::spawn_blocking(look).await.ok()?
 }
 
-fn with_mount(path: PathBuf) -> (PathBuf, Option<Mount>) {
-    let mount = mount_of(&path).ok();
-    (path, mount)
-}
-
-fn mount_of(path: &Path) -> Result<Mount, Errno> {
+fn stat(path: &Path) -> Result<Statx, Errno> {
     statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID)
-        .map(|found| (found.stx_mnt_id, found.stx_dev_major, found.stx_dev_minor))
 }
 
-/// That of the nearest folder above a file that is missing.
-fn mount_that_lacks(path: &Path) -> Option<Mount> {
-    let (missing, mount) = path.ancestors().map(mount_of).enumerate().find(|it| it.1 != Err(Errno::NOENT))?;
-    // It may have been mounted again between two of those looks.
-    mount.ok().filter(|_| missing > 0 && mount_of(path) == Err(Errno::NOENT))
+/// Whether a file is there, and the mount that its path leads to.
+fn look_for(path: &Path) -> Option<(bool, Mount)> {
+    let is_missing = |path: &&Path| stat(path).is_err_and(|error| error == Errno::NOENT);
+    let nearest = path.ancestors().find(|path| !is_missing(path))?;
+    let mount_of = |path| stat(path).ok().map(|it| (it.stx_mnt_id, it.stx_dev_major, it.stx_dev_minor));
+    let mount @ (_, major, minor) = mount_of(nearest)?;
+    let point = nearest.ancestors().take_while(|&above| mount_of(above) == Some(mount)).last()?;
+    // It may have been mounted or unmounted between those looks.
+    let is_there = nearest == path;
+    (is_there != is_missing(&path)).then(|| (is_there, (point.to_owned(), major, minor)))
 }
