@@ -57,11 +57,11 @@ pub(crate) struct Redials(Option<(Contact, u32)>);
 
 impl Redials {
     /// Only a leader that is dialled again is asked, since hundreds of workers dial a new one at once.
-    pub fn note(&mut self, leader: Contact, credentials: &Credentials) {
+    pub fn note(&mut self, leader: Contact, store: &Store) {
         let earlier = self.0.filter(|(last, _)| *last == leader).map_or(0, |(_, count)| count);
         self.0 = Some((leader, earlier.saturating_add(1)));
         if earlier == 1 {
-            let credentials = credentials.clone();
+            let credentials = store.credentials();
             tokio::spawn(async move {
                 if let Err(mismatch) = refused_by(leader.address, &credentials).await {
                     tracing::warn!("{mismatch}");

@@ -317,7 +317,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
                 }
                 return Ok(());
             } else if let Action::Dial(_, leader) = action {
-                redials.note(leader, &credentials);
+                redials.note(leader, &store);
             }
             driver.carry_out(action);
         }

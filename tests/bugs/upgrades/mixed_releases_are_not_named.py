@@ -42,12 +42,8 @@ def silent(old, old_leads):
 
 
 olds = [os.environ[name] for name in (["KAHN"] if CONTROL else ["RELEASE_36BDD967", "RELEASE_FBD7538B"])]
-wrong = [
-    (old, old_leads, names)
-    for old in olds
-    for old_leads in (True, False)
-    if (names := silent(old, old_leads))
-]
+trials = ((old, old_leads, silent(old, old_leads)) for old in olds for old_leads in (True, False))
+wrong = next((trial for trial in trials if trial[-1]), None)
 verdict(
     wrong and f"these are wrong, by the build and whether it leads: {wrong}",
     "each says whether the releases differ",

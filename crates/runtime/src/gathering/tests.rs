@@ -30,7 +30,7 @@ async fn objects_with(health: Health) -> usize {
         while let Ok(mut stream) = listener.accept().await {
             let gatherer = gatherer.clone();
             tokio::spawn(async move {
-                wire::read_greeting(&mut stream).await?;
+                _ = wire::read_greeting(&mut stream).await?;
                 match health {
                     Health::Well | Health::Full => gatherer.serve(stream).await,
                     Health::Silent => std::future::pending().await,

@@ -252,10 +252,10 @@ mod tests {
         let answering = async {
             let began = Instant::now();
             while began.elapsed() < outage {
-                wire::read_greeting(&mut listener.accept().await?).await?;
+                _ = wire::read_greeting(&mut listener.accept().await?).await?;
             }
             let mut stream = listener.accept().await?;
-            wire::read_greeting(&mut stream).await?;
+            _ = wire::read_greeting(&mut stream).await?;
             wire::write(&mut stream, &id).await.map(|()| stream)
         };
         tokio::try_join!(dial(Contact { id: 1, ..to }, to, &streams, None, timeout), answering).map(drop)
