@@ -53,7 +53,7 @@ pub struct LocalCluster {
     #[command(flatten)]
     http: Http,
     #[command(flatten)]
-    switches: Switches,
+    pub(super) switches: Switches,
 }
 
 /// An observation whose sky is sent to the workers, and the directory for their disks.

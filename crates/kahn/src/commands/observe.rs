@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use bytemuck::Pod;
 use clap::Args;
+use jiff::Timestamp;
 use kahn_client::{Client, Cursor, Selection, bad_input};
 use kahn_network::{ByteSize, Graph, Network, ProcessId};
 use kahn_process::Registry;
@@ -83,6 +84,10 @@ impl Observe {
         }
         // The reference executor needs no antennas to say what they would give.
         self.observation.live &= self.reference.is_none();
+        if self.cluster.switches.mend && self.observation.array.is_some() {
+            self.observation.begun =
+                start_of(&self.cluster.store.open().await?, &self.observation.name).await?;
+        }
         let network = self.observation.network().map_err(bad_input)?;
         let graph = network.resolve(registry).map_err(bad_input)?;
         self.observation.doubts()?.into_iter().for_each(note);
@@ -136,6 +141,13 @@ impl Observe {
         }
         Ok(Exit::Success)
     }
+}
+
+/// The second in which the job of this name began to observe, if there is one.
+async fn start_of(client: &Client, name: &str) -> Result<Option<Timestamp>> {
+    let Some(job) = client.ledger().jobs.get(name) else { return Ok(None) };
+    let site = instrument(&client.network(job).await?).and_then(|it| it.site);
+    Ok(site.map(|site| Timestamp::from_second(site.start as i64)).transpose()?)
 }
 
 /// An observation's array, band and sky, or `None` for any other network.

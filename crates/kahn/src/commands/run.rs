@@ -39,7 +39,7 @@ pub struct Switches {
     accept_new_build: bool,
     /// Have the job of this name go on with this network and this build, from where it is
     #[arg(long, conflicts_with = "accept_new_build")]
-    mend: bool,
+    pub(super) mend: bool,
     /// With --mend: these processes, or stages, start from their first state
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "mend")]
     afresh: Vec<String>,

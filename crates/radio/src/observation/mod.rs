@@ -26,7 +26,7 @@ mod wiring;
 use std::path::{Path, PathBuf};
 
 use jiff::Timestamp;
-use kahn_network::Network;
+use kahn_network::{Network, limits};
 use kahn_process::prelude::*;
 use kahn_recordings::{Faults, Maker, StatedBand, Writer};
 
@@ -114,6 +114,9 @@ pub struct Observation {
     /// The time of the first sample, such as 2027-01-05T14:00:00Z, in place of the array file's or the recordings'
     #[arg(long, value_name = "TIME", requires = "array")]
     pub start: Option<Timestamp>,
+    /// The start of the live night that is being mended, which holds unless another is stated.
+    #[arg(skip)]
+    pub begun: Option<Timestamp>,
     /// What the antennas sample.
     #[command(flatten)]
     pub tuning: Tuning,
@@ -141,6 +144,7 @@ impl Default for Observation {
             input: None,
             array: None,
             start: None,
+            begun: None,
             tuning: Tuning::default(),
             rulings: Rulings::default(),
         }
@@ -196,7 +200,18 @@ impl Observation {
     /// The network that makes the observation.
     pub fn network(&self) -> Result<Network> {
         let plan = self.plan()?;
-        plan.changes.apply(wiring::network(&self.name, &plan)?)
+        let network = wiring::network(&self.name, &plan)?;
+        let (inputs, channels) = (plan.inputs.len(), plan.instrument.band.channels);
+        // Half of the limit leaves room for the other queues, and keeps the network's file small enough too.
+        let enough = inputs.div_ceil(limits::CHANNELS / 2 / channels);
+        ensure!(
+            network.channels.len() <= limits::CHANNELS || plan.packet_inputs.get() >= enough,
+            "{inputs} inputs and {channels} channels take {} queues, and a network may have {}. Larger packets take fewer: \
+             give the array file `packet_inputs = {enough}` or more, or give --packet-inputs",
+            network.channels.len(),
+            limits::CHANNELS
+        );
+        plan.changes.apply(network)
     }
 
     /// What the request allows, but probably doesn't mean.
@@ -284,7 +299,11 @@ impl Observation {
         let packet_inputs =
             self.packet_inputs.or(file.as_ref().and_then(|file| file.packet_inputs)).unwrap_or_default();
         let heard = live::heard(&inputs, &numbers, packet_inputs, self.live)?;
-        let start = if self.live || heard.is_empty() { start } else { Some(live::start_of_night(start)?) };
+        let start = if self.live || heard.is_empty() {
+            start
+        } else {
+            Some(live::start_of_night(start.or(self.begun))?)
+        };
         self.rulings.apply(&mut inputs)?;
         let mut recordings = Recordings::open(&mut inputs, start.unwrap_or_else(Timestamp::now))?;
         let mut statements = vec![("the command line".to_owned(), self.tuning)];
