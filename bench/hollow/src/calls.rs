@@ -1,8 +1,8 @@
 //! Charges whichever thread reads or writes, by taking the place of the C library's functions.
 //!
-//! Files cost as sockets do, since the store would be across the network.
+//! Files cost as sockets do, since the store would be across the network. `/proc/stat` is the reckoned machine's.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 
 use libc::{iovec, msghdr};
 
@@ -34,4 +34,17 @@ charged! {
     writev(file: c_int, from: *const iovec, pieces: c_int);
     send(socket: c_int, from: *const c_void, most: usize, flags: c_int);
     sendmsg(socket: c_int, message: *const msghdr, flags: c_int);
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn open64(path: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int {
+    // SAFETY: the arguments are the caller's, and the text outlives its write.
+    unsafe {
+        let Some(text) = (CStr::from_ptr(path) == c"/proc/stat").then(machine::stat).flatten() else {
+            return original!(open64: fn(*const c_char, c_int, libc::mode_t) -> c_int)(path, flags, mode);
+        };
+        let file = libc::memfd_create(c"stat".as_ptr(), libc::MFD_CLOEXEC);
+        libc::pwrite(file, text.as_ptr().cast(), text.len(), 0);
+        file
+    }
 }

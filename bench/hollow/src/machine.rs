@@ -101,6 +101,21 @@ pub fn join(model: Model) {
     _ = MACHINE.set(Machine { model, books });
 }
 
+/// What `/proc/stat` would say. It has the recorded ratio of withheld time, as if one core were always wanted.
+pub fn stat() -> Option<String> {
+    let Machine { model, books } = running()?;
+    let age = clock::read(CLOCK_MONOTONIC).saturating_sub(books.began.load(Relaxed)) as f64 / SECOND as f64;
+    let seconds = (0..=age as usize).zip(model.speeds.iter().cycle());
+    let had: f64 = seconds.map(|(second, speed)| speed * (age - second as f64).min(1.0)).sum();
+    let [had, idle, withheld] = [had, age * (CORES - 1) as f64, age - had].map(|it| (it * 100.0) as u64);
+    let cores: String = (0..CORES).map(|core| format!("cpu{core}\n")).collect();
+    Some(format!("cpu  {had} 0 0 {idle} 0 0 0 {withheld}\n{cores}"))
+}
+
+fn running() -> Option<&'static Machine> {
+    MACHINE.get().filter(|machine| machine.books.began.load(Relaxed) > 0)
+}
+
 /// A stage has done work that it declares to take so many seconds.
 pub fn charge_stage(seconds: f64) {
     charge(|model| Debt { stages: seconds * model.stage_cost * SECOND as f64, network: 0.0 });
@@ -121,7 +136,7 @@ fn charge_network(seconds: impl FnOnce(&Model) -> f64) {
 }
 
 fn charge(cost: impl FnOnce(&Model) -> Debt) {
-    let Some(machine) = MACHINE.get().filter(|machine| machine.books.began.load(Relaxed) > 0) else { return };
+    let Some(machine) = running() else { return };
     let (old, more) = (DEBT.take(), cost(&machine.model));
     let debt = Debt { stages: old.stages + more.stages, network: old.network + more.network };
     if debt.stages + debt.network < LEAST_PAYMENT { DEBT.set(debt) } else { machine.pay(debt) }
