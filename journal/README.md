@@ -58,6 +58,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Lives](decisions/lives.md): a spare takes one seat, and the leader briefs all workers as a new leader would.
 - [What a life waited for on real workers](decisions/lives-on-real-workers.md): readers, holders and gatherers.
 - [Stragglers](decisions/stragglers.md): a drained, slow or silent worker loses only its seat.
+- [A copy of a late seat](decisions/a-copy-of-a-late-seat.md): a design, not built. A life that is not in the log only reads.
 - [Spares after a new leader](decisions/spares-after-a-new-leader.md): the log keeps who has lost a seat, and they are chosen last.
 - [Sinks that fail alone](decisions/sinks-that-fail-alone.md): after its first error, a sink's tokens leave their queue only once it has synced them.
 - [Retries](decisions/retries.md): one type each for timeouts, pauses and suspects, none of which reads a clock.
@@ -179,6 +180,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The simulator](decisions/simulator.md): state machines do no I/O, so one thread can run a cluster under a seed.
 - [Judging floors](decisions/judging-floors.md): deadlocks across lives, and planting wrong rules
 - [The history check](decisions/history-check.md): record what real clients see under faults, and judge it afterwards.
+- [One machine as a cluster](decisions/one-machine-as-a-cluster.md): the real runtime, with its CPU time charged to machines of recorded speeds.
 - [The NumPy model](decisions/numpy-model.md): an exact model finds small mistakes, and one in floating point checks the formula.
 - [The manual](decisions/manual.md): it keeps what a user acts on, and the modules keep the rules by which kahn decides.
 - [One harness](decisions/one-harness-for-scripts.md): the bugs' scripts share one implementation, with a thin subclass in each folder.
