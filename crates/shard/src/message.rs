@@ -166,8 +166,8 @@ pub type Rewind = [u64; 2];
 /// How the two ends of a channel agree on what a checkpoint saves.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum CheckpointMessage {
-    /// To the reader: the writer took its snapshot at this position.
-    Marker(u64),
+    /// To the reader: the writer took its snapshot at this position, so long after the last source that it knows of took its own.
+    Marker(u64, Time),
     /// To the writer: the reader has taken its snapshot and cannot go on without the marker.
     Hurry,
     /// To the writer: the reader has taken its snapshot, so save what has not been sent.

@@ -83,9 +83,10 @@ impl Shard {
     pub(crate) fn take_snapshots(&mut self, entering: impl Fn(ProcessId)) {
         while let Some((process, may_wait)) = self.with_snapshots(|snapshots, cx| snapshots.next_due(cx)) {
             entering(self.processes[process].id);
-            if (may_wait && !self.processes.is_cheap_to_save(process))
-                || !self.with_snapshots(|snapshots, cx| snapshots.admit(cx, process))
-            {
+            if may_wait && !self.processes.is_cheap_to_save(process) {
+                self.snapshots.put_off(process);
+                continue;
+            } else if !self.with_snapshots(|snapshots, cx| snapshots.admit(cx, process)) {
                 continue;
             }
             let ready = self.snapshots.older_state(process);

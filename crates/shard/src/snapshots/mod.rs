@@ -8,7 +8,7 @@
 //! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, and `older`
 //! the way around large backlogs.
 //!
-//! - A shard waits for its markers until 1 s after its sources have taken theirs, plus the time that saving its backlog
+//! - A shard waits for its markers until 1 s after the sources that feed it have taken theirs, plus the time that saving its backlog
 //!   would take, and 120 s at most. That time is reckoned at 10 MiB/s, or at its measured share of 100 MiB/s for the
 //!   whole job if that is less. The reader then saves the tokens that it has, and the writer the rest.
 //! - Nobody waits for the marker of a feedback channel. Its reader saves what arrives until the marker does, and has
@@ -91,8 +91,11 @@ struct Checkpoint {
     /// The last one that was committed, once the order for this one has come.
     committed: Option<u64>,
     began: Time,
-    /// When the shard's sources had all taken snapshots. Before that, readers have no marker to read up to.
+    /// When the last source took its snapshot, here or upstream. Before that, readers have no marker to read up to.
+    /// Markers carry it as an age, so the waits along a chain of full queues do not add up.
     draining_since: Time,
+    /// How long the queues may take to drain, by the last review.
+    patience: Time,
     drain_bytes_per_second: u64,
     /// The first second of draining is waived.
     is_urgent: bool,
@@ -107,6 +110,13 @@ struct Checkpoint {
     /// Snapshots still to take, and queues with tokens still to save.
     unfinished: usize,
     fed: Vec<(ProcessId, u64)>,
+}
+
+impl Checkpoint {
+    fn drain_from(&mut self, now: Time, since: Time) {
+        self.draining_since = since.max(self.draining_since);
+        self.saves_backlogs &= now - self.draining_since >= self.patience;
+    }
 }
 
 pub(crate) struct Snapshots {
@@ -223,7 +233,10 @@ impl Snapshots {
         let checkpoint = &mut self.checkpoint;
         if !checkpoint.is_active
             || checkpoint.committed.is_none()
-            || checkpoint.is_overdue && checkpoint.saves_backlogs && cx.spills.is_empty()
+            || checkpoint.is_overdue
+                && checkpoint.saves_backlogs
+                && checkpoint.patience == 0
+                && cx.spills.is_empty()
         {
             return;
         }
@@ -232,11 +245,12 @@ impl Snapshots {
         if processes.any(|(state, process)| state.is_pending && process.ports.inputs.is_empty()) {
             checkpoint.draining_since = cx.now;
         }
-        let waited = (cx.now - checkpoint.draining_since) / SECOND
-            + u64::from(checkpoint.is_urgent && queued <= cx.capacity.budget().limit() / URGENT_PARTS);
+        let is_waived = checkpoint.is_urgent && queued <= cx.capacity.budget().limit() / URGENT_PARTS;
+        let seconds = u64::from(!is_waived) + queued / checkpoint.drain_bytes_per_second;
         let waits_no_more = self.is_frozen || cx.now - checkpoint.began >= LONGEST_WAIT;
         checkpoint.is_overdue |= waits_no_more;
-        checkpoint.saves_backlogs = waits_no_more || waited > queued / checkpoint.drain_bytes_per_second;
+        checkpoint.patience = if waits_no_more { 0 } else { seconds * SECOND };
+        checkpoint.saves_backlogs = cx.now - checkpoint.draining_since >= checkpoint.patience;
         if checkpoint.saves_backlogs {
             self.consider_all();
         }
@@ -249,9 +263,11 @@ impl Snapshots {
             return;
         }
         match message {
-            CheckpointMessage::Marker(position) | CheckpointMessage::Handoff(position) => {
+            CheckpointMessage::Marker(position, age) => {
+                self.checkpoint.drain_from(cx.now, cx.now.saturating_sub(age));
                 self.take_marker(cx, queue, position)
             }
+            CheckpointMessage::Handoff(position) => self.take_marker(cx, queue, position),
             CheckpointMessage::OlderMarker(position) => {
                 self.queues[queue].is_rewound = true;
                 self.take_marker(cx, queue, position)
@@ -292,7 +308,8 @@ impl Snapshots {
         let far = cx.channels[queue].far_place().expect("the channel has another end");
         cx.outbox.held.hold(queue, far, ChannelMessage::Checkpoint(self.checkpoint.number, message));
         // A marker travels with the tokens around it. Every other message frees a process that is held.
-        let urgency = if matches!(message, CheckpointMessage::Marker(_) | CheckpointMessage::OlderMarker(_)) {
+        let urgency = if matches!(message, CheckpointMessage::Marker(..) | CheckpointMessage::OlderMarker(_))
+        {
             Urgency::Soon
         } else {
             Urgency::Now

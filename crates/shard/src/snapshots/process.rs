@@ -29,6 +29,8 @@ pub(super) struct ProcessState {
     /// It gives this, in place of a fresh snapshot.
     older: Option<Arc<OlderSnapshot>>,
     is_candidate: bool,
+    /// It has waited for a moment when saving is cheap, so its readers' wait begins with its markers, as with a source's.
+    was_put_off: bool,
     awaits_staging: bool,
     /// The inputs before this one need no more waiting for.
     next_input: usize,
@@ -119,6 +121,10 @@ impl Snapshots {
             }
         }
         None
+    }
+
+    pub fn put_off(&mut self, index: ProcessIndex) {
+        self.processes[index].was_put_off = true;
     }
 
     /// A process may give an older snapshot only if its writers have given theirs, from no later. So one that was
@@ -286,6 +292,9 @@ impl Snapshots {
         assert!(std::mem::take(&mut self.processes[index].is_pending), "a process is saved once");
         let older = self.processes[index].older.take();
         cx.older.note_durable(index, older.as_ref());
+        if self.processes[index].was_put_off || cx.processes[index].ports.inputs.is_empty() {
+            self.checkpoint.drain_from(cx.now, cx.now);
+        }
         let (process, channels, capacity) = (&cx.processes[index], cx.channels, cx.capacity);
         cx.floors.note_durable(index, older.as_ref().map_or(process.load.firings, |older| older.firings));
         let mut snapshot = Snapshot { state, ..describe(process, channels, capacity) };
@@ -309,12 +318,11 @@ impl Snapshots {
                     self.take_marker(cx, queue, marker)
                 }
                 Far::Reader(_) => {
-                    let message = if older.is_some() {
-                        CheckpointMessage::OlderMarker
-                    } else {
-                        CheckpointMessage::Marker
+                    let message = match older {
+                        Some(_) => CheckpointMessage::OlderMarker(marker),
+                        None => CheckpointMessage::Marker(marker, cx.now - self.checkpoint.draining_since),
                     };
-                    self.tell(cx, queue, message(marker));
+                    self.tell(cx, queue, message);
                     (self.queues[queue].until, self.queues[queue].pending) = (Some(marker), Pending::Sending);
                     self.checkpoint.unfinished += 1;
                     self.save_tokens(cx, queue);
