@@ -86,6 +86,9 @@ impl Keeper {
         } else if floor.height > 1 {
             // This life will now release what the floors of earlier ones would read. Its first report is of where it began.
             self.held.retain(|other, _| FloorId { life: id.life, ..*other } != id || other.life > id.life);
+            // Others may have such floors too, so the leader is shown that the latest is empty.
+            self.held
+                .extend((is_copy && id.life > 0).then_some((id, Held { floor, is_copy, is_sealed: false })));
         }
         Ok(())
     }
