@@ -283,6 +283,8 @@ pub enum Input {
     Machine(MachineTime),
     /// What its threads have had of their cores.
     Cores(CoreTime),
+    /// The worker's calls to the bucket so far, and the bytes that it has offered in them.
+    Traffic((u64, u64)),
     /// The map of antennas asks this of the worker.
     Listening(Listening),
     /// The worker is to hand its work over, and exit.

@@ -60,6 +60,7 @@ pub struct Node {
     status_at: Time,
     machine: Option<MachineTime>,
     cores: Option<CoreTime>,
+    traffic: (u64, u64),
     has_new_listening: bool,
     is_leaving: bool,
     most_at_once: usize,
@@ -99,6 +100,7 @@ impl Node {
             status_at: 0,
             machine: None,
             cores: None,
+            traffic: (0, 0),
             has_new_listening: false,
             is_leaving: false,
             most_at_once: MOST_AT_ONCE,
@@ -175,6 +177,7 @@ impl Node {
             (Input::Starting(folder), _) => self.starts.note(folder),
             (Input::Machine(time), _) => self.machine = Some(time),
             (Input::Cores(time), _) => self.cores = Some(time),
+            (Input::Traffic(counts), _) => self.traffic = counts,
             (Input::Hung(run, process), _) => self.worker.pass_on(run, News::Hung(process)),
         }
     }
@@ -293,6 +296,7 @@ impl Node {
                 machine: self.machine,
                 cores: self.cores,
                 glances: self.worker.take_glances(),
+                traffic: self.traffic,
                 ..self.worker.status(self.io.now)
             }));
         }

@@ -146,6 +146,8 @@ pub struct Status {
     pub cores: Option<CoreTime>,
     /// How the store treats it.
     pub store: StoreAccess,
+    /// Its calls to the bucket, and the bytes that it has offered in them.
+    pub traffic: (u64, u64),
     /// Its runs' counters.
     pub usages: Vec<(RunId, Usage)>,
     /// What their shards have seen since the last status.
@@ -385,6 +387,10 @@ pub struct WorkerView {
     pub queued_bytes: u64,
     /// Bytes of tokens that its runs have sent to other workers.
     pub sent_bytes: u64,
+    /// Its calls to the bucket, with repeats and failures.
+    pub store_calls: u64,
+    /// The bytes that it has offered in them.
+    pub store_put_bytes: u64,
     /// The time that they have spent in firings, on all threads.
     pub busy_nanoseconds: Time,
     /// How long the oldest had run when that was counted.

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use kahn_core::io::{QUIET_AFTER, Reply, Request};
+use kahn_core::io::{Input, QUIET_AFTER, Reply, Request};
 use kahn_ingest::{Journal, Lost};
 use kahn_protocol::checkpoint::twin_of;
 use kahn_protocol::ledger::LogTail;
+use kahn_protocol::limits::HEARTBEAT;
 use kahn_store::{Store, Tail};
 use tokio::sync::Semaphore;
 
 use crate::gathering::Puts;
+use crate::inputs::Inputs;
 
 /// A worker makes one call of each sort at a time for so much of its memory. One takes some 50 kB.
 const MEMORY_PER_CALL: u64 = 2 << 20;
@@ -142,6 +144,18 @@ impl Parts {
                 Reply::Done
             }
         })
+    }
+}
+
+/// Tells the node of the process's calls to the bucket, whoever has made them.
+pub(crate) async fn report_traffic(inputs: Inputs) {
+    let mut told = (0, 0);
+    loop {
+        tokio::time::sleep(Duration::from_nanos(HEARTBEAT)).await;
+        if kahn_store::traffic() != told {
+            told = kahn_store::traffic();
+            inputs.give(Input::Traffic(told));
+        }
     }
 }
 

@@ -35,7 +35,7 @@ use crate::requests::Storage;
 use crate::spilling::Spiller;
 use crate::upkeep::keep_watch;
 use crate::wire::{self, Greeting};
-use crate::{cores, machine, memory, timings};
+use crate::{cores, machine, memory, requests, timings};
 
 /// Under the 30 s after which service managers commonly kill.
 const TERMINATION_GRACE: Duration = Duration::from_secs(25);
@@ -279,6 +279,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
     bulk.spawn(accept(listener, holder, puts.clone(), lanes.peers.clone(), inputs.clone()));
 
     bulk.spawn(cores::report(config.threads, has_runs.clone(), inputs.clone()));
+    bulk.spawn(requests::report_traffic(inputs.clone()));
     bulk.spawn(machine::report(config.threads, has_runs.clone(), inputs.clone()));
     bulk.spawn(keep_watch(lanes.clone(), has_runs, budget.clone()));
     let (terminated, is_terminated) = watch::channel(false);

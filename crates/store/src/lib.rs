@@ -56,6 +56,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tls;
+mod traffic;
 mod turn;
 
 pub use descriptor::NAME as DESCRIPTOR;
@@ -66,3 +67,4 @@ pub use motion::Motion;
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;
 pub use store::{ReadBack, Store};
+pub use traffic::traffic;

@@ -18,7 +18,7 @@ use object_store::{ClientOptions, ObjectStore, PutOptions, PutPayload, RetryConf
 use crate::connections::Connections;
 use crate::endpoints::Greeting;
 use crate::settings::Settings;
-use crate::{Error, Result, http, tls};
+use crate::{Error, Result, http, tls, traffic};
 
 /// Set to `true` to let the client ask the cloud's metadata service or token service for credentials.
 const ROLE_CREDENTIALS: &str = "KAHN_S3_ROLE_CREDENTIALS";
@@ -120,6 +120,7 @@ impl HttpService for Connections {
         if let Some(ContentMd5(digest)) = request.extensions_mut().remove() {
             request.headers_mut().insert("content-md5", digest);
         }
+        traffic::count_call(request.body().content_length());
         self.send(request).await
     }
 }

@@ -123,6 +123,8 @@ impl Metrics {
                 "kahn_worker_free_bytes", "The part of that which is free": worker.room;
                 "kahn_worker_resident_bytes", "Resident memory": worker.resident;
                 "kahn_worker_queued_bytes", "Bytes in its queues": worker.queued_bytes;
+                "kahn_worker_store_calls_total", "Calls to the bucket, with repeats and failures": worker.store_calls;
+                "kahn_worker_store_put_bytes_total", "Bytes offered in them": worker.store_put_bytes;
             });
             sums!(self, sums, worker.jobs.len(), [("worker", &*worker.address)], {
                 "kahn_worker_sent_bytes_total", "Tokens sent to other workers": worker.sent_bytes;

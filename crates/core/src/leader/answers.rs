@@ -87,6 +87,8 @@ impl Leader {
                 .map(|queues| queues.queued_bytes)
                 .sum(),
             sent_bytes: usages().map(|usage| usage.token_bytes).sum(),
+            store_calls: member.status.traffic.0,
+            store_put_bytes: member.status.traffic.1,
             busy_nanoseconds: stages().map(|stage| stage.nanoseconds).sum(),
             counted_nanoseconds: usages().map(|usage| usage.mean_nanoseconds()).max().unwrap_or(0),
             jobs: jobs.map(|(name, _)| name.clone()).collect(),
