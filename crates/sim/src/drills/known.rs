@@ -62,7 +62,6 @@ fn an_unpaced_job_with_full_queues_is_drained_within_half_a_second() {
 /// In this seed a new life owes too many tokens to have a floor, and dies a second later. Any change of the code shifts its
 /// schedule, so it runs under many.
 #[test]
-#[should_panic(expected = "the floors lack tokens")]
 fn no_life_begins_from_a_floor_that_the_last_one_has_passed() {
     repeat(|_| Scenario::draw(&mut Rng::with_seed(1000195)));
 }
