@@ -110,8 +110,10 @@ fn anywhere(
         same.iter().all(has_threads).then(|| planner.plan(Some(&same)).ok())?
     };
     let with_loans = || {
-        let idle = |(_, member): &(Link, &Member)| {
-            if member.profile.listening.stations.is_empty() { member.profile.set_aside } else { 0 }
+        let idle = |&(link, member): &(Link, &Member)| {
+            // The checkpoint may have been taken before this worker led.
+            let leading = if link == Link::Own { scope.members.leading_bytes() } else { 0 };
+            leading + if member.profile.listening.stations.is_empty() { member.profile.set_aside } else { 0 }
         };
         let idle = Vec::from_iter(chosen.iter().map(idle));
         planner.may_overdraw.then(|| planner.plan_with_loans(slots.as_deref(), &idle))?
