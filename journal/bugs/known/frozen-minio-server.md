@@ -6,6 +6,7 @@
   whose replies have no limit. The frozen server's kernel takes the shard, so `MINIO_CONN_USER_TIMEOUT` never applies.
 - **Fix:** A shard that overfills the frozen server's buffers does time out, and the sender then passes that peer over until it answers. So if no large put of a process has succeeded for 15 s,
   and one stands still, it puts 32 MiB of zeros through each server that takes an empty put within a second, and deletes them (`store/src/objects/jams.rs`). Later tries have 128 MiB, and come less and less often.
+- **Since then:** [only one process flushes](../../decisions/store-storms.md), and puts from 32 KiB on count as large.
 - **A wrong guess:** That MinIO takes small puts again by then. It can take 30 s, and a flush that was skipped came again too late. So a flush waits for its server's first small put, and stuck puts are repeated after it.
 - **Test:** `known/frozen_minio_server_stops_all_saving`, unchanged, and `flushes_come_only_while_no_large_put_succeeds_however_often_those_are_given_up`.
 - **Cost:** Saving still stands for a time. In 32 runs of the script, eight at once on four cores, the backlog was saved after 20 to 56 s of its 60. In the slowest, 20 s passed after the flush, which is not traced. A store that holds up only large puts for another reason gets those zeros too, for up to 10 s at a time from each process. One that is killed meanwhile leaves an object `kahn-trial-*`.
