@@ -22,6 +22,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Loans](decisions/loans.md): like branches that can be written again get their slack at once, and a retry takes it back.
 - [Starvation](decisions/starvation.md): behind a reader that may be only slow, each growth waits the full time.
 - [Slack](decisions/slack.md): a queue on a cycle widens if it is full while its reader waits for another input.
+- [Room for late workers](decisions/room-for-late-workers.md): a kind may wait, and an exchange starts with 7 s, as far as floors can keep that.
 - [Capacity before a user's sink](decisions/stated-capacity-before-a-users-sink.md): a stated one holds, at a cost in rate. Replaces [the intake](bugs/regression/regression-own-sink-is-slow.md).
 - [A worker's cap](decisions/memory.md): memory is reserved, and a needed growth may overdraw by what is measured unused.
 - [Heaps](decisions/heaps.md): a stage's allocations are counted, and believed only as far as resident memory agrees.
@@ -38,7 +39,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Resumable streams](decisions/resumable-streams.md): each record names its offset, so either end may change the path at any time.
 - [When messages leave](decisions/flush.md): each channel learns whether waiting brings more of its tokens.
 - [Taking out the runtime's own waits](decisions/own-waits.md): a pace of its own for small output, and holes that don't wait as silences do. Sending at once from idle shards **lost** at full size.
-- [The corner turn's windows](decisions/corner-turn-windows.md): why they stay at 21 blocks, what floors cost at full size, and waits that end together, which are next to try.
+- [The corner turn's windows](decisions/corner-turn-windows.md): why they stayed at 21 blocks, and what floors cost at full size. **Replaced** by [room for late workers](decisions/room-for-late-workers.md).
+- [Rounds](decisions/rounds.md): like writers end their waits at the same tokens, so a reader of all waits once.
 - [Scatterers](decisions/scatterers.md): a process with many outputs waited for more input. **Replaced** by [the flush rule](decisions/flush.md).
 
 ### Checkpoints and recovery

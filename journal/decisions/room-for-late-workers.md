@@ -1,0 +1,75 @@
+# Room for late workers
+
+## The problem
+
+On 400 workers the cores were [mostly idle](../measurements/full-size-at-fbd7538b.md), while every beam waited for whichever machine was slow just then. By the code, the job had about a second to spare in three places:
+
+| cycle | blocks to spare |
+| --- | --- |
+| beamformer to correlator, on one thread | 1, so a beam waited for 8 ms of correlating that nothing needs for another 10 s |
+| the corner turn | 21, of which tokens and credit were each held for up to 10 |
+| verdict to gate | 128 with a loan, less 28 to 57. A dump queue that slack had widened before any deadlock was proved never got that loan |
+
+A throwaway prototype, with stages that only sleep and one worker in twenty slow in each 3 s, gave these. Each is of one run.
+
+| prototype | unpaced, times real time | paced, median lag in s |
+| --- | --- | --- |
+| none | 0.77 | 18, rising |
+| the correlator runs last, behind 64 blocks | 0.94 | 7.3, rising |
+| windows of 64 blocks | 0.67 | 8.1 |
+| those windows, and early loans | 0.94 | |
+| all three | 1.07 | 1.7, without the loans |
+
+On real machines it gained no pace, since their spells outlast any queue. So these rules cover the short spells, and buy time for work to move.
+
+## Who runs first
+
+A kind declares `may_wait`, in seconds. The correlator states half an integration, since it shares the calibration loop's 96 blocks with the corner turn.
+
+| rule | verdict |
+| --- | --- |
+| it runs only when nothing else can, as in the prototype | Not built. Beside any chain that is always ready it would never run, and a checkpoint, a `set` and its own sink would wait for ever |
+| it runs once it has waited its declared seconds | Not built. A loop of one token would make a lap in that time, and the promises of 5 s would not hold |
+| **it has an eighth of the thread, waits 0.25 s at most, and takes its turn as any other once a writer is blocked on it** | Chosen. To the detector, checkpoints and floors it is only a slow process, so none of them changed |
+
+In the simulator a branch that would need twice its thread for 6 s delays its sibling by under 0.5 s, and by over 2 s without the declaration.
+
+## How deep
+
+A channel between a writer and a reader that each have eight ports or more gets 7 s, as its window and as the reader's share. These are planned, because [slack](slack.md) comes only after a queue has held the job up.
+
+**Floors come first.** A writer keeps a token until its reader's floor has passed it, and a beamformer's floor cannot pass its correlator's. So a night that is catching up keeps 3 + 7 + 5 s of all that it sends.
+One factor cuts every deep queue until each worker can keep that in a quarter of its budget, which is about what [loans](loans.md) leave. Without it the simulator's drill ends in a whole restart.
+
+| the full array, as planned | the busiest sends, MB/s | corner turn, s | correlator, s | MiB of shares and windows: a channel's worker; a packer's |
+| --- | --- | --- | --- | --- |
+| 400 workers of 2 GiB and two threads, with disks, unpaced | nothing is kept | 7 | 5 | 276; 322 |
+| paced, with a packer on each worker, as in a live night | 32 | 6.2 | 4.4 | |
+| paced, with three packers on a worker | 75 | 2.2, as before | 1.1 | 79; 113 |
+| paced, with packets of nine | | 2.1 | 0.7 | 71; 119 |
+| paced, with three packers on a worker of one thread and no disk | 45 | 4.5 | 3.3 | 173; 208 |
+| 32 workers of 3 GiB, unpaced | nothing is kept | 1.0 | 0.7 | 474 |
+
+So a worker of nine paced antennas has no memory for this. Six of them cross between its threads, and those tokens are kept too.
+
+| other ways to bound what is kept | why not, on paper |
+| --- | --- |
+| let the depth lie in the writer's own queue, where nothing is kept | the tokens between its threads are then kept for as long, and those are what such a worker lacks room for |
+| tell readers to shrink when a writer runs short | credit is never taken back, so the window's tokens would come all the same |
+| pause sources while kept tokens are near their limit | a job whose floors never fit would fall behind, where now it only has dearer deaths. It is the way to more depth, if it pauses only while queues are deep |
+
+Deep queues also stay within the discretionary part, and leave half of the budget free when the run starts. Loans, floors and a seat that moves there share that half.
+
+## Wrong guesses
+
+- My first factor counted every channel. One `deal` of gains declares no traffic, was taken to send 39 MB/s for a true 0.4, and cut the whole live night to 2.2 s. Guessed traffic now counts only for the deep channels themselves.
+- Every first run keeps tokens until it is found to follow no clock, so the rule cut unpaced jobs too. The planner now goes by a stated `pace`, live sources, or an earlier run. The first run of a kind that is paced under another name therefore has the whole depth.
+- I gave the depth to every job. An unpaced one fills it: 30 antennas on six workers had 1,035 MiB resident for 489, and three checkpoints for ten, of 9 to 11 MB each as before. So it needs eight workers.
+
+## Early loans
+
+A branch that is found tight now borrows, as one that has grown does. In the simulator three branches wait 6 s with no deadlock, and their siblings are under 1 s late, where doubling once a second left them 2.5 s late.
+
+## The leader
+
+It used 3.5 times the mean worker's CPU among 400. From 100 seats on it counts as half a worker, so the heaviest processes go elsewhere. With spares it has no seat anyway, unless it listens.
