@@ -73,3 +73,36 @@ A branch that is found tight now borrows, as one that has grown does. In the sim
 ## The leader
 
 It used 3.5 times the mean worker's CPU among 400. From 100 seats on it counts as half a worker, so the heaviest processes go elsewhere. With spares it has no seat anyway, unless it listens.
+
+## What each gains
+
+`bench/spells.py` played the recorded speeds for 41 s of sky, with no balancing and without the slowest machines. Each row adds a change to those above it, and is of **one run**. A cell has the paced job's pace, and its median lag.
+
+| | 320 workers | 78 workers |
+| --- | --- | --- |
+| fbd7538b | 0.49, 23.8 s | 0.76, 10.8 s |
+| the correlator may wait (3f254032) | 0.78, 15.9 s | 0.85, 8.3 s |
+| the exchange's 7 s (641efc2d), on a host that was too busy to trust | 0.62, 16.8 s | 0.66, 12.1 s |
+| early loans (9509bbf1) | 0.78, 17.4 s | 0.81, 8.0 s |
+| [rounds](rounds.md), and the leader (d1575499) | 0.77, 18.1 s | 0.94, 3.3 s |
+
+So the first change is nearly all of the gain at full size, where paced generators leave the exchange no deeper than it was. On all 400 the unpaced job took 54.1 s for 65.9, and the paced one's median lag was 13.5 s for 30.6.
+None keeps up: the slowest machines then use all of their cores.
+
+These ran by turns on 32 idle cores, three times each, with `bench/observation.py --seed 977`. All saved the same bytes. 9578fe3d has a few other changes, none of them for speed.
+
+| | fbd7538b | 9578fe3d |
+| --- | --- | --- |
+| MB/s a core: 1,200 antennas, 120 blocks, 32 workers | 49.9, 54.4, 54.8 | 56.9, 60.8, 59.5 |
+| its peak, GiB a worker | 1.52 to 1.54 | 1.55 to 1.73 |
+| its slowest 1% of deadlock stalls, ms | 96, 33, 4 | 138, 97, 139 |
+| MB/s a core: 96 antennas on 8 workers | 240, 256, 214 | 256, 237, 269 |
+| 12 antennas on one | 251, 269, 247 | 282, 265, 275 |
+| 120 paced antennas on 20 workers, one killed: the most extra lag, s | 0.24, 0.18, 0.22 | 0.14, 0.23, 0.11 |
+
+## Left as it is
+
+- **Packets stay at three.** Nine have been faster on even machines, but a live owner of nine has no memory for any of this depth. They were not measured with it.
+- **Early loans also reach the queue from filter to calibrator,** which is tight whenever the calibration loop holds the job up. In one unpaced run each had 128 MiB, and held 50 on average.
+  Loans stop when three eighths of the budget are left. Kept tokens then get about three sixteenths, and not the quarter that the plan counts on, and a seat that moves there finds no room.
+- Starting depths and loans can use the discretionary part up, and other queues of that worker then gain no slack.
