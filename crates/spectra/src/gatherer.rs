@@ -15,8 +15,10 @@ use crate::turn::Turner;
 use crate::{Format, Packet, Spectra};
 
 /// A sheet has about this much of each input, unless that would last too long.
-const FRAME_BYTES: u64 = 8192;
+const FRAME_BYTES: u64 = 16_384;
 const LONGEST_SHEET: f64 = 0.008;
+/// A packet of one input's whole tiles is a frame as it is, if it has this much.
+const FEWEST_BYTES: usize = 512;
 /// An unfinished sheet waits this long after its last packet. One that comes later makes a frame of its own.
 const PATIENCE: Duration = Duration::from_millis(10);
 const MOST_INPUTS: usize = 1024;
@@ -166,6 +168,7 @@ pub struct Gatherer {
     repeats: Repeats,
     memory: Duration,
     kept_at: Option<Duration>,
+    frame: Vec<u8>,
 }
 
 impl Gatherer {
@@ -182,6 +185,7 @@ impl Gatherer {
             repeats,
             memory,
             kept_at: None,
+            frame: Vec::new(),
         })
     }
 
@@ -239,17 +243,24 @@ impl Gatherer {
             return Ok(());
         }
         self.kept_at = Some(now);
-        if !self.repeats.is_new((source.0, tile / cutter.tiles), &packet, now, self.memory) {
+        let tile_values = per_tile * cutter.spectra.stride;
+        // Whole tiles lie in the stream just as in the packet.
+        let is_whole = row == tile_values && kept.end - kept.start == row as u64;
+        if is_whole && inputs == 1 && !cutter.wanted(source.0, 1).is_empty() && values.len() >= FEWEST_BYTES {
+            self.frame.resize(values.len(), 0);
+            cutter.spectra.recode(values, &mut self.frame);
+            let position = cutter.spectra.origin() + tile * cutter.spectra.tile_bytes();
+            take(Run { station: source.0, position, bytes: &self.frame, sender, at: now });
+            return Ok(());
+        } else if !self.repeats.is_new((source.0, tile / cutter.tiles), &packet, now, self.memory) {
             return Ok(());
         }
         let (skipped, count) = ((kept.start - first_value) as usize, (kept.end - kept.start) as usize);
-        let (place, tile_values) = ((kept.start - band.start) as usize, per_tile * cutter.spectra.stride);
+        let place = (kept.start - band.start) as usize;
         let padding = if kept.end == band.end { tile_values - place - count } else { 0 };
         let (sheets, mut done) = (self.open.entry(source).or_default(), 0);
         while done < tiles {
             let (number, within) = ((tile + done as u64) / cutter.tiles, (tile + done as u64) % cutter.tiles);
-            // Whole tiles lie in the sheet just as in the packet.
-            let is_whole = row == tile_values && count == row;
             let more = if is_whole { (tiles - done).min((cutter.tiles - within) as usize) } else { 1 };
             let start = within as usize * tile_values + place;
             let new = start..start + more * count + padding;

@@ -108,15 +108,19 @@ fn arrays() -> impl Iterator<Item = Spectra> {
     })
 }
 
-/// The streams of some stations, from the first spectrum on. No byte may be given twice.
+/// The streams of some stations, from the first spectrum on. No byte may be given twice, but in the very same run.
 fn gather(spectra: &Spectra, stations: &[u16], packets: &[&Sent]) -> BTreeMap<u16, Vec<u8>> {
     let mut gatherer = Gatherer::new(spectra).unwrap();
     gatherer.listen_to(stations.into(), Duration::from_secs(2));
     let origin = spectra.origin() + spectra.tile_at(SYNC) * spectra.tile_bytes();
     let length = SPECTRA as usize * spectra.spectrum_bytes();
     let mut streams = BTreeMap::from_iter(stations.iter().map(|&it| (it, vec![None; length])));
+    let mut runs = std::collections::BTreeSet::new();
     let mut take = |Run { station, position, bytes, .. }: Run| {
         assert!(position % 2 == 0 && bytes.len() % 2 == 0);
+        if !runs.insert((station, position, bytes.to_vec())) {
+            return;
+        }
         let places = streams.get_mut(&station).unwrap().iter_mut().skip((position - origin) as usize);
         places.zip(bytes).for_each(|(place, &byte)| assert_eq!(place.replace(byte), None));
     };
