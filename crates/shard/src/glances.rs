@@ -99,6 +99,14 @@ impl Shard {
             let due = |lag: Time| written as f64 * lag as f64 / (age.as_nanos() as f64 - lag as f64).max(1.0);
             (written, process.lag(age).map(|lag| due(lag) as u64))
         });
-        Sight { doing: self.doing(process), position, backlog }
+        // What its other inputs hold meanwhile may be there by design.
+        let doing = self.doing(process);
+        let backlog = match (doing, process.last_wait) {
+            (Doing::Read(..) | Doing::Work(Some(_)), Wait::Read(input)) => {
+                Some(self.channels.queue(input).len())
+            }
+            _ => backlog,
+        };
+        Sight { doing, position, backlog }
     }
 }

@@ -196,6 +196,7 @@ fn many_slow_machines_are_late_at_once_and_no_other_is() {
                 }
             });
             // Unpaced pipelines take the time that a slow one leaves them, and so truly set their other neighbours back.
+            // Each sink there waits for a full thread of its own, so none is waited for most.
             let (is_race, fewest) = (is_ring && !is_paced, if is_ring { 3 } else { 1 });
             let mut ever_slow = BTreeSet::<usize>::new();
             for (span, slow) in turns.iter().take(if is_race { 1 } else { 2 }) {
@@ -203,7 +204,8 @@ fn many_slow_machines_are_late_at_once_and_no_other_is() {
                 let mut late = Vec::from_iter(answer.workers.iter().filter(|pace| pace.late_seconds > 0.3));
                 late.sort_by(|one, other| other.late_seconds.total_cmp(&one.late_seconds));
                 let named = late.iter().take(if is_race { 3 } else { 20 }).map(|pace| machine(pace.worker));
-                let named = BTreeSet::from_iter(named.chain([machine(answer.waits[0].worker)]));
+                let named =
+                    BTreeSet::from_iter(named.chain((!is_race).then(|| machine(answer.waits[0].worker))));
                 ever_slow.extend(slow.iter());
                 let is_right = slow.iter().filter(|it| named.contains(it)).count() >= fewest
                     && named.is_subset(&ever_slow);

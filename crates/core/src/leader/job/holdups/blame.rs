@@ -247,7 +247,11 @@ impl<'a> Inquiry<'a> {
         let at_ticks = pictures.windows(2).zip(&self.ticks).take(RECENT_TICKS).map(|(pair, &tick)| {
             let (mut chains, trails) = (Chains::new(&pair[0], &pair[1]), self.trails(&pair[0], tick));
             let late = (0..).zip(&trails).filter(|(_, seconds)| **seconds > 0.0);
-            let ends = late.filter_map(|(process, &seconds)| Some((chains.end_of(process)?, seconds)));
+            // A root that has only just stopped waiting is a victim too.
+            let ends = late.filter_map(|(process, &seconds)| {
+                let next = pair[0].onwards(chains.end_of(process)?.process, &pair[1]);
+                Some((chains.end_of(next)?, seconds))
+            });
             let mut seats = vec![None; self.workers.len()];
             for (end, seconds) in ends {
                 let end = self.place_blame(end, links, &trails);
