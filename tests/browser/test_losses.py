@@ -55,9 +55,10 @@ def test_a_night_with_no_listener_left_has_no_input(scene, page):
     expect(page.locator('.tile[aria-label="Input"] strong')).to_contain_text("MB/s")
     for listener in listeners:
         listener.kill()
-    expect_verdict(
-        scene, page, "observation", "losing_input", "no listener answers for `antenna_0`, `antenna_1`"
-    )
+    unheard = "no listener answers for antenna Hill, antenna Vale"
+    expect_verdict(scene, page, "observation", "losing_input", unheard)
+    scene.eventually(lambda: "waits for the holders" in scene.run("status", "observation").stdout)
+    expect_verdict(scene, page, "observation", "losing_input", unheard + ".*waits for the holders")
     expect(page.locator('.tile[aria-label="Input"] strong')).to_have_text("no input")
 
 

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::sync::Arc;
 
 use kahn_client::Client;
 use kahn_client::ledger::Job;
-use kahn_ingest::{DiskStatus, Journal, Progress};
+use kahn_ingest::{Binding, DiskStatus, Journal, Progress};
 use kahn_network::{ByteSize, stage_of};
 use serde::{Serialize, Serializer};
 
@@ -25,6 +26,8 @@ pub struct JournalStatus {
     expendable: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     disk_trouble: Option<String>,
+    #[serde(skip)]
+    binding: Option<Arc<Binding>>,
     /// The sources of which no listener answers.
     #[serde(skip)]
     pub unheard: Vec<String>,
@@ -68,6 +71,12 @@ impl JournalStatus {
         self.antennas_start.and(self.disks.as_ref())?.seconds_left
     }
 
+    /// Says which holders don't answer, with the names that this sample has for antennas.
+    pub fn name_trouble(&mut self, sample: &kahn_watch::Sample) {
+        let job = self.binding.as_deref().map(|binding| (binding, sample));
+        self.disk_trouble = self.disks.as_ref().and_then(|disks| kahn_watch::disk_trouble(disks, job));
+    }
+
     /// A journal that cannot be read is left out with a warning, since the rest of a status may say why.
     pub async fn of(client: &Client, journal: &Journal, job: &Job) -> Self {
         let sources = &job.submission.live_sources;
@@ -81,11 +90,12 @@ impl JournalStatus {
                 sources.iter().for_each(|(_, name)| _ = live_sources.entry(name.clone()).or_default());
                 Self {
                     live_sources,
-                    disk_trouble: disks.as_ref().and_then(kahn_watch::disk_trouble),
+                    disk_trouble: None,
                     unheard: Option::zip(binding.as_ref(), disks.as_ref())
                         .map(|(binding, disks)| kahn_watch::unheard_sources(binding, disks))
                         .unwrap_or_default(),
-                    antennas_start: binding.map(|binding| binding.start),
+                    antennas_start: binding.as_ref().map(|binding| binding.start),
+                    binding,
                     expendable: array.is_expendable(folder),
                     disks: disks.map(|disks| disks.naming_job(client.ledger())),
                 }

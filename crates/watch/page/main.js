@@ -124,7 +124,7 @@ function showAlerts(last) {
       ? alert("bad", `There are no counters: ${cluster.leader_trouble}`)
       : null,
     trouble && alert("bad", trouble),
-    cluster.disk_trouble && alert("warning", cluster.disk_trouble),
+    cluster.disk_trouble && alert("warning", job?.disk_trouble ?? cluster.disk_trouble),
     isLive && job.unfit_workers && alert("warning", job.unfit_workers),
     !cluster.jobs.length && alert("note", "There is no job yet. `kahn submit` adds one."),
     job?.verdict.reasons.length > 0 &&

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use kahn_ingest::Binding;
 use kahn_network::stage_of;
 use kahn_protocol::ledger::{Event, EventKind, Reason, replacements};
 use serde::Serialize;
@@ -86,11 +87,33 @@ pub struct Onset {
 }
 
 /// The first and the last of a source's gaps. Those that touch are one.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Gaps {
     pub first: Onset,
     pub last: Onset,
     end: u64,
+    /// The beginnings and ends of the latest spells of loss.
+    spells: Vec<[Onset; 2]>,
+}
+
+/// A source's spell of loss is over once none has been told for so many seconds.
+const SPELL_SECONDS: f64 = 10.0;
+const MOST_SPELLS: usize = 5;
+
+impl Onset {
+    /// In Unix seconds. Only a binding dates a stream's bytes.
+    pub fn date(self, binding: Option<&Binding>) -> f64 {
+        let date = |(binding, offset): (&Binding, u64)| {
+            binding.start as f64 + (offset / 2) as f64 / f64::from(binding.sample_rate)
+        };
+        binding.zip(self.offset).map_or(self.told_at, date)
+    }
+}
+
+impl Gaps {
+    pub fn spells(&self, binding: Option<&Binding>) -> Vec<[f64; 2]> {
+        self.spells.iter().map(|spell| spell.map(|onset| onset.date(binding))).collect()
+    }
 }
 
 impl History {
@@ -125,7 +148,17 @@ impl History {
 
     fn add_gaps(&mut self, source: &str, ranges: &[[u64; 2]], told_at: f64) {
         let first = Onset { offset: ranges.first().map(|&[start, _]| start), told_at };
-        let gaps = self.gaps.entry(source.into()).or_insert(Gaps { first, last: first, end: 0 });
+        let gaps =
+            self.gaps.entry(source.into()).or_insert(Gaps { first, last: first, end: 0, spells: vec![] });
+        let end = Onset { offset: ranges.last().map(|&[_, end]| end), told_at };
+        let goes_on = |[_, last]: &&mut [Onset; 2]| {
+            told_at < last.told_at + SPELL_SECONDS || first.offset.is_some_and(|start| start <= gaps.end)
+        };
+        match gaps.spells.last_mut().filter(goes_on) {
+            Some([_, last]) => *last = end,
+            None => gaps.spells.push([first, end]),
+        }
+        gaps.spells.drain(..gaps.spells.len().saturating_sub(MOST_SPELLS));
         for &[start, end] in ranges {
             if start > gaps.end {
                 gaps.last = Onset { offset: Some(start), told_at };
@@ -230,6 +263,15 @@ mod tests {
     use kahn_protocol::ledger::SinkWait;
 
     use super::*;
+
+    #[test]
+    fn each_spell_of_loss_has_its_dates() {
+        let mut history = History::default();
+        for (told_at, range) in [(5.0, [0, 8]), (9.0, [20, 24]), (60.0, [400, 500]), (90.0, [500, 900])] {
+            history.add_gaps("dish", &[range], told_at);
+        }
+        assert_eq!(history.gaps["dish"].spells(None), [[5.0, 9.0], [60.0, 90.0]]);
+    }
 
     fn stall(time: f64, sink: u32, on: &str) -> Event {
         let wait = SinkWait { sink: format!("dump_{sink}"), on: on.into(), quiet_source: None };

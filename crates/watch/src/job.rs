@@ -21,7 +21,9 @@ use crate::episodes::History;
 use crate::outline::{Link, Outline, Stage};
 use crate::window::Window;
 use crate::workers::Worker;
-use crate::{Alarms, Behind, Hops, Lag, Loss, Sample, Trend, Verdict, Views, unfit_workers, unheard_sources};
+use crate::{
+    Alarms, Behind, Hops, Lag, Loss, Sample, Verdict, Views, disk_trouble, unfit_workers, unheard_sources,
+};
 
 const TREND_SECONDS: f64 = 300.0;
 /// A long night's history may take a while to read, and the rest of the page doesn't wait for it.
@@ -40,6 +42,8 @@ pub struct JobView {
     stopped_at: Option<f64>,
     workers: usize,
     unfit_workers: Option<String>,
+    /// As the cluster's, but with its antennas' names.
+    disk_trouble: Option<String>,
     band: Option<serde_json::Value>,
     #[serde(flatten)]
     pub lag: Lag,
@@ -81,6 +85,8 @@ pub struct LossView {
     pub loss: Loss,
     antenna: Option<String>,
     since: Option<f64>,
+    /// When its latest spells of loss began and ended.
+    spells: Vec<[f64; 2]>,
 }
 
 #[derive(Serialize)]
@@ -243,6 +249,7 @@ impl JobWatch {
                 .map(|(it, disks)| unheard_sources(it, disks))
                 .unwrap_or_default(),
             log_trouble,
+            outline: Some(self.outline.clone()),
             ..Sample::new(time, job, counters.cloned(), journal)
         };
         self.samples.push(time, now.clone());
@@ -250,9 +257,8 @@ impl JobWatch {
         let received =
             earlier.and_then(|earlier| now.rate_since(earlier, |it| it.durable.saturating_sub(it.gap_bytes)));
         let is_running = usage.is_some();
-        let trend = earlier.map(|earlier| Trend { earlier, outline: &self.outline });
         let behind_seconds =
-            Behind::of(job, &now, trend).filter(|_| !job.state.has_stopped()).map(|it| it.seconds);
+            Behind::of(job, &now, earlier).filter(|_| !job.state.has_stopped()).map(|it| it.seconds);
         // A job's last counters are up to a second old, which misleads unless it had come to a stand.
         let shown = usage.or(job.usage.as_ref().filter(|_| job.state == JobState::OutOfMemory));
         let (mut stages, links) = (self.stages(shown, &saved, is_running), self.links(shown));
@@ -275,18 +281,25 @@ impl JobWatch {
         let loss_view = |loss: Loss| LossView {
             antenna: self.outline.antennas.get(&loss.source).cloned(),
             since: history.gaps.get(&loss.source).map(|gaps| loss.since(gaps, binding.as_deref())),
+            spells: history
+                .gaps
+                .get(&loss.source)
+                .map(|gaps| gaps.spells(binding.as_deref()))
+                .unwrap_or_default(),
             loss,
         };
         JobView {
             name: status.name.into(),
             network: job.submission.network.object.clone(),
             state: status.state,
-            verdict: Verdict::of(job, &status, &now, trend),
+            verdict: Verdict::of(job, &status, &now, earlier),
             cause: status.cause.map(String::from),
             origin: job.origin,
             stopped_at: job.stopped_at,
             workers: job.workers.len(),
             unfit_workers: unfit_workers(workers, status.name),
+            disk_trouble: disks
+                .and_then(|disks| disk_trouble(disks, binding.as_deref().map(|it| (it, &now)))),
             lag,
             behind_seconds,
             hops: Hops::of(job, &now, &self.outline),

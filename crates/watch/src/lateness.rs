@@ -8,8 +8,8 @@ use petgraph::algo::kosaraju_scc;
 use petgraph::graphmap::DiGraphMap;
 use petgraph::visit::DfsPostOrder;
 
+use crate::Sample;
 use crate::lag::checkpointed;
-use crate::{Sample, Trend};
 
 /// A job that is no further behind than this keeps up.
 pub const BEHIND_SECONDS: f64 = 10.0;
@@ -29,8 +29,8 @@ pub struct Behind {
 
 impl Behind {
     /// `None` if neither a clock nor live input drives the job, or nothing tells how far it has come.
-    pub fn of(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Self> {
-        Self::measured(job, now).or_else(|| Self::reckoned(job, now, trend))
+    pub fn of(job: &Job, now: &Sample, earlier: Option<&Sample>) -> Option<Self> {
+        Self::measured(job, now).or_else(|| Self::reckoned(job, now, earlier))
     }
 
     /// From the lengths of the sinks, which leave out no wait on the way.
@@ -46,8 +46,7 @@ impl Behind {
     }
 
     /// The sum of the waits at the sources, in the queues and for the store.
-    fn reckoned(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Self> {
-        let earlier = trend.map(|trend| trend.earlier);
+    fn reckoned(job: &Job, now: &Sample, earlier: Option<&Sample>) -> Option<Self> {
         let is_paced = now.usage.is_some() && (job.is_paced || now.lag.lag_seconds.is_some());
         // Before its job starts, only two readings tell a feed's rate.
         (is_paced || now.journal.is_some() && (job.origin.is_some() || earlier.is_some())).then_some(())?;

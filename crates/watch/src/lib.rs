@@ -58,5 +58,5 @@ pub use outline::Outline;
 pub use server::serve;
 pub use timetable::Timetable;
 pub use troubles::{describe_weight, disk_trouble, unfit_workers, unheard_sources};
-pub use verdict::{Health, Sample, Trend, Verdict, is_only_delayed};
+pub use verdict::{Health, Sample, Verdict, is_only_delayed};
 pub use views::{Alarms, Views};

@@ -9,7 +9,7 @@ use kahn_protocol::ledger::Job;
 use serde::Serialize;
 
 use crate::Sample;
-use crate::episodes::{Gaps, Onset};
+use crate::episodes::Gaps;
 
 /// How far a job's live sources have come, with the same gaps and losses as its events.
 pub async fn input_progress(
@@ -63,13 +63,9 @@ impl Loss {
         losses
     }
 
-    /// When its silence began, if it is silent, and else its first gap. Only a binding dates a stream's bytes.
+    /// When its silence began, if it is silent, and else its first gap.
     pub(crate) fn since(&self, gaps: &Gaps, binding: Option<&Binding>) -> f64 {
-        let Onset { offset, told_at } = if self.recent_part >= Some(1.0) { gaps.last } else { gaps.first };
-        let date = |(binding, offset): (&Binding, u64)| {
-            binding.start as f64 + (offset / 2) as f64 / f64::from(binding.sample_rate)
-        };
-        binding.zip(offset).map_or(told_at, date)
+        if self.recent_part >= Some(1.0) { gaps.last } else { gaps.first }.date(binding)
     }
 
     /// The part that it is losing now, if any.

@@ -156,7 +156,7 @@ impl Observer {
             Err(error) => (vec![], BTreeMap::new(), Some(format!("{error:#}"))),
         };
         let disks = disks.ok().flatten();
-        let disk_trouble = disks.as_ref().and_then(disk_trouble);
+        let disk_trouble = disks.as_ref().and_then(|disks| disk_trouble(disks, None));
         let statuses = self.client.ledger().jobs.keys().filter_map(|name| self.client.status(name).ok());
         let mut jobs = Vec::from_iter(statuses.map(|status| JobSummary {
             name: status.name.into(),

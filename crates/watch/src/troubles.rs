@@ -4,17 +4,23 @@ use kahn_ingest::{Binding, DiskStatus};
 use kahn_process::view::Weight;
 use kahn_protocol::control::WorkerView;
 
+use crate::Sample;
+
 const MOST_NAMED: usize = 10;
 
-/// Names the holders of the journal that don't answer, and says whether input is still taken.
-pub fn disk_trouble(disks: &DiskStatus) -> Option<String> {
+/// Names the holders of the journal that don't answer, and says whether input is still taken. A job's binding and sample
+/// give stations their antennas' names.
+pub fn disk_trouble(disks: &DiskStatus, job: Option<(&Binding, &Sample)>) -> Option<String> {
     let down = listed(disks.silent.iter().map(ToString::to_string))?;
-    let input = match (
-        disks.seconds_left,
-        listed(disks.unheard.iter().map(|station| format!("station {station}"))),
-    ) {
+    let name = |station| {
+        let (binding, sample) = job?;
+        sample.antenna(binding.stations.iter().find(|(_, it)| **it == station)?.0).cloned()
+    };
+    let unheard = disks.unheard.iter().map(|&station| name(station).unwrap_or(format!("station {station}")));
+    let input = match (disks.seconds_left, listed(unheard)) {
         (None, _) => "no input is taken".into(),
         (Some(_), Some(unheard)) => format!("no listener is left for {unheard}, whose input is being lost"),
+        (Some(0), None) => "another's disk is full, and what doesn't fit is lost".into(),
         (Some(_), None) => "the others still take input".into(),
     };
     Some(format!("these holders of the journal don't answer: {down}; {input}"))

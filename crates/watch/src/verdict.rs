@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use kahn_client::Status;
+use kahn_client::{NO_WORKER, Status};
 use kahn_ingest::Progress;
 use kahn_process::view::Weight;
 use kahn_protocol::holdup::Holdups;
@@ -104,17 +104,10 @@ pub struct Sample {
     pub disk_seconds_left: Option<u64>,
     /// When its views expect its output.
     pub timetable: Option<Arc<Timetable>>,
+    /// Its stages and antennas, if its network could be read.
+    pub outline: Option<Arc<Outline>>,
     /// When its record was read, in Unix seconds.
     pub log_time: f64,
-}
-
-/// What tells which way a job is going.
-#[derive(Clone, Copy)]
-pub struct Trend<'a> {
-    /// A sample of some seconds ago.
-    pub earlier: &'a Sample,
-    /// The job's stages.
-    pub outline: &'a Outline,
 }
 
 impl Sample {
@@ -133,9 +126,18 @@ impl Sample {
         Self { time, lag, usage, holdups, unsaved_seconds, journal, ..Self::default() }
     }
 
-    /// Whether a verdict depends on which way the job is going.
+    /// Whether a verdict needs an earlier sample. The leader keeps the trend of a lag that sinks measure.
     pub fn needs_trend(&self, job: &Job) -> bool {
-        self.may_be_losing() || self.may_be_late(job)
+        self.may_be_losing() || Behind::measured(job, self).is_none() && self.may_be_late(job)
+    }
+
+    /// What the array file calls a source's antenna, if it has one.
+    pub fn antenna(&self, source: &str) -> Option<&String> {
+        self.outline.as_ref()?.antennas.get(source)
+    }
+
+    fn name(&self, source: &str) -> String {
+        self.antenna(source).cloned().unwrap_or_else(|| format!("`{source}`"))
     }
 
     fn may_be_losing(&self) -> bool {
@@ -192,8 +194,8 @@ impl Sample {
 type Finding = (Health, String);
 
 impl Verdict {
-    /// Without a trend, a job that is behind is not known to be gaining.
-    pub fn of(job: &Job, status: &Status, now: &Sample, trend: Option<Trend>) -> Self {
+    /// `earlier` is a sample of some seconds ago, which tells which way the job is going.
+    pub fn of(job: &Job, status: &Status, now: &Sample, earlier: Option<&Sample>) -> Self {
         let cause = || Vec::from_iter(status.cause.map(String::from));
         let (health, reasons) = match Health::from(status.state) {
             Health::Healthy if awaits_input(job, status, now) => {
@@ -204,14 +206,14 @@ impl Verdict {
                     lack_of_listeners(now),
                     deadlock(status),
                     stall(job, status, now),
-                    loss(now, trend),
+                    loss(now, earlier),
                     full_disk(now),
-                    lateness(job, now, trend),
+                    lateness(job, now, earlier),
                     weightlessness(now),
                 ];
                 let raised = now.alarms.iter().flat_map(|alarms| &alarms.raised);
                 let alarms = raised.map(|alarm| (Health::BadData, alarm.clone()));
-                let doubts = doubts(job, now, trend).into_iter().map(|doubt| (Health::Unchecked, doubt));
+                let doubts = doubts(job, now, earlier).into_iter().map(|doubt| (Health::Unchecked, doubt));
                 let (healths, reasons): (Vec<_>, _) = findings
                     .into_iter()
                     .flatten()
@@ -236,7 +238,12 @@ impl Verdict {
             },
             health => (health, cause()),
         };
-        Self { health, reasons }
+        // A night that waits for its lost listeners is soon paused, and goes on losing their samples.
+        let is_paused = status.state == JobState::Paused && status.cause != Some(NO_WORKER);
+        match lack_of_listeners(now).filter(|_| is_paused) {
+            Some((health, loss)) => Self { health, reasons: [vec![loss], reasons].concat() },
+            None => Self { health, reasons },
+        }
     }
 }
 
@@ -266,9 +273,8 @@ impl fmt::Display for Verdict {
 }
 
 /// Every reading that a verdict rests on, and is missing.
-fn doubts(job: &Job, now: &Sample, trend: Option<Trend>) -> Vec<String> {
+fn doubts(job: &Job, now: &Sample, earlier: Option<&Sample>) -> Vec<String> {
     let Sample { usage, journal, alarms, log_trouble, .. } = now;
-    let earlier = trend.map(|trend| trend.earlier);
     let lacking = [
         (usage.is_none(), "the leader has given no counters, so its pace is not known"),
         (
@@ -363,16 +369,14 @@ fn sink_wait(job: &Job) -> Option<&SinkWait> {
 fn lack_of_listeners(now: &Sample) -> Option<Finding> {
     let is_open =
         |source: &&String| now.journal.as_ref().and_then(|it| it.get(*source)).is_none_or(|it| !it.ended);
-    let sources = listed(now.unheard.iter().filter(is_open).map(|source| format!("`{source}`")))?;
+    let sources = listed(now.unheard.iter().filter(is_open).map(|source| now.name(source)))?;
     Some((Health::LosingInput, format!("no listener answers for {sources}")))
 }
 
-fn loss(now: &Sample, trend: Option<Trend>) -> Option<Finding> {
-    let Trend { earlier, outline } = trend?;
-    let losses = Loss::all(now, Some(earlier));
-    let name =
-        |source: &String| outline.antennas.get(source).cloned().unwrap_or_else(|| format!("`{source}`"));
-    let losing = Vec::from_iter(losses.iter().filter_map(|loss| Some((name(&loss.source), loss.losing()?))));
+fn loss(now: &Sample, earlier: Option<&Sample>) -> Option<Finding> {
+    let losses = Loss::all(now, Some(earlier?));
+    let losing =
+        Vec::from_iter(losses.iter().filter_map(|loss| Some((now.name(&loss.source), loss.losing()?))));
     let describe = |(name, part): &(String, f64)| match part {
         1.0.. => format!("{name} is silent"),
         ..0.001 => format!("{name} loses under 0.1%"),
@@ -401,8 +405,8 @@ fn weightlessness(now: &Sample) -> Option<Finding> {
     Some((Health::BadData, describe_weight(weight)))
 }
 
-fn lateness(job: &Job, now: &Sample, trend: Option<Trend>) -> Option<Finding> {
-    let Behind { seconds, gain } = Behind::of(job, now, trend).filter(|it| it.seconds > BEHIND_SECONDS)?;
+fn lateness(job: &Job, now: &Sample, earlier: Option<&Sample>) -> Option<Finding> {
+    let Behind { seconds, gain } = Behind::of(job, now, earlier).filter(|it| it.seconds > BEHIND_SECONDS)?;
     let late = format!("{seconds:.0} s behind");
     if let Some(gain) = gain.filter(|&gain| gain > 0.0) {
         return Some((Health::CatchingUp, format!("{late}, and level in about {:.0} s", seconds / gain)));

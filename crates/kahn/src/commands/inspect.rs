@@ -13,8 +13,8 @@ use kahn_process::Registry;
 use kahn_process::view::Weight;
 use kahn_runtime::Overview;
 use kahn_watch::{
-    Alarms, Behind, Health, Hops, Lag, Loss, Outline, Sample, Trend, Verdict, Views, describe_late,
-    describe_waits, describe_weight, is_only_delayed, unfit_workers,
+    Alarms, Behind, Health, Hops, Lag, Loss, Outline, Sample, Verdict, Views, describe_late, describe_waits,
+    describe_weight, is_only_delayed, unfit_workers,
 };
 use serde::Serialize;
 use tokio::time::timeout;
@@ -94,13 +94,14 @@ impl Status {
         let is_running = client.status(name)?.state == JobState::Running;
         let (mut before, mut outline) = (None, None);
         let later = tokio::time::sleep(TREND_SPAN);
-        // A network that cannot be read costs only the trend and the views.
-        if (is_running || is_only_delayed(client.job(name)?, &client.status(name)?))
+        // A network that cannot be read costs only the trend, the views and the antennas' names.
+        let has_losses = !now.unheard.is_empty() || !Loss::all(&now, None).is_empty();
+        if (is_running || has_losses || is_only_delayed(client.job(name)?, &client.status(name)?))
             && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await
         {
             let views = Views::of(&network, registry);
             let timetable = views.as_deref().map(Views::timetable);
-            (now.timetable, outline) = (timetable.clone(), Some(Outline::of(&network)?));
+            (now.timetable, outline) = (timetable.clone(), Some(Arc::new(Outline::of(&network)?)));
             if is_running && now.needs_trend(client.job(name)?) {
                 later.await;
                 let object = client.job(name)?.submission.network.object.clone();
@@ -113,17 +114,17 @@ impl Status {
             }
             // Last, so that they are of the output that the status lists.
             let alarms = alarms(&client, name, views.as_ref().filter(|_| is_running)).await?;
-            (now.alarms, now.timetable) = (alarms, timetable);
+            (now.alarms, now.timetable, now.outline) = (alarms, timetable, outline.clone());
         }
+        journal.name_trouble(&now);
         let confirmed = client.store().mark_sight().await;
         let store_trouble = client.store().absence_of_objects().map(ToString::to_string);
         let data_unchecked = is_running && now.alarms.as_ref().is_none_or(|alarms| !alarms.errors.is_empty());
-        let trend =
-            before.as_ref().zip(outline.as_ref()).map(|(earlier, outline)| Trend { earlier, outline });
         let (job, mut status, lag) = (client.job(name)?, client.status(name)?, now.lag);
-        let verdict = Verdict::of(job, &status, &now, trend);
-        let behind_seconds =
-            Behind::of(job, &now, trend).filter(|_| status.state == JobState::Running).map(|it| it.seconds);
+        let verdict = Verdict::of(job, &status, &now, before.as_ref());
+        let behind_seconds = Behind::of(job, &now, before.as_ref())
+            .filter(|_| status.state == JobState::Running)
+            .map(|it| it.seconds);
         let trickle = now.trickle(job).filter(|_| status.state == JobState::Running);
         if let Some((stall, cause)) = status.stall.as_mut().zip(trickle.as_deref()) {
             stall.cause = cause;
@@ -200,7 +201,7 @@ impl Status {
         ];
         let facts: String =
             facts.into_iter().filter_map(|(name, fact)| Some(format!("{name:8} {}\n", fact?))).collect();
-        print(format!("{facts}\n{}{journal}{}", sink_table(&status), loss_table(&Loss::all(&now, None))))
+        print(format!("{facts}\n{}{journal}{}", sink_table(&status), loss_table(&now)))
     }
 }
 
@@ -240,9 +241,14 @@ async fn alarms(client: &Client, name: &str, views: Option<&Arc<Views>>) -> Resu
     Ok(views.known_alarms())
 }
 
-fn loss_table(losses: &[Loss]) -> String {
+fn loss_table(now: &Sample) -> String {
+    let losses = Loss::all(now, None);
     let rows = losses.iter().take(MOST_LOSSES).map(|loss| {
-        [loss.source.clone(), ByteSize(loss.gap_bytes).to_string(), format!("{:.2}%", 100.0 * loss.part)]
+        [
+            now.antenna(&loss.source).unwrap_or(&loss.source).clone(),
+            ByteSize(loss.gap_bytes).to_string(),
+            format!("{:.2}%", 100.0 * loss.part),
+        ]
     });
     let table = table(["SOURCE WITH GAPS", "LOST", "SHARE"], rows);
     match losses.len() {
