@@ -233,6 +233,8 @@ impl<'a> Inquiry<'a> {
             };
             let trail =
                 Some(until(*medians.get(&self.stages[process as usize])?)).filter(|&trail| trail > 0.0)?;
+            let seen = if picture.of(process).is_some() { picture } else { &last };
+            let backlog = if seen.is_held_for_a_join(process) { Some(0) } else { backlog };
             let silence = tick.saturating_sub(self.glances.last(self.places.slot(process))?.tick);
             let due = backlog.map(|tokens| {
                 position.saturating_add(tokens).saturating_add(picture.in_transit(process, picture))

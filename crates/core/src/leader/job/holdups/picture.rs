@@ -8,6 +8,9 @@ use kahn_network::{Graph, ProcessId};
 use kahn_protocol::glance::{Doing, Glance, Scene, Sight};
 use kahn_protocol::holdup::Root;
 
+/// Full queues are followed this far, which bounds the time that a long line of them takes.
+const LONGEST_JAM: usize = 32;
+
 /// Where each process is in the glances.
 pub(super) struct Places<'a> {
     pub graph: &'a Graph,
@@ -81,6 +84,18 @@ impl<'a> Picture<'a> {
             .scene_of(writer)
             .filter(|_| is_far)
             .map_or(0, |it| it.written_to(channel).saturating_sub(given))
+    }
+
+    /// Whether a process waits for room behind one that waits for another input. Its backlog may then be there by design.
+    pub fn is_held_for_a_join(&self, process: ProcessId) -> bool {
+        let readers = std::iter::successors(Some(process), |&process| match self.doing(process)? {
+            Doing::Write(channel) => Some(self.places.graph.channel(channel).reader),
+            _ => None,
+        });
+        let last = readers.skip(1).take(LONGEST_JAM).last();
+        last.is_some_and(|it| {
+            matches!(self.doing(it), Some(Doing::Read(..))) && self.in_transit(it, self) == 0
+        })
     }
 
     /// Each process that waits for tokens on their way, and their writer.
