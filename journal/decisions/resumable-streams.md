@@ -45,6 +45,11 @@ by the kernel's time since its last answer, and one stream for each pair, are th
 I guessed that asking the kernel would be the cost. The first was waking: a stream's task rested when all was answered, so each write woke the I/O thread, whose share doubled.
 Acknowledgements also ride less often than planned, since two workers that dial at once each send on their own stream. So a lone one waits 4 s or 256 KiB, and not 1 s.
 
+Kept bytes are outside the budget, since they are only a cache: the gauge sees them, and all are forgotten when it reaches its ceiling, a 32nd below `--memory`.
+Three workers that filled each other with backlogs over TLS, in tokens of 2 KiB to 1 MiB, peaked at 124 of 128 MiB and 250 of 256. Before, that was 123 and 246.
+
+In one live night of 28 workers, 11,054 connections were reset in 35 s. That added 0.23 s of lag, replaced no worker and lost no sample.
+
 ## Starved machines
 
 16 workers for 20 s, of which 15 are held up as the 15 worst of 202 recorded machines were. One run each.
@@ -64,6 +69,7 @@ With `KAHN_RELAYS`, up to five members are asked in turn, beside the direct dial
 A new path first carries 16 KiB each way, and the direct one is tried again after 5 s, doubling to 60.
 
 In one live night of 28 workers with a tenth of the pairs silent for 35 s, they added 0.74 s to a lag of 0.75. No worker was replaced, and the bytes were right. Before, that night stood still until the repair.
+Where those pairs dropped only large packets, they added 1.15 s, which misses the aim of 1 s.
 
 They are off by default. Each relay that is asked costs a handshake, five times the dials above, and no large cluster has run them. The store, etcd and the gathering of small
 output do not use them, and the main simulator does not model them.

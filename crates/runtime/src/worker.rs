@@ -49,8 +49,8 @@ const LEAST_REST: Duration = Duration::from_millis(2);
 const LONGEST_REST: Duration = Duration::from_millis(10);
 /// Handshakes may take this part of a worker's memory, at the worst. It is the allocator's slack.
 const HANDSHAKES_PART: u64 = 16;
-/// Streams to other machines keep what has not been read yet. No budget covers that, as none covers the rings that
-/// take this part on loopback.
+/// Streams to other machines keep what has not been read yet. No budget covers that, since the lanes have it all
+/// forgotten when memory is cramped.
 const UNACKNOWLEDGED_PART: u64 = 32;
 /// Live input on its way from the store may take this part, which is an eighth of that slack.
 const READS_PART: u64 = 128;
