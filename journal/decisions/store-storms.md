@@ -26,6 +26,13 @@ The store has a twentieth of its cores for 20 s. One run each, on a machine load
 | first version | 1.2 | 17 calls a second | 400 MB | 10 s after it |
 | fewer tries on a slow store; no flush once puts pass | 0.9 | 2.6 | none | 10 s after it |
 
+With release builds, and no spell, 58 workers each saved 5.76 MB every 10 s beside the beams, to a store of six cores. One run each:
+
+| build | worst lag of a beam | cores offered | of those, tries and repeats |
+| --- | --- | --- | --- |
+| fbd7538b | 29.5 s, rising | 8.3 | 4.8 |
+| now | 1.6 s, from a calm 0.5 | 5.1 | 0.06 |
+
 The rules were built together, and I did not time them apart on real processes. The reviewers' prototype did, for bursts of visibilities: a lag of 15.8 s became 8.6 with few tries alone,
 8.3 with few large puts alone, and 1.4 with all. No rule but the first shortened the recovery by itself.
 
@@ -51,4 +58,4 @@ The new schedule of checkpoints made two of the simulator's seeds reach old faul
 - A gatherer that returns greetings, but whose path drops large packets, holds its workers until its first put fails, which takes 30 s. It was 1 s.
 - After another's flush, a process repeats its stuck puts only at its next trial, up to 10 s later.
 - The pieces of large states, and live input, take no turns.
-- One frozen server of eight still holds beams up. Nothing here steers a repeat to another erasure set.
+- One frozen server of eight still holds beams up, by 22 s in one run. Nothing here steers a repeat to another erasure set.
