@@ -9,5 +9,5 @@
 - **Fix:** In lockstep, tokens count the same time, so a stream is freed no further than the shortest of those that it meets has been read. That needs no waves, and covers what a state holds.
   `stop` logs that it ends a stream short, and only then does the job keep the paired streams' last stretch.
 - **Rejected on paper:** Waves in lockstep too. In an observation each would wait in turn for the dump gate, the RFI merge and the calibration loop, which is some 40 s more input in the store.
-- **Cost:** A stream in lockstep that is not fed, or not read, keeps those that it meets in the store until it ends. Earlier builds cannot read the new record.
+- **Cost:** A stream in lockstep that is not fed, or not read, keeps those that it meets in the store until it ends. With one quiet for 150 s, the other filled a store of 100 MiB and paused the job, as it does outside lockstep. Earlier builds cannot read the new record.
 - **Test:** `tests/bugs/ends/end_short_drops_the_rest_of_the_longer_stream.py`.
