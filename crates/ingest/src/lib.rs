@@ -35,8 +35,8 @@ mod wire;
 
 pub use antennas::{Antenna, Antennas, Signal};
 pub use array::{
-    AntennaMap, Array, Binding, Bystander, DiskSettings, DiskStatus, HOLDER_GREETING, Held, Memo, Proposal,
-    Route, Service, is_missing_frames,
+    AntennaMap, Array, Binding, Bystander, DiskSettings, DiskStatus, FOLLOWED_WITHIN, HOLDER_GREETING, Held,
+    Memo, Proposal, Route, Service, is_missing_frames,
 };
 pub use capture::Capture;
 pub use feed::{Demand, Feed, Unwanted};

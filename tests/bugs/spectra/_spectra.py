@@ -5,6 +5,7 @@ import math
 import multiprocessing
 import random
 import socket
+import struct
 import time
 from fractions import Fraction
 
@@ -84,6 +85,21 @@ class Engines:
                 if fate < self.loss:
                     heard[step - start :][place] = False
         return heard[first - start :][: blocks * BLOCK]
+
+
+class Board(Engines):
+    """One SNAP2 board of four inputs and 32 channels, whose values do not matter."""
+
+    width, zero, step, channels, loss = Fraction(196_000_000, 4 * 8192), int(time.time()), 32, 16, 0
+    spectra = 'format = "snap2"\nbits = 4'
+
+    def packets(self, first):
+        for count in range(first, first + self.step):
+            yield (
+                struct.pack(">QLHHHHLLL", count, self.zero, 4, 4, 32, 32, 0, 0, 0) + bytes(range(128)),
+                0,
+                (),
+            )
 
 
 class Night(Site):

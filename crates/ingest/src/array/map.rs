@@ -28,6 +28,8 @@ const HIGHEST_SAMPLE_RATE: u32 = 40_000_000;
 const LONGEST_LATENESS: Duration = Duration::from_secs(2);
 /// How long a listener has a sample in memory, after it could last have come.
 const IN_MEMORY: Duration = Duration::from_millis(1700);
+/// Workers follow a new map, and tell the leader, within this time.
+pub const FOLLOWED_WITHIN: Duration = Duration::from_millis(1500);
 /// A listener that a map has dropped is remembered for this long, and while a job keeps what it may have heard.
 const DROPPED_FOR: Duration = Duration::from_secs(86_400);
 
@@ -292,6 +294,9 @@ pub struct Array {
     /// Those of the map, and of the jobs by their folders. A snapshot of format 4 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     spectra: (Option<Spectra>, BTreeMap<String, Spectra>),
+    /// The date at which a map last changed what the streams hold. A snapshot of format 4 ends before it.
+    #[serde(deserialize_with = "unless_absent")]
+    retuned_at: Option<Block>,
 }
 
 pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
@@ -406,6 +411,9 @@ impl State for Array {
             Change::UndatedMap(map) => self.follow(map.into()),
             Change::FirstMapAt(map, date) => self.apply(Change::MapAt(map.into(), date)),
             Change::MapAt(map, date) => {
+                if self.map.as_ref().is_some_and(|old| !is_same_stream(&old.spectra, &map.spectra)) {
+                    self.retuned_at = Some(date);
+                }
                 self.note_dropped(&map, date);
                 self.follow(map);
             }
@@ -474,6 +482,18 @@ impl Array {
     /// Whether no map has been made since this one was taken from it, not even an equal one.
     pub fn has_map(&self, map: &Option<Arc<AntennaMap>>) -> bool {
         self.map.as_ref().map(Arc::as_ptr) == map.as_ref().map(Arc::as_ptr)
+    }
+
+    /// A block does not say by which map it was heard, so no job may begin before the last change of the spectra.
+    pub fn check_start(&self, start: u64) -> Result<()> {
+        let first = self.retuned_at.map_or(0, |date| (date + blocks(FOLLOWED_WITHIN)).div_ceil(10));
+        ensure!(
+            start >= first,
+            Refused(format!(
+                "the map's `spectra` have changed since then, so the disks hold others. Start at Unix second {first} or later"
+            ))
+        );
+        Ok(())
     }
 
     pub fn halt(&self, folder: &str) -> Halt {

@@ -41,7 +41,7 @@ pub(crate) use self::ending::Purpose;
 use self::jobs::Jobs;
 pub use self::links::HOLDER_GREETING;
 use self::links::Links;
-pub use self::map::{AntennaMap, Binding, Route};
+pub use self::map::{AntennaMap, Binding, FOLLOWED_WITHIN, Route};
 use self::map::{Bound, Change, Runs};
 pub use self::proposal::Proposal;
 pub use self::service::{DiskSettings, Memo, Service, is_missing_frames};
@@ -143,6 +143,13 @@ impl Array {
         fits(binding, &*self.map().await?.ok_or(Refused(NO_MAP.into()))?)
     }
 
+    /// Refuses a Unix second at which the map had other spectra.
+    pub async fn check_start(&self, start: u64) -> Result<()> {
+        let log = self.log().await?;
+        log.refresh().await?;
+        log.view().state.check_start(start)
+    }
+
     /// The Unix second from which the workers that answer hold the rest of what a binding reads, if they do not hold all of
     /// it. With it comes one that may have the beginning, unless some of that is surely gone.
     /// Nothing is known of a station whose holders are not at work.
@@ -176,6 +183,7 @@ impl Array {
                 return Ok(None);
             }
             fits(&binding, array.map.as_ref().ok_or(Refused(NO_MAP.into()))?)?;
+            array.check_start(binding.start)?;
             Ok((array.lost == *told).then(|| Change::bind(folder.into(), binding.clone(), accepted.clone())))
         };
         let (log, mut told) = (self.log().await?, Runs::new());

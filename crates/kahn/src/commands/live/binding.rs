@@ -93,6 +93,7 @@ impl Sources {
     /// Refuses sources whose samples are gone. Their job would wait for good, and keep the later ones.
     pub async fn check_start(&self, journal: &Journal) -> Result<()> {
         let Some(start) = self.antenna.start else { return Ok(()) };
+        journal.array().check_start(start).await.map_err(blame)?;
         let Some((from, silent)) = journal.array().missing_until(&self.binding(start)).await else {
             return Ok(());
         };

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::{Args, value_parser};
 use kahn_client::{Client, bad_input};
-use kahn_ingest::{AntennaMap, Journal, Proposal, Route, Service};
+use kahn_ingest::{AntennaMap, FOLLOWED_WITHIN, Journal, Proposal, Route, Service};
 use kahn_network::ByteSize;
 use kahn_radio::units::CHANNELS;
 use kahn_radio::{HeardAntenna, Instrument, Observation, PacketInputs, Tuning};
@@ -29,8 +29,6 @@ use crate::terminal::{counted, note, print, print_json, table};
 const USUAL_LATENESS: Duration = Duration::from_millis(300);
 const VIEWS_WITHIN: Duration = Duration::from_secs(3);
 const WORKERS_FOR_SPARE: usize = 26;
-/// Workers follow a new map, and tell the leader, within this time.
-const FOLLOWED_WITHIN: Duration = Duration::from_millis(1500);
 
 #[derive(Args)]
 pub struct Map {
@@ -326,6 +324,17 @@ pub async fn follow_array_file(
         return submit.await;
     }
     if let Some(present) = &present {
+        let now = std::time::SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+        let has_spectra = present.spectra.is_some() || map.spectra.is_some();
+        if has_spectra
+            && !present.has_streams_of(&map)
+            && instrument.site.is_some_and(|site| site.start < now)
+        {
+            return Err(bad_input(
+                "the array file's `spectra` are not the map's, and its start is past, so the disks hold others. Run \
+                 `kahn map --array FILE`, and start after that",
+            ));
+        }
         check_other_nights(client, journal, &observation.name, [present, &map]).await?;
     }
     let mut views = vec![];
