@@ -31,7 +31,12 @@ Each of these was a wrong guess, found by `crates/sim/src/drills/holdups.rs` or 
 | A walk goes on from a source's clock | A healthy job with half-busy sources waited 50% for their CPU | It ends there. Five walks begin a tick apart, so that one odd tick decides little |
 | A link counts against the end that the walks meet most | With one sink, both ends tie | Against the end at which most processes wait for links |
 | A late process counts in full against its root | A real worker that was paused for 2.4 s was 20 s late. Two guesses at the cause were wrong: sparse sinks, and a gate's backlog. It was `station_weights_0`, which waits by design behind a join, with less room than its like | No more counts than the process could do: nothing behind a join that waits, and otherwise the input that it has |
+| Tokens turn into seconds at the stage's mean pace | Two tokens of the search, a second after they came, were 5 s | No more than the time since the process last had nothing to read |
 | Lateness goes to the root of the moment | In 3 of 20 seeds a join that was fed by a slow machine had its own worker called up to 2 s late | It too is handed on by a process that has just waited |
+
+## Cost
+
+On 120 antennas and eight workers, `perf` put glances and the reading of cores at 0.05% of a core for each worker, the wakes apart. `workers --json` took 16 ms, and `status` 33.
 
 ## What it cannot tell
 

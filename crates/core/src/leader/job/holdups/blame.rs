@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::placement::station_of;
 use kahn_network::{Graph, ProcessId};
-use kahn_protocol::glance::{Sight, TICK, Tick};
+use kahn_protocol::glance::{Doing, Sight, TICK, Tick};
 use kahn_protocol::holdup::{Holdup, Holdups, Pace, Root};
 use kahn_protocol::lives::Seat;
 use kahn_protocol::load::CoreTime;
@@ -88,7 +88,7 @@ impl<'a> Inquiry<'a> {
         cores: impl Fn(Contact) -> Option<CoreTime>,
     ) -> Option<Holdups> {
         let pictures = self.pictures();
-        let trails = self.trails(pictures.first()?, self.ticks[0]);
+        let trails = self.trails(&pictures, *self.ticks.first()?);
         let links = self.slow_links(&pictures);
         let charges = self.charge(self.walk(&pictures, from), &links, &trails);
         let lateness = self.lateness(&pictures, &links);
@@ -208,9 +208,11 @@ impl<'a> Inquiry<'a> {
         }
     }
 
-    /// By process: how many seconds it is behind the median of its stage, beyond one token. Its branch may have less data
-    /// than the others, so no more counts than there is for it to do.
-    fn trails(&self, picture: &Picture, tick: Tick) -> Vec<f64> {
+    /// By process: how many seconds it is behind the median of its stage, beyond one token, in the first of these pictures. Its branch may have less data
+    /// than the others, so no more counts than there is for it to do. A backlog that has stood behind a full queue for
+    /// the whole window is taken to be there by design.
+    fn trails(&self, pictures: &[Picture], tick: Tick) -> Vec<f64> {
+        let (picture, first) = (&pictures[0], &pictures[pictures.len() - 1]);
         let last = Picture::new(&self.places, |slot| self.glances.last(slot));
         let processes = 0..self.stages.len() as ProcessId;
         let sights =
@@ -227,14 +229,19 @@ impl<'a> Inquiry<'a> {
         ));
         let seconds = |ticks: Tick| (ticks * TICK) as f64 / SECOND as f64;
         let trail = |process: ProcessId| {
-            let Sight { position, backlog, .. } = sights[process as usize]?;
+            let Sight { doing, position, backlog } = sights[process as usize]?;
             let until = |goal: u64| {
                 seconds(tick) * goal.saturating_sub(position).saturating_sub(1) as f64 / goal.max(1) as f64
             };
             let trail =
                 Some(until(*medians.get(&self.stages[process as usize])?)).filter(|&trail| trail > 0.0)?;
+            // Few and large tokens say little of time, but none has waited since before its reader last had none.
+            let fed_for = pictures.iter().position(|it| it.is_starved(process));
+            let trail = fed_for.map_or(trail, |ticks| trail.min(seconds(ticks as Tick)));
             let seen = if picture.of(process).is_some() { picture } else { &last };
-            let backlog = if seen.is_held_for_a_join(process) { Some(0) } else { backlog };
+            let is_parked = matches!(doing, Doing::Write(_))
+                && first.of(process).is_some_and(|it| it.position == position);
+            let backlog = if is_parked || seen.is_held_for_a_join(process) { Some(0) } else { backlog };
             let silence = tick.saturating_sub(self.glances.last(self.places.slot(process))?.tick);
             let due = backlog.map(|tokens| {
                 position.saturating_add(tokens).saturating_add(picture.in_transit(process, picture))
@@ -246,8 +253,9 @@ impl<'a> Inquiry<'a> {
 
     /// By seat.
     fn lateness(&self, pictures: &[Picture], links: &[u32]) -> Vec<Lateness> {
-        let at_ticks = pictures.windows(2).zip(&self.ticks).take(RECENT_TICKS).map(|(pair, &tick)| {
-            let (mut chains, trails) = (Chains::new(&pair[0], &pair[1]), self.trails(&pair[0], tick));
+        let at_ticks = self.ticks.iter().enumerate().take(RECENT_TICKS).map(|(index, &tick)| {
+            let pair = &pictures[index..];
+            let (mut chains, trails) = (Chains::new(&pair[0], &pair[1]), self.trails(pair, tick));
             let late = (0..).zip(&trails).filter(|(_, seconds)| **seconds > 0.0);
             // A root that has only just stopped waiting is a victim too.
             let ends = late.filter_map(|(process, &seconds)| {

@@ -86,6 +86,11 @@ impl<'a> Picture<'a> {
             .map_or(0, |it| it.written_to(channel).saturating_sub(given))
     }
 
+    /// Whether a process waits for a token that has yet to be written.
+    pub fn is_starved(&self, process: ProcessId) -> bool {
+        matches!(self.doing(process), Some(Doing::Read(..))) && self.in_transit(process, self) == 0
+    }
+
     /// Whether a process waits for room behind one that waits for another input. Its backlog may then be there by design.
     pub fn is_held_for_a_join(&self, process: ProcessId) -> bool {
         let readers = std::iter::successors(Some(process), |&process| match self.doing(process)? {
@@ -93,9 +98,7 @@ impl<'a> Picture<'a> {
             _ => None,
         });
         let last = readers.skip(1).take(LONGEST_JAM).last();
-        last.is_some_and(|it| {
-            matches!(self.doing(it), Some(Doing::Read(..))) && self.in_transit(it, self) == 0
-        })
+        last.is_some_and(|it| self.is_starved(it))
     }
 
     /// Each process that waits for tokens on their way, and their writer.
