@@ -36,8 +36,9 @@ With release builds, and no spell, 58 workers each saved 5.76 MB every 10 s besi
 The rules were built together, and I did not time them apart on real processes. The reviewers' prototype did, for bursts of visibilities: a lag of 15.8 s became 8.6 with few tries alone,
 8.3 with few large puts alone, and 1.4 with all. No rule but the first shortened the recovery by itself.
 
-Two were measured alone:
+Three were measured alone:
 
+- **Turns at trying.** In the simulator, 40 workers with a turn each offered a crawling store 21 s of work, against 18 s in as long before, and a job of 55 s was saved after 70. With turns it is saved within 56.
 - **The checkpoint's wait.** 18 antennas, unpaced, on 40 workers that share two cores, two runs each. The largest checkpoint had 58 and 63 MB without it, and 7.8 and 7.9 with it. With ten idle cores both have 6 MB.
 - **Gathering on.** In the simulator's model of it, on a store of two cores, the last output of a job of 55 s was saved after 59 s without it, and within 56 with it. After a spell the offers are out of step, and each was a call of its own.
 
