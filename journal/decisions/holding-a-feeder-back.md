@@ -23,6 +23,8 @@ into half as much output before any checkpoint. Holding at half would cover outp
 
 The first idea was to let such a source go freely. But a job that keeps up is always waiting, and its input is freed only two checkpoints later: at 500 MB/s that is more than
 this store. So the source gets a sixteenth of the free space each time the leader's counters, which come once a second, show that all of it has been read.
+That was not enough. A tester (a model) put a stage between the source and a join whose other stream was quiet: all was read and none freed, and the sixteenths filled the store in 150 s.
+So where a job has several live sources, some sink's chain of waits must also end at this one.
 A feeder that cannot reach the leader goes by the last checkpoint instead.
 
 A hold is not one of the journal's troubles, since those show the job as `paused`, and this job is running. The feeder says so itself after 5 s.

@@ -5,14 +5,13 @@ use futures_util::future::BoxFuture;
 use kahn_ingest::{Demand, Journal};
 use kahn_network::{Graph, ProcessId};
 use kahn_process::Role;
-use kahn_protocol::control::Overview;
 use kahn_protocol::ledger::{Job, JobState};
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Client;
 
-/// Asks a client's leader how its jobs are doing. `None` if it does not answer.
-pub type AskLeader = fn(&Client) -> BoxFuture<'_, Option<Overview>>;
+/// Asks a client's leader whether the job of this name waits for a source's bytes from this offset on. `None` if it does not answer.
+pub type AskLeader = for<'a> fn(&'a Client, &'a str, ProcessId, u64) -> BoxFuture<'a, Option<bool>>;
 
 /// A job's demand for one source's bytes, as the log has it.
 ///
@@ -31,7 +30,7 @@ impl<'a> JobDemand<'a> {
     /// Does no I/O.
     pub fn new(client: &Client, journal: &'a Journal, name: &'a str, source: &'a str) -> Result<Self> {
         let is_lockstep = client.job(name)?.submission.lockstep;
-        let ask_leader: AskLeader = |_| Box::pin(async { None });
+        let ask_leader: AskLeader = |_, _, _, _| Box::pin(async { None });
         Ok(Self { client: client.clone().into(), journal, name, source, is_lockstep, ask_leader })
     }
 
@@ -45,7 +44,7 @@ impl<'a> JobDemand<'a> {
         Ok(sources.find(|(_, name)| name == self.source).context("the source was removed")?.0)
     }
 
-    /// Whether the job has read all the whole tokens before `end`. Input is refused at once by one that has finished or that
+    /// Whether the job has read all the whole tokens before `end`, and waits for more. Input is refused at once by one that has finished or that
     /// a stop keeps from reading more.
     async fn has_read(&self, end: u64) -> Result<bool> {
         let client = self.refreshed().await?;
@@ -54,9 +53,8 @@ impl<'a> JobDemand<'a> {
             return Ok(true);
         }
         let id = self.id(job)?;
-        if let Some(overview) = (self.ask_leader)(&client).await {
-            let next = overview.jobs.get(self.name).and_then(|usage| usage.next_tokens.get(&id));
-            return Ok(next.is_some_and(|token| token.end > end));
+        if let Some(is_waiting) = (self.ask_leader)(&client, self.name, id, end).await {
+            return Ok(is_waiting);
         }
         let read = job.checkpoint.iter().flat_map(|last| &last.fed).find(|(source, _)| *source == id);
         let each = client.stored_graph(job).await?.and_then(|graph| token_bytes(&graph, id));

@@ -2,7 +2,7 @@
 //!
 //! Input is freed only by checkpoints, and a full store takes none. So what a source keeps in the store may be at most twice
 //! the space that is left, and the job has that space to drain it. A source that the job waits for is never held: it gets
-//! a part of what is left each time that the job has read all of it.
+//! a part of what is left each time that the job has read all of it, and wants more.
 //!
 //! The design is explained in `journal/decisions/holding-a-feeder-back.md`.
 

@@ -13,6 +13,7 @@ use kahn_client::ledger::JobState;
 use kahn_client::{Client, JobDemand, bad_input};
 use kahn_external::Writers;
 use kahn_ingest::{Journal, Progress, Refused, Unwanted};
+use kahn_network::ProcessId;
 use tokio::process::Command;
 
 use super::{LOOK_AT_JOB_EVERY, blame, check_source, unless_removed};
@@ -76,9 +77,8 @@ impl Feed {
         {
             bail!(finished(name));
         }
-        let demand = JobDemand::new(&client, &journal, name, source)?.asking(|client| {
-            Box::pin(async { kahn_runtime::overview(client.store(), client.leader()?).await.ok() })
-        });
+        let demand = JobDemand::new(&client, &journal, name, source)?
+            .asking(|client, name, id, end| Box::pin(waits_for(client, name, id, end)));
         let watcher = client.clone();
         let (reporter, fed) =
             (client.clone(), Box::pin(self.journal_input(writers, &demand, &journal, &folder, acknowledge)));
@@ -139,6 +139,26 @@ impl Feed {
         }
         feed.run(journal, folder, &self.source, tokio::io::empty(), |_, _| {}).await.map(|()| None)
     }
+}
+
+/// Whether a job waits for a source's bytes from `end` on, if its leader answers.
+async fn waits_for(client: &Client, name: &str, id: ProcessId, end: u64) -> Option<bool> {
+    let (store, leader, job) = (client.store(), client.leader()?, client.job(name).ok()?);
+    let overview = kahn_runtime::overview(store, leader).await.ok()?;
+    let next = overview.jobs.get(name).and_then(|usage| usage.next_tokens.get(&id));
+    let (has_read_all, sources) = (next.is_some_and(|token| token.end > end), &job.submission.live_sources);
+    if !has_read_all || sources.len() == 1 {
+        return Some(has_read_all);
+    }
+    // Input that has been read is still kept while it waits at a join for another stream. So a sink must want more.
+    let source = format!("`{}`", sources.iter().find(|(source, _)| *source == id)?.1);
+    for sink in job.sinks.values().filter(|sink| sink.ending.is_none()) {
+        if kahn_runtime::why(store, leader, name, &sink.name).await.is_ok_and(|why| why.end.contains(&source))
+        {
+            return Some(true);
+        }
+    }
+    Some(false)
 }
 
 fn finished(name: &str) -> String {
