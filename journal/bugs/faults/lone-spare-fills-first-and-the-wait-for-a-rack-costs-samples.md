@@ -18,3 +18,6 @@ A night of 30 s often stayed `paused` on that disk instead, for as long as was w
 **Fix.** [A full holder is replaced](../holders/full-holder-is-not-replaced.md) by any worker that has room. Stand-ins are still first chosen by their domain alone.
 
 **Test.** `faults/lone_spare_fills_first_and_the_wait_for_a_rack_costs_samples`.
+
+**Still open** at times. With up to four runs on two cores, the script lost 20 to 570 frames in 3 of 17 runs of fbd7538b, and in 6 of 17 of 6b6d6858. In the one log that was read, the full spare's stations all moved at once,
+three of them to one listener and three to another. Those two were full 3 s later, while the night still waited.
