@@ -145,6 +145,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [Where the CPU goes](measurements/cpu.md): larger packets and loans gave a twentieth on a Zen 3, and what else was tried.
 - [Packets](decisions/packet-size.md): three to nine inputs, by the size of the array.
 - [The array file](decisions/array-file.md): it is read once into parameters, and stages only turn directions about the pole.
+- [Channelized packets](decisions/channelized-packets.md): spectra become one stream for each input before the journal sees them, so its rules are the same.
 - [The band](decisions/band.md): it is a parameter of every stage, which recordings supply.
 - [Real arrays](decisions/real-arrays.md): a block is always 1,024 spectra, and two polarisations are twice the antennas.
 - [The per-antenna kernels](decisions/channelizer-kernel.md): 16-bit fixed point, with the same bits on three instruction sets.
