@@ -28,19 +28,20 @@ They are 1.6 times a stage's declared cost, 6.5 ns a byte and 75 µs a call at e
 
 ## The fit
 
-Each figure is of one run of 41 s of sky, without balancing, on 32 cores of a Zen 3. Lags are medians. The prototype had all four kinds of slack, with rounds of 8.
+Each figure is of a single run of 41 s of sky, without balancing, on 32 cores of a Zen 3. Lags are medians. The prototype had all four kinds of slack, with rounds of 8.
 
 | machines | build | unpaced: cluster | here | paced: cluster | here |
 | --- | --- | --- | --- | --- | --- |
-| all | fbd7538b | 66.0 s | 65.9 s | 19 s, rising; a worker was lost | 31 s, rising; 3 recoveries |
-| all | prototype | 65.4 s | 74.3 s | 24 s | 25 s, rising; 5 recoveries |
-| without 40 | fbd7538b | 50.5 s | 75.1 s (*) | 7.1 s, rising | 24 s, rising |
-| without 40 | prototype | 50.8 s | 61.1 s (*) | 4.5 s | 15 s |
+| all | fbd7538b | 66.0 s | 65.9 and 61.9 s | 19 s, rising; a worker was lost | 31 s, rising; 3 recoveries |
+| all | prototype | 65.4 s | 74.3 and 64.7 s | 24 s | 25 s, rising; 5 recoveries |
+| without 40 | fbd7538b | 50.5 s | 50.7 s | 7.1 s, rising | 24 s, rising |
+| without 40 | prototype | 50.8 s | 42.2 s | 4.5 s | 15 s |
 
-(*) The 40 were chosen by another part of the record, so two of the slowest stayed. `--without` now goes by the whole record.
+Two figures are of two placements. So it shows no gain from the prototype on all machines, 1.2 to 1.3 times without the slowest 40, and a rising lag.
+**It misses twice.** Without 40 it gives the prototype a gain of 1.2 that the cluster did not show, and its lags there are three times too long. The speeds during those runs were not recorded.
 
-**It fits the runs whose speeds were recorded, and is too gloomy for the others.** The speeds during the runs without 40 are not known, and the hosts probably withheld less from fewer busy machines.
-The 65.9 s is partly luck: the cluster took about 2 s longer to start and 8 s to save its last output, and its pace between was about 0.8, against 0.74.
+The close times are partly luck. The cluster took about 2 s longer to start and 8 s to save its last output, and its pace between was about 0.8, against 0.74 and 0.80.
+And I changed the choice of the 40 after seeing a result. Chosen by 40 other seconds of the record, two of the slowest stayed in, and the runs took 75.1 and 61.1 s. `--without` goes by the whole record.
 
 It leaves out the store's delays, TLS and its handshakes, the network's latency, disks, live input, and pulses with their dumps and late verdicts. Kept samples take less memory than they would.
 A machine's speed does not depend on its load. If the real cores are short, sleeps end late and every figure is too bad, so it says when that happens.
@@ -48,6 +49,7 @@ A machine's speed does not depend on its load. If the real cores are short, slee
 ## What failed
 
 - `--small` first charged 250 µs a call, to make up for its fewer connections. It then showed a gain of 1.65 times from the prototype, where the full size showed none. It now charges 50 µs.
+- On a host that withheld its own cores, a run that takes 50.7 s had not finished after 62. The warning showed that.
 - `--channels 64` makes blocks shorter, and with a lower rate adds heavy stages, so the small shape has fewer antennas instead.
 
 ## The changes for slack
@@ -64,5 +66,24 @@ Paced, without 40, one run each. Each row adds to those above it.
 | the prototype instead | 0.77, 14.8 s | 0.84, 6.5 s |
 
 Both shapes put the release last. The small one shows a gain from rounds that the large one does not.
-On all machines, d1575499 took 54.1 s unpaced, and had a median lag of 13.5 s, still rising. Two machines then had 3.9 of their four cores taken, and the mean one 1.2.
-So what is left is to [take work from them](a-copy-of-a-late-seat.md).
+On all machines, d1575499 took 54.1 s unpaced, and had a median lag of 13.5 s, still rising.
+
+## What binds
+
+Of 50e6872e, on all machines.
+
+| run | result |
+| --- | --- |
+| unpaced, two placements | 55.2 and 54.5 s: 1.14 to 1.19 times as fast as fbd7538b |
+| paced | a median lag of 20 s, rising, with 5 recoveries |
+| paced, with balancing | 14 s, rising, with 5 moves and 2 recoveries |
+| paced, with correlators whose state is 64 bytes | 14 s, rising, with 3 recoveries |
+| paced, with every machine at 0.75, about the record's mean | **1.5 s and flat;** 2.6 s for the slowest 1% |
+
+- **No cycle binds now, but two or three machines do.** In 17 of 18 looks, one had at least 3.9 of its four cores taken. The mean machine had 1.2. They are the same machines under both placements, whatever seats they get. So the next step is to [take work from them](a-copy-of-a-late-seat.md).
+- **The network is most of their work:** 0.35 cores a machine, against 0.18 for the stages. A quicker kernel gains little.
+- **A paced job costs more than an unpaced one:** 0.53 to 0.66 core-seconds of network a machine for a second of sky, against 0.42. Floors come by the clock, so the later a job is the more each second of sky pays for them. Small states took 0.66 to 0.57.
+- **Slow workers are taken for lost** in every paced run on all machines, and replay where cores are shortest. That may be overstated, since here a node's thread has no priority over lanes.
+- **The start is slow.** The first beam comes after 1.3 to 2 s, but the fifth after about 3.3. Even machines take 1.1 and 1.7 s. The cause was not traced.
+- **Even machines miss 1.2 s** before the store has added anything.
+- Gatherers do not bind here: the job ends about a second after its last beam, against 8 s on the cluster. So it cannot judge changes to the store's path.
