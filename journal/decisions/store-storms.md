@@ -42,6 +42,16 @@ Three were measured alone:
 - **The checkpoint's wait.** 18 antennas, unpaced, on 40 workers that share two cores, two runs each. The largest checkpoint had 58 and 63 MB without it, and 7.8 and 7.9 with it. With ten idle cores both have 6 MB.
 - **Gathering on.** In the simulator's model of it, on a store of two cores, the last output of a job of 55 s was saved after 59 s without it, and within 56 with it. After a spell the offers are out of step, and each was a call of its own.
 
+## At full size
+
+On 400 workers, the store was sent 1.04 to 1.28 times what was saved, checkpoints and restarts included. fbd7538b sent 1.0 to 1.95 times. The records count no calls, so the causes below are read from stall events, and not proved.
+
+- **The gatherers are the slowest machines.** They are the last seats, and seats are ranked by speed. In three runs, nearly all listed stalls were of the workers of the last two seats, which shared a machine each time.
+  Most were of dumps or checkpoints, while a plain put took under 0.5 s. In one, the last machine ended 9 s after the rest. A slow gatherer now keeps its workers and gives their turns, so it costs more than it did.
+  Taking the first seats should help, and has not been tried.
+- **The run that sent 14.1 GB for 11.0** had stalls at all eight gatherers, and plain puts of up to 1.8 s. So there the store was slow. fbd7538b's run beside it sent 14.7 GB, but ended 7 s sooner.
+  The excess is checkpoints or repeats; the records do not say which. Four turns for each gatherer may be too few when puts are slow for another reason than their number.
+
 ## Wrong guesses, and what was not built
 
 - **That a fixed few turns would do.** A rack that is cut off would be found four workers at a time, with a recovery for each four. So turns grow, but only on evidence that the tries never arrive.
