@@ -38,6 +38,31 @@ Each of these was a wrong guess, found by `crates/sim/src/drills/holdups.rs` or 
 
 On 120 antennas and eight workers, `perf` put glances and the reading of cores at 0.05% of a core for each worker, the wakes apart. `workers --json` took 16 ms, and `status` 33.
 
+## At full size
+
+On 400 real workers at 6c56fcaa, these are the mean shares of the sinks' time. The slowest tenth is that with the most time withheld at each look, which no verdict uses.
+Only the 32 greatest waits of a look were recorded, and a link's other end only where one had most of it, so the last column is a least value.
+
+| run | `cpu` | `network` | laid on the slowest tenth | with links whose other end is there |
+| --- | --- | --- | --- | --- |
+| unpaced, 1 | 0.21 | 0.63 | 0.56 | 0.58 |
+| unpaced, 3 | 0.24 | 0.55 | 0.59 | 0.61 |
+| unpaced, 5 | 0.29 | 0.71 | 0.33 | 0.39 |
+| unpaced with packets of nine, 7 | 0.41 | 0.46 | 0.26 | 0.30 |
+| paced, 2 | 0.09 | 0.65 | 0.18 | 0.20 |
+| paced, 4 | 0.45 | 0.46 | 0.63 | 0.85 |
+| paced, 6 | 0.12 | 0.58 | 0.36 | 0.40 |
+
+So the slowest machines hold far more than their tenth in most runs, but not all of it, and links are waited for more than threads. Two faults of the rule blur that, and are open:
+
+- **A link can be laid on its healthy end.** In run 4, 0.22 went to workers such as those of `calibrator_156` and `calibrator_169`, whose `peer` was slow. Ends are compared by how many
+  processes wait for their links, which favours a worker with many. The part of its links that is slow would be better, but a reader shows only the one channel that it waits for.
+- **Rounds count as `network`,** and a join waits for its first input first. In run 2, 0.37 went to the workers of `packer_0` and `beamformer_0`, with under 5% withheld in the three looks that were read.
+  A writer should not show the tokens that it still holds for a round. That was not tried.
+
+A tester (a model) scored 18 looks at 50e6872e on the rig of 400 workers, where the truth is known. The latest worker was on one of the seven most saturated machines in 17, and the first of `waits` in 11.
+On even machines nobody was over 0.4 s late, but `network` had 0.46 to 0.96. `workers --json` took up to 0.2 s, and `status` 0.2 to 0.8. **So moves should go by lateness.**
+
 ## What it cannot tell
 
 - A slow machine that the slowest one starves is not late, and is not named until it matters.
