@@ -51,6 +51,8 @@ Here 64 inputs send 4.6 MB/s each, which is one OVRO-LWA board. The formats took
 | VDIF | 1.29, 1.73, 2.63, 2.69 | 6.8, 6.8, 8.3, 9.5 |
 
 In SNAP2's listener, turning took 13%, and recoding 4%; much of the rest goes by frames. So sheets are now 16 KB, and a VDIF packet of whole spectra needs no sheet or checksum.
+After both changes, in one run each at half that rate on two cores, listening took 1.11 for samples, 1.12 for SPEAD, 1.18 for VDIF and 1.46 for SNAP2; in all, 6.0, 5.9, 6.1 and 6.3.
+So VDIF has caught up, **SNAP2 still costs more than samples,** and the longer sheets show no gain that can be told from the noise. A byte of SNAP2 has twice the values.
 
 With 352 antennas of two polarisations and 96 channels, at a twelfth of OVRO-LWA's rate, 11 workers on ten cores finished a night 1.3 s after its sky, with no gap.
 At so low a rate a sheet's 8 ms are only 1.5 KB, and listening took 6.9 ns against 4.6 for samples; in all, 26 against 24. Each is one run.
