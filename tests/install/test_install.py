@@ -89,7 +89,7 @@ def test_the_wheel_needs_no_rust_and_no_checkout(cargo, tmp_path):
 
 
 def test_installing_from_packages(cargo, target, tmp_path):
-    unpublished = "--exclude kahn-sim --exclude smooth --exclude logs --exclude medians"
+    unpublished = "--exclude kahn-sim --exclude kahn-hollow --exclude smooth --exclude logs --exclude medians"
     cargo(f"package --workspace {unpublished} --no-verify --allow-dirty", REPOSITORY)
     for package in (target / "package").glob("*.crate"):
         with tarfile.open(package) as archive:
