@@ -104,5 +104,6 @@ These ran by turns on 32 idle cores, three times each, with `bench/observation.p
 
 - **Packets stay at three.** Nine have been faster on even machines, but a live owner of nine has no memory for any of this depth. They were not measured with it.
 - **Early loans also reach the queue from filter to calibrator,** which is tight whenever the calibration loop holds the job up. In one unpaced run each had 128 MiB, and held 50 on average.
-  Loans stop when three eighths of the budget are left. Kept tokens then get about three sixteenths, and not the quarter that the plan counts on, and a seat that moves there finds no room.
+  Stopping at three eighths of the budget would leave kept tokens about three sixteenths, and not the quarter that the plan counts on. So where there are floors, a loan to a queue that has not grown leaves half.
+  That is reckoned from the code: no drill shows the difference, and the figures above are from before it. A seat that moves there may still find no room.
 - Starting depths and loans can use the discretionary part up, and other queues of that worker then gain no slack.
