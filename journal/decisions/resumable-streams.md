@@ -63,6 +63,16 @@ In one live night of 28 workers, 11,054 connections were reset in 35 s. That add
 
 A dial is only a SYN. The old path is sounded again before any handshake, which spared most of them. Real hosts delay packets and seldom lose them, so the last rows are a bound.
 
+## On 400 workers
+
+Two runs of 22 and 46 s logged at most 64 and 5 ends taking a new path, so there was no storm. Their 40,000 other lines are dials that were refused as the workers were ended.
+
+In another run, a stream between two live workers ended 3.6 s after a restart, and the job restarted again. Its logs do not say why. I then found two ways in which
+seeking a path could itself end a stream, and the simulation shows both. Either fits, and neither is proved to have been the cause.
+
+- The offer overtook the stream's opening, which was still on the silent path, and was told "no such stream". That answer now counts only if the far end had been heard, or the path had broken.
+- A stream forgot bytes for lack of room while an offer was under way, and then had to leave its path. It now keeps them for 6 s after any offer, beyond the allowance, unless memory is cramped.
+
 ## Relays
 
 With `KAHN_RELAYS`, up to five members are asked in turn, beside the direct dial. A relay joins two bare connections, so TLS stays end to end. It takes only targets to which it has a direct stream.

@@ -63,7 +63,9 @@ impl Drop for Charge {
 pub(super) struct Sending {
     allowance: Allowance,
     /// Pieces that the path has taken whole.
-    kept: VecDeque<(Box<dyn Piece>, Charge)>,
+    kept: VecDeque<(Box<dyn Piece>, Option<Charge>)>,
+    /// For this long it keeps pieces even beyond the allowance.
+    pub must_keep_for: u64,
     kept_from: u64,
     /// The pieces that follow them.
     waiting: VecDeque<Box<dyn Piece>>,
@@ -113,9 +115,11 @@ impl Sending {
             self.waiting.pop_front_if(|piece| self.waiting_from + piece.size() as u64 <= self.cursor)
         {
             self.waiting_from += piece.size() as u64;
-            match self.allowance.charge(piece.weight()).filter(|_| self.waiting_from > self.acknowledged) {
-                Some(charge) => self.kept.push_back((piece, charge)),
-                None => self.forget(),
+            let charge = self.allowance.charge(piece.weight());
+            if self.waiting_from > self.acknowledged && (charge.is_some() || self.must_keep_for > 0) {
+                self.kept.push_back((piece, charge));
+            } else {
+                self.forget();
             }
         }
     }

@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use kahn_protocol::limits::{LONGEST_ACKNOWLEDGEMENT_DELAY, PATH_LOOK};
+use kahn_protocol::limits::{CONNECT_TIMEOUT, LONGEST_ACKNOWLEDGEMENT_DELAY, PATH_LOOK};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::sending::{Allowance, Piece, Sending};
@@ -24,6 +24,8 @@ const LAST_RECORD: u32 = u32::MAX;
 const LONGEST_RECORD: u64 = 4 << 20;
 /// This much is acknowledged at the next look, even if there is nothing else to write.
 const MOST_OWED: u64 = 256 << 10;
+/// An offer, made or taken, can cost a stream its old path and then its new one. So it forgets nothing until that is over.
+const CHANGE_OF_PATH: u64 = 2 * CONNECT_TIMEOUT;
 const SLICES_IN_A_WRITE: usize = 256;
 
 /// A way to the far process that keeps bytes in order. It need not be direct.
@@ -92,6 +94,8 @@ pub(super) struct Session<P> {
     course: Option<Course<P>>,
     number: u64,
     last_offered: u64,
+    /// When it made that offer, the stream's opening may still have been on its way over the first path.
+    may_be_early: bool,
     sending: Sending,
     /// Whether it may take another path at all.
     may_resume: bool,
@@ -117,6 +121,7 @@ impl<P: Path> Session<P> {
             course: Some(Course::new(path)),
             number: 0,
             last_offered: has_opened.into(),
+            may_be_early: false,
             may_resume: allowance.is_some(),
             sending: Sending::new(allowance.unwrap_or_default()),
             is_finishing: false,
@@ -304,11 +309,13 @@ impl<P: Path> Session<P> {
     /// While this holds, [`Session::look`] must be called every [`PATH_LOOK`].
     pub fn needs_looks(&self) -> bool {
         let is_unsettled = self.path().is_none() || self.watch.is_troubled() || self.has_unsounded();
+        let is_unsettled = is_unsettled || self.sending.must_keep_for > 0;
         self.may_resume && !self.has_ended() && (is_unsettled || self.received > self.told)
     }
 
     /// It also acknowledges, since the owner may have nothing to write. The context must be the owner's.
     pub fn look(&mut self, context: &mut Context) {
+        self.sending.must_keep_for = self.sending.must_keep_for.saturating_sub(PATH_LOOK);
         let is_in_doubt = self.has_unsounded() || self.watch.is_troubled();
         if self.path().is_none() || !std::mem::take(&mut self.has_moved) && is_in_doubt {
             let sounding = self.path().map(|path| self.sound(path));
@@ -341,6 +348,8 @@ impl<P: Path> Session<P> {
     }
 
     pub fn offer(&mut self) -> Offer {
+        self.sending.must_keep_for = CHANGE_OF_PATH;
+        self.may_be_early = self.path().is_some() && self.received + self.sending.acknowledged == 0;
         let side = self.last_offered & 1;
         self.last_offered = (self.last_offered.max(self.number) | 1) + 1 + side;
         Offer { number: self.last_offered, received: self.received }
@@ -351,10 +360,13 @@ impl<P: Path> Session<P> {
         if !self.has_ended() {
             self.acknowledge(offer.received);
         }
-        match self.has_ended() {
-            true => Outcome::Unknown,
-            false if offer.number > self.number && self.can_resume() => Outcome::Taken(self.received),
-            false => Outcome::Failed,
+        if self.has_ended() {
+            Outcome::Unknown
+        } else if offer.number > self.number && self.can_resume() {
+            self.sending.must_keep_for = CHANGE_OF_PATH;
+            Outcome::Taken(self.received)
+        } else {
+            Outcome::Failed
         }
     }
 
@@ -362,6 +374,7 @@ impl<P: Path> Session<P> {
     pub fn conclude(&mut self, outcome: Outcome) {
         match outcome {
             Outcome::Taken(received) => self.acknowledge(received),
+            Outcome::Unknown if self.may_be_early => {}
             Outcome::Unknown => {
                 self.end(ErrorKind::ConnectionReset, "the other end no longer has the stream")
             }

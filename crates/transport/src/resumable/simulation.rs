@@ -193,6 +193,8 @@ struct World {
     /// New connections are always refused.
     is_walled: bool,
     has_relays: bool,
+    /// Until then, the second end has not heard of the stream.
+    opens_at: Time,
     drops_records: bool,
     offers: usize,
 }
@@ -223,6 +225,7 @@ impl World {
             refuses_until: 0,
             is_walled: false,
             has_relays: seed % 4 > 1,
+            opens_at: 0,
             drops_records: false,
             offers: 0,
         }
@@ -298,7 +301,11 @@ impl World {
         if self.now.is_multiple_of(PATH_LOOK) && session.needs_looks() {
             session.look(context);
         }
-        if session.wants_path() && !self.tries.iter().any(|it| it.from == end && it.socket.is_some()) {
+        let is_open = end == 0 || self.now >= self.opens_at;
+        if is_open
+            && session.wants_path()
+            && !self.tries.iter().any(|it| it.from == end && it.socket.is_some())
+        {
             let socket = Some(Socket(Arc::default(), end));
             self.tries.push(Try { from: end, began: self.now, socket, stage: Stage::Dialling });
         }
@@ -324,7 +331,7 @@ impl World {
                 Stage::Offered(own.offer(), Socket(socket.0.clone(), 1 - attempt.from))
             }
             Stage::Offered(offer, socket) if far_runs => {
-                let outcome = far?.consider(offer);
+                let outcome = if self.now < self.opens_at { Outcome::Unknown } else { far?.consider(offer) };
                 Stage::Answered(offer, outcome, matches!(outcome, Outcome::Taken(_)).then_some(socket))
             }
             Stage::Answered(offer, outcome, mut socket) => {
@@ -429,6 +436,37 @@ fn a_firewall_that_refuses_new_connections_ends_no_stream_whose_own_heals() {
         world.suffer(&[Fault::Cut]);
         world.assert_settles(seed);
     }
+}
+
+#[test]
+fn an_offer_that_overtakes_the_opening_ends_nothing() {
+    for seed in seeds() {
+        let mut world = World::new(seed, PLENTY);
+        world.opens_at = 2 * SECOND;
+        world.inflict(Fault::Silence);
+        world.run_until(SECOND, true);
+        world.assert_settles(seed);
+    }
+}
+
+/// Only a reset may cost a stream that is short of memory its life. Seeking another path must not.
+#[test]
+fn a_change_of_path_never_ends_a_stream_that_is_short_of_memory() {
+    let mut offers = 0;
+    for seed in seeds() {
+        let mut world = World::new(seed, 100 + seed as usize % 20 * 50);
+        for _ in 0..8 {
+            // The old path heals while a new one is being offered.
+            world.inflict(Fault::Silence);
+            let heals_at = world.now + world.random.u64(..SECOND);
+            world.run_until(heals_at, true);
+            world.connections.iter().for_each(|it| lock(it).is_silent = false);
+            world.run_until(world.now + 2 * SECOND, true);
+        }
+        world.assert_settles(seed);
+        offers += world.offers;
+    }
+    assert!(offers > 0);
 }
 
 #[test]
