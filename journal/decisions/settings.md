@@ -32,7 +32,10 @@ In lockstep a position is a time that lanes share, such as a block, and a sum is
 which count it uses, so a job that an earlier release has changed keeps its positions.
 
 **Cost.** For a process with several inputs the position is a larger number than before, and a change can come between two reads that used to share a value. A mend that takes an input away is refused if the
-sum would fall below a change that has been made.
+sum would fall below a change's position.
+
+**Wrong guesses,** which a tester (a model) showed. The client at first logged which count a change uses, so an earlier release's client or workers gave a wrong answer; now the leader logs it with the position. And the mend
+was at first refused only for changes that had been made, so one that was a token ahead came 490 late.
 
 ## Choosing the position
 

@@ -31,8 +31,7 @@ impl Client {
             }
             let mut all = job.settings.clone();
             for change in changes {
-                let change =
-                    SettingChange { at: None, counts_all: job.counts_all_inputs(), ..change.clone() };
+                let change = SettingChange { at: None, counts_all: false, ..change.clone() };
                 change.check(&graph, registry, &all).map_err(|why| bad_input(format!("{why:#}")))?;
                 all.push(change);
             }

@@ -1,7 +1,10 @@
 """A Python stage reads a table from one input, and then scales a paced stream. Its gain is `set` twice, and its worker is
-killed after each. Then a mend takes the table away, whose tokens the positions have counted.
+killed after each. The first `set` is an earlier release's, which cannot read the answer.
+Then a mend takes the table away, whose tokens the positions have counted.
 
 Right: the output is the reference executor's, with both changes. The mend is refused, since it would undo one."""
+
+import os
 
 import numpy as np
 
@@ -57,7 +60,8 @@ with Site() as site:
         before = site.saved("job")
         until(lambda before=before: site.saved("job") > before, 90, "the job goes on")
         if gain < 3:
-            site.call("set", "job", "scale", f"gain={gain + 1}")
+            client = os.environ["RELEASE_FBD7538B"] if gain == 1 else site.binary
+            site.execute(client, "set", "job", "scale", f"gain={gain + 1}", check=gain > 1)
             until(lambda gain=gain: gains()[-1] == gain + 1, 90, "the change is made")
             worker.kill()
     mend = site.call("submit", network_file("ones"), "--mend", "--afresh", "scale", check=False)

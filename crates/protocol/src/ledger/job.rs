@@ -351,7 +351,8 @@ impl Job {
     /// Whether its changes of settings count the tokens of all of a process's inputs, and so come with its next firing whatever
     /// that reads. In lockstep a position is a time, which one input tells. Its first change settles that for good.
     pub fn counts_all_inputs(&self) -> bool {
-        self.settings.first().map_or(!self.submission.lockstep, |change| change.counts_all)
+        let settled = self.settings.first().filter(|change| change.at.is_some() || change.counts_all);
+        settled.map_or(!self.submission.lockstep, |change| change.counts_all)
     }
 
     pub(super) fn apply(&mut self, change: &JobChange, time: f64) {
@@ -600,6 +601,11 @@ impl Job {
             RunChange::Unsurveyed => self.read_to = Some(u64::MAX),
             RunChange::DurableAtEnd(bytes) => self.durable_at_end = Some(*bytes),
             RunChange::SettingsReached(reached) => raise(&mut self.settings_reached, reached),
+            RunChange::SettingCountsAll(number) => {
+                if let Some(change) = self.settings.get_mut(*number).filter(|change| change.at.is_none()) {
+                    change.counts_all = true;
+                }
+            }
             RunChange::SettingAt(number, at) => {
                 self.drop_others_floors();
                 if let Some(change) = self.settings.get_mut(*number) {

@@ -188,6 +188,9 @@ pub enum RunChange {
     DurableAtEnd(u64),
     /// The change of settings with this number takes effect here.
     SettingAt(usize, Positions),
+    /// The position that follows for it [counts all inputs](SettingChange::counts_all). A client cannot say so, since it may be
+    /// of another release than the workers.
+    SettingCountsAll(usize),
     /// The sources with these names end here.
     EndSourcesAt(BTreeMap<String, StopPosition>),
     /// As in [`Stopping::looping`].

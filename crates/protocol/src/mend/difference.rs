@@ -308,7 +308,11 @@ impl<'a> Difference<'a> {
         let settings_reached = job.settings_reached.iter().filter_map(renamed);
         // One that ended after the checkpoint may now go on.
         let still_holds = |&(id, bound): &(ProcessId, u64)| {
-            !self.is_renumbered(id) && (bound < u64::MAX || !self.affected.contains(&id))
+            let inputs = self.new.graph.process(id).inputs.len();
+            let counts_fewer =
+                self.old_process(id).is_some_and(|old| inputs < old.inputs.len()) && job.counts_all_inputs();
+            !(self.is_renumbered(id) || counts_fewer && bound < u64::MAX)
+                && (bound < u64::MAX || !self.affected.contains(&id))
         };
         Mend {
             seam,

@@ -302,12 +302,13 @@ impl Difference<'_> {
         };
         let is_renumbered = inputs.iter().zip(&old.inputs).any(|(new, old)| new.position != old.position);
         let has_settings = job.settings.iter().any(|change| change.position(&new.name).is_some());
-        // Without an input that was counted, the process would be back before a change that it has made.
+        // Without an input that was counted, the process would be further back than a change that it has been given.
         let read =
             |ports: &[PortSnapshot]| ports.iter().map(|port| port.position).fold(0, u64::saturating_add);
         let mut positions = job.settings.iter().filter_map(|change| change.position(&new.name));
-        let is_set_back =
-            job.counts_all_inputs() && positions.any(|at| read(&inputs) < at && at <= read(&old.inputs));
+        let is_set_back = job.counts_all_inputs()
+            && read(&inputs) < read(&old.inputs)
+            && positions.any(|at| read(&inputs) < at);
         ensure!(
             !(is_renumbered && has_settings || is_set_back),
             "its changes of settings count tokens of its old inputs; rename it"

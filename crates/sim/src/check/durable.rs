@@ -186,6 +186,7 @@ impl Checker<'_> {
             | RunChange::Taken(_)
             | RunChange::DurableAtEnd(_)
             | RunChange::SettingsReached(_)
+            | RunChange::SettingCountsAll(_)
             | RunChange::Consumed(_)
             | RunChange::WritesOutside(_)
             | RunChange::Aged(_)
