@@ -34,11 +34,12 @@ Each figure is of a single run of 41 s of sky, without balancing, on 32 cores of
 | --- | --- | --- | --- | --- | --- |
 | all | fbd7538b | 66.0 s | 65.9 and 61.9 s | 19 s, rising; a worker was lost | 31 s, rising; 3 recoveries |
 | all | prototype | 65.4 s | 74.3 and 64.7 s | 24 s | 25 s, rising; 5 recoveries |
-| without 40 | fbd7538b | 50.5 s | 50.7 s | 7.1 s, rising | 24 s, rising |
+| without 40 | fbd7538b | 50.5 s | 50.7 and 66.4 s | 7.1 s, rising | 24 s, rising |
 | without 40 | prototype | 50.8 s | 42.2 s | 4.5 s | 15 s |
 
-Two figures are of two placements. So it shows no gain from the prototype on all machines, 1.2 to 1.3 times without the slowest 40, and a rising lag.
-**It misses twice.** Without 40 it gives the prototype a gain of 1.2 that the cluster did not show, and its lags there are three times too long. The speeds during those runs were not recorded.
+So it shows no gain from the prototype on all machines, and a rising lag. Without the slowest 40, one run was 1.2 to 1.3 times as fast, and the other no faster.
+That other one had balancing on, though nothing moved. The difference was not traced, and `--seed` may not fix who gets which seat. **So compare at least three runs of each build.**
+**It misses twice more.** Without 40 it gives the prototype a gain of 1.2 that the cluster did not show, and its lags there are three times too long. The speeds during those runs were not recorded.
 
 The close times are partly luck. The cluster took about 2 s longer to start and 8 s to save its last output, and its pace between was about 0.8, against 0.74 and 0.80.
 And I changed the choice of the 40 after seeing a result. Chosen by 40 other seconds of the record, two of the slowest stayed in, and the runs took 75.1 and 61.1 s. `--without` goes by the whole record.
@@ -74,13 +75,16 @@ Of 50e6872e, on all machines.
 
 | run | result |
 | --- | --- |
-| unpaced, two placements | 55.2 and 54.5 s: 1.14 to 1.19 times as fast as fbd7538b |
+| unpaced, two seeds | 55.2 and 54.5 s: 1.14 to 1.19 times as fast as fbd7538b |
+| unpaced, with balancing | 269 of 391 beams after 75 s, with one move. fbd7538b had 199, with three |
+| unpaced, with every machine at 0.75 | **16.4 s,** at 3.1 times real time, with no move |
 | paced | a median lag of 20 s, rising, with 5 recoveries |
 | paced, with balancing | 14 s, rising, with 5 moves and 2 recoveries |
 | paced, with correlators whose state is 64 bytes | 14 s, rising, with 3 recoveries |
 | paced, with every machine at 0.75, about the record's mean | **1.5 s and flat;** 2.6 s for the slowest 1% |
 
-- **No cycle binds now, but two or three machines do.** In 17 of 18 looks, one had at least 3.9 of its four cores taken. The mean machine had 1.2. They are the same machines under both placements, whatever seats they get. So the next step is to [take work from them](a-copy-of-a-late-seat.md).
+- **No cycle binds now, but two or three machines do.** In 17 of 18 looks, one had at least 3.9 of its four cores taken. The mean machine had 1.2. They are the same machines with both seeds. So the next step is to [take work from them](a-copy-of-a-late-seat.md).
+- **Balancing does harm to an unpaced job.** A move for one slow machine restarts it whole from its checkpoint, and by then another machine is slow. None of the four runs that moved had finished after 75 s.
 - **The network is most of their work:** 0.35 cores a machine, against 0.18 for the stages. A quicker kernel gains little.
 - **A paced job costs more than an unpaced one:** 0.53 to 0.66 core-seconds of network a machine for a second of sky, against 0.42. Floors come by the clock, so the later a job is the more each second of sky pays for them. Small states took 0.66 to 0.57.
 - **Slow workers are taken for lost** in every paced run on all machines, and replay where cores are shortest. That may be overstated, since here a node's thread has no priority over lanes.

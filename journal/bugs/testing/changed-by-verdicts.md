@@ -5,6 +5,9 @@
 | `test_a_night_with_no_listener_left_has_no_input` | It expects `antenna Hill, antenna Vale` for the sources' names, and the same verdict once the job is paused | Antennas now go by one name. The second look is new: the verdict used to turn into `falling behind` and `stopped` after 5 s |
 | the two unit tests of `watch/src/limit.rs` | Replaced, with the rules that they tested | The store, a link and holders that are down are now each injected in `drills/holdups.rs`, or put in words by the new unit tests |
 
+A tester (a model) who did not write it read both changes, and ran neither. The browser's test is stricter. The new unit tests check only the words for a given cause, so finding
+the cause now rests on the drills. Those missed that [a healthy worker can be named](../../decisions/what-a-job-waits-for.md#at-full-size) at full size. The three failures below are still to be traced.
+
 ## Glances in the simulator
 
 A lane is woken for its glances only in the drills that ask what the job waits for. Elsewhere it takes them at its next turn, so the other seeds keep their schedules.
