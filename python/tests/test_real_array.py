@@ -64,7 +64,8 @@ def read_products(job, directory, positions):
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
     data = UVData.from_file(directory / "night.uvh5", strict_uvw_antpos_check=True)
-    assert data.get_pols() == ["xx", "yy", "xy", "yx"]
+    # XX, YY, XY and YX, which pyuvdata names by where the feeds point.
+    assert list(data.polarization_array) == [-5, -6, -7, -8] and data.get_pols() == ["ee", "nn", "en", "ne"]
     assert list(data.telescope.antenna_names) == [rf"S\xfcd {n}" for n in range(len(positions))]
     assert list(data.telescope.antenna_numbers) == [500 - 3 * n for n in range(len(positions))]
     assert np.allclose(data.telescope.get_enu_antpos(), positions, atol=1e-3)
