@@ -194,6 +194,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 
 [Performance](../docs/performance.md) has the present figures.
 
+- [Where the time goes with slack](measurements/full-size-with-slack.md): 6c56fcaa by turns with fbd7538b, on 400 workers.
 - [Where the time goes at fbd7538b](measurements/full-size-at-fbd7538b.md): 400 workers wait for a swamped store and for slow machines.
 - [The check after the last fixes](measurements/last-check.md): histories, upgrades, scripts and seeds at bb63ceee.
 - [The baseline](measurements/baseline.md): the full observation at 8dafb5f.

@@ -53,3 +53,14 @@ Four tests failed in that run, each by chance:
 With the host keeping half of the CPU again (f666a354), 25 scripts at once left 200 threads waiting to run. Two of 548 failed, both on time alone:
 one in filling its logs, and a ten-minute one whose last 40 s fell in that crowd. So a script has two cores again, as it had at first, and the
 ten-minute ones start after the crowd. Starting a script only while few threads wait was not built: a machine that is busy with other work would run them one by one.
+
+## More scripts at once
+
+At fbd7538b the run took 54 minutes. Three things changed, and no check.
+
+- **A script that names no antenna, sender or MinIO gets two thirds of a core.** That is nearly half of them. A review had counted only 220 with antennas, but many reach them through their area's helpers, so the test is by words, and errs towards two cores.
+  On a Zen 5 machine that builds kept at a load of 50 to 130, 990 scripts took 19 minutes. Their one failure that came from load was [an old loss](../bugs/faults/lone-spare-fills-first-and-the-wait-for-a-rack-costs-samples.md).
+- **The two scripts of over eleven minutes start with the crowd,** and not after it. They had made the next phase last twelve minutes.
+- **Releases' builds are kept by commit.** That step fell from 26 core-minutes to 5, once they are there.
+
+Running a script again when its sender was late was not built. Those assertions stand at different places in their scripts, some after kahn has been judged.

@@ -21,3 +21,7 @@ A night of 30 s often stayed `paused` on that disk instead, for as long as was w
 
 **Still open** at times. With up to four runs on two cores, the script lost 20 to 570 frames in 3 of 17 runs of fbd7538b, and in 6 of 17 of 6b6d6858. In the one log that was read, the full spare's stations all moved at once,
 three of them to one listener and three to another. Those two were full 3 s later, while the night still waited.
+
+**Tried, and left out.** A stand-in copies the past at twice the pace of the sky, which uses up the margin that the deadline counts on. So a listener was made to copy no history once only that margin was left.
+With four runs on two shared cores, the script then failed in 14 of 32 runs, against 15 of 32 without it, and mostly lost thousands of frames. That shows no clear gain, and probably has another cause.
+With two cores for each run, both builds passed 16 of 16.
