@@ -20,7 +20,7 @@ from pathlib import Path
 
 from cluster import KAHN, Cluster, Json, cluster
 
-HOST, FIRST_PORT, TOKEN_BYTES, STEPS = "10.77.0.1", 7400, 16 << 10, 20
+HOST, FIRST_PORT, TOKEN_BYTES, STEPS = "10.99.0.1", 7400, 16 << 10, 20
 # A worker's group tells its packets from the others'.
 RULES = """table ip held { set groups { type gid; }
   chain out { type filter hook output priority 0; meta skgid @groups meta mark set 1; }

@@ -14,7 +14,7 @@ from _core import Cluster, Net, verdict
 
 from _harness.waits import comes_true, until
 
-HOST, PORTS, IS_CONTROL = "10.77.0.1", (7401, 7402, 7403, 7404), "--control" in sys.argv
+HOST, PORTS, IS_CONTROL = "10.99.0.1", (7401, 7402, 7403, 7404), "--control" in sys.argv
 
 if "apart" not in sys.argv:
     os.execvp("unshare", ["unshare", "--net", sys.executable, __file__, "apart", *sys.argv[1:]])
