@@ -10,7 +10,7 @@
 **Each is as strict as before,** and the seven scripts passed at 6c56fcaa. The two Python tests were only read.
 
 - No assertion, limit or time of the first row has changed. Three of its scripts, in their old form, stop at the refusal that no longer comes, so they had to move.
-- `set_misses_a_running_process_of_its_stage` and `set_is_refused_for_a_lane_that_has_read_everything` pass in their old form too, with the gain changed. Their move leaves those two cases unchecked outside lockstep.
+- `set_misses_a_running_process_of_its_stage` and `set_is_refused_for_a_lane_that_has_read_everything` pass in their old form too, with the gain changed. Their move left those two cases unchecked outside lockstep, so both have their old form again.
 - The refusal is still what a job outside lockstep gets if an earlier release made its first `set`. No script has such a job.
 - The two scripts with spares are stricter, since they now need a change to land and compare a second sink.
 - The change to `stop` (c895e894) altered no check.

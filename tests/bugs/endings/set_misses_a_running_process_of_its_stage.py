@@ -1,7 +1,7 @@
 """Each of two processes of a Python stage reads a header and a number, and goes on without headers once those have ended. One's have.
 Then the stage's gain is `set`.
 
-docs/changes.md: `set` is refused for all in lockstep, if one goes on after its first input. Right: both get the gain, or it is
+Right: both get the gain, or it is
 refused and neither does. With --control both headers stay open."""
 
 import numpy as np
@@ -44,7 +44,7 @@ with Site() as site:
             f"numbers_{lane}>scale_{lane}.1",
             f"scale_{lane}>out_{lane}",
         ]
-    site.call("submit", site.network_file(network("job", processes, channels, lockstep=True)))
+    site.call("submit", site.network_file(network("job", processes, channels)))
     for lane in LANES:
         site.call("feed", "job", f"numbers_{lane}", "--keep-open", input=ONE * 2)
         until(lambda lane=lane: site.saved("job", f"out_{lane}") == 16, 90, "the first numbers are saved")

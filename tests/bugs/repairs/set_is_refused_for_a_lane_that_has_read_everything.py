@@ -16,7 +16,7 @@ with Site() as site:
     processes |= {"gate": {"kind": "switch"}}
     channels.remove("scale_0>out_0")
     channels += ["go>gate.0", ("scale_0>gate.1", {"capacity": 8}), "gate>out_0"]
-    submit(site, processes, channels, lockstep=True)
+    submit(site, processes, channels)
     read = 3 if CONTROL else 1
     site.call("feed", "job", "go", "--keep-open", input=bytes(8 * read))
     until(lambda: site.saved("job", "out_0") == 8 * read, 90, "the first lane is read")
