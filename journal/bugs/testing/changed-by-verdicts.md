@@ -10,8 +10,8 @@ the cause now rests on the drills. Those missed that [a healthy worker can be na
 
 ## Glances in the simulator
 
-A lane is woken for its glances only in the drills that ask what the job waits for. Elsewhere it takes them at its next turn, so the other seeds keep their schedules.
-While every lane was woken, the shifted schedules failed three drills. None was traced.
+Every lane is woken for its glances, as on workers. When that was first tried, just before 63bcce78, the shifted schedules failed three drills, and for a while only the new drills had those wakes.
+With them back, every drill passes. But other changes have shifted the schedules since, and [two faults](../../decisions/store-storms.md) were repaired, so these three were never traced. To see them, wake every lane at 63bcce78.
 
 | drill | what it showed |
 | --- | --- |

@@ -17,3 +17,5 @@ Judged at db6bdf23 by a reviewer (a model) who wrote none of them, by reading. N
 | the other changed files in crates' `tests/` folders | New fields and new tests. No assertion is lost |
 
 Unit tests inside the product's source files were not read. `changed-by-store-storms.md` calls one of them a little weaker.
+
+Since this review, every simulated lane is woken for its glances again, and the two scripts that had moved to lockstep needlessly have their old form.
