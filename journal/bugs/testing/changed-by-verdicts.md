@@ -10,11 +10,14 @@ the cause now rests on the drills. Those missed that [a healthy worker can be na
 
 ## Glances in the simulator
 
-Every lane is woken for its glances, as on workers. When that was first tried, just before 63bcce78, the shifted schedules failed three drills, and for a while only the new drills had those wakes.
-With them back, every drill passes. But other changes have shifted the schedules since, and [two faults](../../decisions/store-storms.md) were repaired, so these three were never traced. To see them, wake every lane at 63bcce78.
+A lane is woken for its glances only in the drills that ask what the job waits for. Elsewhere it takes them at its next turn, so the other seeds keep their schedules.
+While every lane was woken, the shifted schedules failed three drills. None was traced.
 
 | drill | what it showed |
 | --- | --- |
 | `no_life_begins_from_a_former_keepers_copy`, seed 17 | "the floors lack tokens", the message of a listed bug |
 | `no_life_begins_from_a_floor_that_the_last_one_has_passed` | None of its 24 schedules met that bug |
 | `a_worker_that_reaches_no_other_costs_two_spares_at_most`, seed 8 | Two restarts beside its two lives |
+
+The wakes were tried again at 76b10362, after [two faults](../../decisions/store-storms.md) had been repaired. Those three drills then passed, as did all others but one. That proves little, since their schedules had shifted again.
+The one was `a_hold_that_outlasts_a_life`: in 1,000 seeds its planted rule only hung the job, and never gave wrong bytes. That drill must aim better at its race before every lane can be woken, so the wakes are still only in the new drills.

@@ -18,4 +18,4 @@ Judged at db6bdf23 by a reviewer (a model) who wrote none of them, by reading. N
 
 Unit tests inside the product's source files were not read. `changed-by-store-storms.md` calls one of them a little weaker.
 
-Since this review, every simulated lane is woken for its glances again, and the two scripts that had moved to lockstep needlessly have their old form.
+Since this review, the two scripts that had moved to lockstep needlessly have their old form.
