@@ -64,3 +64,6 @@ At fbd7538b the run took 54 minutes. Three things changed, and no check.
 - **Releases' builds are kept by commit.** That step fell from 26 core-minutes to 5, once they are there.
 
 Running a script again when its sender was late was not built. Those assertions stand at different places in their scripts, some after kahn has been judged.
+
+**The aim of 35 minutes is missed.** From a clean clone of 76b10362 on a quiet Zen 5, the builds took 6.4 minutes, the scripts 17.8, and the next groups 9.5. The timed ones had taken 11.7 in the run before, which makes 45.
+So the crowd hardly gained: it used 9 of 32 cores, and the scripts that keep two cores each probably still set its length. Next to try are smaller shares for those, by their measured costs, and the timed scripts beside the Python and Rust groups.
