@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Workers talk only to builds with the same number. Raise it whenever a message changes.
-pub(crate) const PROTOCOL: u32 = 13;
+pub(crate) const PROTOCOL: u32 = 14;
 /// A worker's plan for the largest network is the longest frame.
 const LONGEST_FRAME: u32 = 1 << 30;
 
@@ -119,7 +119,7 @@ mod tests {
     fn the_messages_are_those_of_this_protocol() {
         assert_eq!(
             (PROTOCOL, shape::<Control>() ^ shape::<kahn_protocol::plan::WorkerPlan>(), shape::<Letter>()),
-            (13, 2008640318, 1916271839),
+            (14, 2008640318, 1916271839),
             "a message has changed: raise PROTOCOL if this one has been released, and note the new sums"
         );
         assert_eq!(Control::Committed(7, 9).encode(), &b"\x81\xa9Committed\x92\x07\x09"[..]);
