@@ -13,6 +13,9 @@ use crate::driver::Runs;
 use crate::inputs::Inputs;
 use crate::machine;
 
+/// A tick or two that an idle machine's host withholds say nothing of its speed.
+const FEWEST_TICKS: u64 = 10;
+
 struct Reading {
     at: Instant,
     /// By thread, if it is a lane's: the nanoseconds for which it has run, and has waited for a core.
@@ -21,20 +24,21 @@ struct Reading {
     ticks: [u64; 2],
 }
 
-/// Tells the node once a second, while it has runs.
-pub(crate) async fn report(lanes: u32, mut runs: watch::Receiver<Runs>, inputs: Inputs) {
+/// Tells the node once a second. An idle worker does so too, since work goes to those whose machines are quick.
+pub(crate) async fn report(lanes: u32, runs: watch::Receiver<Runs>, inputs: Inputs) {
     let mut last: Option<Reading> = None;
-    while runs.wait_for(|runs| !runs.is_empty()).await.is_ok() {
-        let reading = Reading::take();
+    while runs.has_changed().is_ok() {
+        let reading = Reading::take(!runs.borrow().is_empty());
         last.inspect(|last| inputs.give(Input::Cores(reading.since(last, lanes))));
         tokio::time::sleep(Duration::from_secs(1)).await;
-        last = Some(reading).filter(|_| !runs.borrow().is_empty());
+        last = Some(reading);
     }
 }
 
 impl Reading {
-    fn take() -> Self {
-        let threads = read_dir("/proc/self/task").into_iter().flatten().flatten().map(|thread| {
+    fn take(with_threads: bool) -> Self {
+        let threads = with_threads.then(|| read_dir("/proc/self/task").ok()).flatten();
+        let threads = threads.into_iter().flatten().flatten().map(|thread| {
             let read = |file| read_to_string(thread.path().join(file)).unwrap_or_default();
             let is_lane = read("comm").starts_with("lane-");
             let times = is_lane.then(|| read("schedstat")).and_then(|stat| {
@@ -53,15 +57,16 @@ impl Reading {
     fn since(&self, last: &Self, lanes: u32) -> CoreTime {
         let whole = (self.at - last.at).as_nanos() as f64 * f64::from(lanes);
         let [running, queued] = [0, 1].map(|index| {
-            let gains = self.threads.iter().filter_map(|(id, times)| {
+            let gains = self.threads.iter().filter(|_| !last.threads.is_empty()).filter_map(|(id, times)| {
                 let before = last.threads.get(id).copied().flatten().unwrap_or_default();
                 (*times)?[index].checked_sub(before[index])
             });
             gains.sum::<u64>() as f64 / whole
         });
         let [had, stolen] = [0, 1].map(|index| self.ticks[index].saturating_sub(last.ticks[index]));
-        let [running, queued, withheld] = [running, queued, stolen as f64 / (had + stolen).max(1) as f64]
-            .map(|part| (part * 1e3).round() as f32 / 1e3);
+        let [running, queued, withheld] =
+            [running, queued, stolen as f64 / (had + stolen).max(FEWEST_TICKS) as f64]
+                .map(|part| (part * 1e3).round() as f32 / 1e3);
         CoreTime { running, queued, withheld }
     }
 }

@@ -19,6 +19,8 @@ use crate::election::Loss;
 use crate::io::{Io, Link};
 
 const LOSS_MEMORY: Time = 600 * SECOND;
+/// A slow spell of a shared machine counts against it for about this long.
+const SPELL_MEMORY: Time = 4 * SECOND;
 
 /// A worker's part of a run.
 #[derive(Clone, Copy, Default)]
@@ -57,6 +59,8 @@ pub(super) struct Member {
     may_leave_until: Time,
     /// Its heartbeat is overdue, while nearly all others come.
     pub is_doubted: bool,
+    /// The mean part of its machine's time that the host has lately withheld.
+    withheld: f64,
     heard_at: Time,
     status_at: Option<Time>,
     heartbeat_gap: Latency<Time>,
@@ -69,6 +73,16 @@ impl Member {
 
     pub fn whereabouts(&self) -> Whereabouts<'_> {
         Whereabouts::new(self.profile.contact.address, self.profile.domain.as_deref())
+    }
+
+    /// The part of the time that it asked for which its machine got in the last second.
+    pub fn present_speed(&self) -> f64 {
+        1.0 - self.status.cores.map_or(0.0, |cores| f64::from(cores.withheld))
+    }
+
+    /// The part that it can be expected to get in the next few. It falls at once, and rises slowly.
+    pub fn expected_speed(&self) -> f64 {
+        self.present_speed().min(1.0 - self.withheld)
     }
 
     /// Whether it is leaving, or is about to.
@@ -226,6 +240,7 @@ impl Members {
             released_at: now,
             may_leave_until: 0,
             is_doubted: false,
+            withheld: 0.0,
             heard_at: now,
             status_at: None,
             disk: 0,
@@ -298,6 +313,8 @@ impl Members {
         let member = self.by_link.get_mut(&link).expect("only members report");
         if let Some(last) = member.status_at.replace(now) {
             member.heartbeat_gap.note(now.saturating_sub(last));
+            let weight = (now.saturating_sub(last) as f64 / SPELL_MEMORY as f64).min(1.0);
+            member.withheld += weight * (1.0 - member.present_speed() - member.withheld);
         }
         member.disk = status.disk;
         member.most_disk = member.most_disk.max(Some(member.disk));

@@ -10,7 +10,7 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::plan::Contact;
 
 use super::candidates::{Chosen, Promised, contacts, last_unseating, memory_of, run_bytes};
-use super::costs::Costs;
+use super::costs::{Costs, SLOW};
 use super::loading::Loaded;
 use super::order::Order;
 use super::queued::Queued;
@@ -117,8 +117,9 @@ impl Placement {
         let speeds: BTreeMap<Link, _> = chosen.iter().map(|&(link, _)| link).zip(speeds).collect();
         let standby = scope.members.standby();
         chosen.sort_by_cached_key(|&(link, member)| {
-            let (load, is_slow) =
-                (member.other_runs(scope.run).count(), self.costs.is_slow(member.contact().id, scope.io.now));
+            let load = member.other_runs(scope.run).count();
+            let is_slow =
+                self.costs.is_slow(member.contact().id, scope.io.now) || member.expected_speed() < SLOW;
             let is_unsuited = member.profile.listening.stations.is_empty() == self.has_antennas;
             (
                 index(member),
