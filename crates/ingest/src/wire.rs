@@ -1,10 +1,7 @@
 //! Requests and replies between members. Each is a length and a message.
 
-use std::future::poll_fn;
 use std::io;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -13,7 +10,7 @@ use futures_util::future::OptionFuture;
 use kahn_transport::{Listener, Resumable, Stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
@@ -35,21 +32,11 @@ impl Line for Stream {
     }
 }
 
-/// While it waits for a message, it sends again what a new path needs.
-pub struct Lasting(pub Resumable);
-
-impl Line for Lasting {
+impl Line for Resumable {
     async fn send(&mut self, length: [u8; 4], message: Bytes) -> io::Result<()> {
-        self.0.push(length.to_vec());
-        self.0.push(Vec::from(message));
-        poll_fn(|context| self.0.poll_flush(context)).await
-    }
-}
-
-impl AsyncRead for Lasting {
-    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
-        _ = self.0.poll_flush(context)?;
-        Pin::new(&mut &self.0).poll_read(context, into)
+        self.push(length.to_vec());
+        self.push(Vec::from(message));
+        self.flush().await
     }
 }
 

@@ -10,7 +10,7 @@ use kahn_core::io::{Closing, Input, Link};
 use kahn_protocol::control::Control;
 use kahn_protocol::limits::PATH_TIMEOUT;
 use kahn_protocol::plan::Contact;
-use kahn_transport::{End, Resumable, Streams};
+use kahn_transport::{Resumable, Streams};
 use tokio::io::AsyncRead;
 use tokio::sync::mpsc::UnboundedReceiver;
 
@@ -28,10 +28,7 @@ pub(crate) async fn read(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<Co
 }
 
 pub(crate) async fn open(streams: &Arc<Streams>, to: Contact) -> io::Result<Resumable> {
-    let end = End::random();
-    let greeting = Greeting::Control { from: streams.address(), end: end.other() };
-    let first = wire::greet(streams.connect(to.address).await?, greeting).await?;
-    Ok(streams.watched(end, Some(to.address), first))
+    wire::open(streams, to, |from, end| Greeting::Control { from, end }).await
 }
 
 /// Carries messages both ways, until the stream ends or the sender of `outgoing` is dropped.

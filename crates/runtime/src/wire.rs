@@ -2,10 +2,11 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
-use kahn_transport::{Credentials, End, Stream};
+use kahn_transport::{Credentials, End, Resumable, Stream, Streams};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -23,7 +24,7 @@ pub(crate) enum Greeting {
     /// Messages between shards. The worker that was reached answers with its id, and then either may send.
     Shards { from: Contact, to: WorkerId, end: End },
     /// Small objects for the worker that was reached to put in the store.
-    Offers,
+    Offers { from: Option<SocketAddr>, end: End },
 }
 
 pub(crate) async fn connect(
@@ -32,6 +33,17 @@ pub(crate) async fn connect(
     greeting: Greeting,
 ) -> io::Result<Stream> {
     greet(kahn_transport::connect(to.address, credentials).await?, greeting).await
+}
+
+/// Opens a stream. Its greeting is made of where this process listens, and of the far end.
+pub(crate) async fn open(
+    streams: &Arc<Streams>,
+    to: Contact,
+    greeting: impl FnOnce(Option<SocketAddr>, End) -> Greeting,
+) -> io::Result<Resumable> {
+    let end = End::random();
+    let first = greet(streams.connect(to.address).await?, greeting(streams.address(), end.other())).await?;
+    Ok(streams.watched(end, Some(to.address), first))
 }
 
 pub(crate) async fn greet(mut stream: Stream, greeting: Greeting) -> io::Result<Stream> {

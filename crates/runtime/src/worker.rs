@@ -265,7 +265,7 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         _ = lanes.spiller.set(Spiller::start(holder, budget.clone(), Arc::downgrade(&lanes))?);
     }
     let (runs, has_runs) = watch::channel(HashMap::new());
-    let puts = Arc::new(Puts::new(id, store.clone(), budget.clone()));
+    let puts = Arc::new(Puts::new(id, store.clone(), budget.clone(), lanes.peers.streams.clone()));
     if let Some(mut maps) = holder.as_ref().map(Service::maps) {
         let inputs = inputs.clone();
         tokio::spawn(async move {
@@ -399,7 +399,9 @@ async fn accept(
             }
             let greeting = wire::read_greeting(&mut (&start.to_le_bytes()[..]).chain(&mut stream)).await;
             match greeting {
-                Ok(Ok(Greeting::Offers)) => _ = puts.gatherer.serve(stream).await,
+                Ok(Ok(Greeting::Offers { from, end })) => {
+                    _ = puts.gatherer.serve(peers.streams.watched(end, from, stream)).await
+                }
                 Ok(Ok(Greeting::Control { from, end })) => inputs.send(Event::Accepted(stream, from, end)),
                 Ok(Ok(Greeting::Shards { from, to, end })) => peers.accept(stream, from, to, end).await,
                 Ok(Err(protocol)) => strangers.refuse(&stream, protocol),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kahn_journal::{Block, Cluster, Epoch, Holder, Reply, Request, Station, blocks};
 use kahn_store::{FLEETING_LOGS, Store};
-use kahn_transport::{End, Streams};
+use kahn_transport::{End, Resumable, Streams};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::time::Instant;
@@ -20,7 +20,7 @@ use crate::journal::Opened;
 use crate::lane::unless_absent;
 use crate::packets::moment;
 use crate::replica::{Replica, State};
-use crate::wire::{self, Lasting, Line};
+use crate::wire::{self, Line};
 
 /// The first four bytes of a connection to a worker's holder. As the length of a worker's own greeting it is too great.
 /// A message follows, with where the caller listens and the holder's end of the stream.
@@ -34,7 +34,7 @@ pub struct Links {
     pub here: OnceLock<(SocketAddr, Arc<Holder<Machine>>)>,
     /// A worker sets its own.
     pub streams: OnceLock<Arc<Streams>>,
-    idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Lasting)>>>,
+    idle: Mutex<HashMap<SocketAddr, Vec<(Instant, Resumable)>>>,
     histories: Opened<Replica<History>>,
     signs: Opened<Replica<Signs>>,
 }
@@ -74,7 +74,7 @@ impl Links {
         self.signs.get(&name, async { Replica::open(self.store.named_log(&name).await?).await }).await
     }
 
-    fn take_idle(&self, to: SocketAddr) -> Option<Lasting> {
+    fn take_idle(&self, to: SocketAddr) -> Option<Resumable> {
         let mut idle = self.idle.lock().expect("no holder panics");
         let streams = idle.get_mut(&to)?;
         streams.retain(|(since, _)| since.elapsed() < LONGEST_IDLE);
@@ -93,7 +93,7 @@ impl Cluster for Links {
             first.write_u32_le(HOLDER_GREETING).await?;
             let opening = crate::replica::encode(&(streams.address(), end.other()));
             first.send((opening.len() as u32).to_be_bytes(), opening).await?;
-            Ok(Lasting(streams.watched(end, Some(to), first)))
+            Ok(streams.watched(end, Some(to), first))
         };
         let (reply, stream) = wire::call(self.take_idle(to), connect, &request).await?;
         self.idle.lock().expect("no holder panics").entry(to).or_default().push((Instant::now(), stream));

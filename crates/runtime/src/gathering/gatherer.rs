@@ -12,7 +12,7 @@ use bytes::Bytes;
 use kahn_core::io::{GATHERED_AT_ONCE, LARGEST_GATHERED, LONGEST_GATHERING, Stored};
 use kahn_protocol::budget::{Budget, Staged};
 use kahn_store::{Motion, Store};
-use kahn_transport::Stream;
+use kahn_transport::Resumable;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -57,7 +57,7 @@ impl Gatherer {
     }
 
     /// Answers questions, one at a time, until the connection ends.
-    pub async fn serve(self: &Arc<Self>, mut stream: Stream) -> io::Result<()> {
+    pub async fn serve(self: &Arc<Self>, mut stream: Resumable) -> io::Result<()> {
         let mut turn = None;
         loop {
             let ask = wire::read(&mut stream).await?;
@@ -90,7 +90,7 @@ impl Gatherer {
     /// Tells the asker to wait for some work. If that is a call with this `motion`, its bytes must move, or the store be in reach.
     async fn keep_waiting<T>(
         &self,
-        stream: &mut Stream,
+        stream: &mut Resumable,
         motion: Option<Motion>,
         work: impl Future<Output = T>,
     ) -> io::Result<T> {

@@ -25,6 +25,7 @@ use kahn_protocol::budget::Budget;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_store::{ReadBack, Store};
+use kahn_transport::Streams;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::gatherer::Gatherer;
@@ -67,8 +68,8 @@ pub(crate) struct Puts {
 }
 
 impl Puts {
-    pub fn new(id: WorkerId, store: Store, budget: Arc<Budget>) -> Self {
-        let (gatherer, offers) = (Gatherer::new(store.clone(), budget), Offers::new(store.clone()));
+    pub fn new(id: WorkerId, store: Store, budget: Arc<Budget>, streams: Arc<Streams>) -> Self {
+        let (gatherer, offers) = (Gatherer::new(store.clone(), budget), Offers::new(store.clone(), streams));
         Self { id, store, gatherer, offers }
     }
 

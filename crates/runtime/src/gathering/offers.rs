@@ -12,8 +12,7 @@ use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_retry::{Latency, Suspicion};
 use kahn_store::Store;
-use kahn_transport::{Credentials, Stream};
-use tokio::io::AsyncWriteExt;
+use kahn_transport::{Resumable, Streams};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +25,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 pub(super) struct Offers {
     store: Store,
+    streams: Arc<Streams>,
     gatherers: Mutex<HashMap<WorkerId, Arc<Remote>>>,
 }
 
@@ -33,7 +33,7 @@ pub(super) struct Offers {
 struct Remote(Mutex<Standing>);
 
 struct Standing {
-    idle: Vec<Stream>,
+    idle: Vec<Resumable>,
     /// Of its answers, less their windows.
     latency: Latency,
     suspicion: Suspicion<Instant>,
@@ -41,8 +41,8 @@ struct Standing {
 }
 
 impl Offers {
-    pub fn new(store: Store) -> Self {
-        Self { store, gatherers: Mutex::default() }
+    pub fn new(store: Store, streams: Arc<Streams>) -> Self {
+        Self { store, streams, gatherers: Mutex::default() }
     }
 
     /// `alone` is begun only if the gatherer fails or is late. Then the first to succeed counts.
@@ -80,7 +80,7 @@ impl Offers {
     }
 
     /// Asks something that needs no bytes, and returns the connection if the gatherer has agreed.
-    pub async fn ask(&self, to: Contact, stream: Option<Stream>, ask: Ask) -> Option<Stream> {
+    pub async fn ask(&self, to: Contact, stream: Option<Resumable>, ask: Ask) -> Option<Resumable> {
         let remote = self.remote(to.id);
         if remote.standing().suspicion.holds(Instant::now()) {
             return None;
@@ -94,7 +94,7 @@ impl Offers {
     }
 
     /// Keeps a connection for a later question.
-    pub fn keep(&self, to: Contact, stream: Stream) {
+    pub fn keep(&self, to: Contact, stream: Resumable) {
         self.remote(to.id).standing().idle.push(stream);
     }
 
@@ -102,14 +102,14 @@ impl Offers {
     fn begin(
         &self,
         to: Contact,
-        stream: Option<Stream>,
+        stream: Option<Resumable>,
         ask: Ask,
         chunks: Vec<Bytes>,
-    ) -> (watch::Receiver<()>, impl Future<Output = Option<(Stream, Option<Stored>)>> + use<>) {
+    ) -> (watch::Receiver<()>, impl Future<Output = Option<(Resumable, Option<Stored>)>> + use<>) {
         let (remote, (moves, signs)) = (self.remote(to.id), watch::channel(()));
         let stream = stream.or_else(|| remote.standing().idle.pop());
         // It outlives its caller, since its outcome tells whether the gatherer is back.
-        let answer = tokio::spawn(remote.ask(to, self.store.credentials(), stream, ask, chunks, moves));
+        let answer = tokio::spawn(remote.ask(to, self.streams.clone(), stream, ask, chunks, moves));
         (signs, async { answer.await.ok().flatten() })
     }
 
@@ -150,24 +150,23 @@ impl Remote {
     async fn ask(
         self: Arc<Self>,
         to: Contact,
-        credentials: Credentials,
-        stream: Option<Stream>,
+        streams: Arc<Streams>,
+        stream: Option<Resumable>,
         ask: Ask,
         chunks: Vec<Bytes>,
         moves: watch::Sender<()>,
-    ) -> Option<(Stream, Option<Stored>)> {
+    ) -> Option<(Resumable, Option<Stored>)> {
         let asked_at = Instant::now();
         let exchange = async {
             let mut stream = match stream {
                 Some(stream) => stream,
-                None => wire::connect(to, &credentials, Greeting::Offers).await?,
+                None => wire::open(&streams, to, |from, end| Greeting::Offers { from, end }).await?,
             };
             let mut frame = vec![];
             wire::encode(&mut frame, &ask);
             // One write, as packets cost more than a copy.
             chunks.into_iter().for_each(|chunk| frame.extend_from_slice(&chunk));
-            stream.write_all(&std::mem::take(&mut frame)).await?;
-            stream.flush().await?;
+            stream.push(std::mem::take(&mut frame));
             loop {
                 match wire::read::<Option<Answer>>(&mut stream).await? {
                     Some(answer) => return Ok((stream, answer.map_err(anyhow::Error::msg)?)),

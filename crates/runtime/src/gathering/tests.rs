@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::SECOND;
-use kahn_transport::Listener;
+use kahn_transport::{End, Listener};
 use tempfile::TempDir;
 use tokio::task::JoinSet;
 
@@ -22,17 +22,21 @@ async fn objects_with(health: Health) -> usize {
     let directory = TempDir::new().unwrap();
     let store = Store::open(directory.path().to_str().unwrap()).await.unwrap();
     let room = if let Health::Full = health { 0 } else { 1 << 20 };
-    let workers: Vec<_> =
-        (0..6).map(|id| Arc::new(Puts::new(id, store.clone(), Arc::new(Budget::new(0, room))))).collect();
+    let streams = Streams::for_client(store.credentials());
+    let workers: Vec<_> = (0..6)
+        .map(|id| Arc::new(Puts::new(id, store.clone(), Arc::new(Budget::new(0, room)), streams.clone())))
+        .collect();
     let listener = Listener::bind("127.0.0.1:0".parse().unwrap(), store.credentials()).await.unwrap();
     let (by, gatherer) = (Contact { id: 0, address: listener.local_addr() }, workers[0].gatherer.clone());
     tokio::spawn(async move {
         while let Ok(mut stream) = listener.accept().await {
-            let gatherer = gatherer.clone();
+            let (gatherer, streams) = (gatherer.clone(), streams.clone());
             tokio::spawn(async move {
                 _ = wire::read_greeting(&mut stream).await?;
                 match health {
-                    Health::Well | Health::Full => gatherer.serve(stream).await,
+                    Health::Well | Health::Full => {
+                        gatherer.serve(streams.watched(End::random(), None, stream)).await
+                    }
                     Health::Silent => std::future::pending().await,
                     Health::Dead => Ok(()),
                 }

@@ -28,7 +28,7 @@ use std::time::Duration;
 
 use kahn_protocol::limits::PATH_LOOK;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
@@ -280,6 +280,30 @@ impl Resumable {
 impl AsyncRead for &Resumable {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         self.shared.act(Some(context.waker()), |session| session.poll_read(context, into))
+    }
+}
+
+/// For an owner that writes and reads by turns. While it waits to read, it sends again what a new path needs.
+impl AsyncRead for Resumable {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
+        _ = Resumable::poll_flush(&self, context)?;
+        Pin::new(&mut &*self).poll_read(context, into)
+    }
+}
+
+/// A write takes a copy of all that it is given, so only flushing waits.
+impl AsyncWrite for Resumable {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.push(bytes.to_vec());
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Resumable::poll_flush(&self, context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.poll_flush(context)
     }
 }
 

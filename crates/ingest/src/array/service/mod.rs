@@ -228,10 +228,7 @@ impl Service {
         self.runtime.spawn(async move {
             let mut first = first.into_this_runtime()?;
             let (from, end) = wire::receive(&mut first).await?;
-            wire::answer_calls(wire::Lasting(streams.watched(end, from, first)), |request| {
-                holder.answer(request)
-            })
-            .await
+            wire::answer_calls(streams.watched(end, from, first), |request| holder.answer(request)).await
         });
     }
 }
