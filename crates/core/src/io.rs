@@ -6,8 +6,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
-use kahn_protocol::control::{Control, Listening};
-use kahn_protocol::ledger::LogTail;
+use kahn_protocol::control::{Control, Gatherers, Listening};
+use kahn_protocol::ledger::{LogTail, WorkerId};
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::load::{CoreTime, MachineTime};
 use kahn_protocol::plan::Contact;
@@ -47,7 +47,7 @@ pub enum Link {
 #[allow(missing_docs, reason = "the fields are the arguments of the like-named calls of kahn-store")]
 pub enum Request {
     /// Answered by [`Reply::Done`] once it is durable. A `gatherer` may give it its turn, and confirm it.
-    Put { name: String, chunks: Vec<Bytes>, gatherer: Option<Contact> },
+    Put { name: String, chunks: Vec<Bytes>, gatherer: Option<Gatherers> },
     /// Answered by [`Reply::Stored`] once the bytes are durable. The object's name is `name`, or that of a request
     /// gathered with this one, followed by a dot and more.
     PutUnique { name: String, chunks: Vec<Bytes>, is_read_back: bool, gathering: Option<Gathering> },
@@ -88,8 +88,8 @@ pub enum Request {
 /// How a small object may be put together with other workers'. One over [`LARGEST_GATHERED`] only takes turns with theirs.
 #[derive(Clone, Debug)]
 pub struct Gathering {
-    /// The worker that does it.
-    pub by: Contact,
+    /// The workers that may do it.
+    pub by: Gatherers,
     /// Only requests with the same group share an object, since they are deleted together.
     pub group: String,
     /// How long the first of them waits for others.
@@ -105,6 +105,8 @@ pub struct Stored {
     pub start: u64,
     /// Its length, with whatever was gathered into it.
     pub object_bytes: u64,
+    /// The gatherer that was asked first, if the other has put it.
+    pub overtaken: Option<WorkerId>,
 }
 
 impl Request {

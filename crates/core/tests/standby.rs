@@ -52,6 +52,7 @@ fn a_worker_joins_the_standby_on_the_link_that_it_kept() {
             has_store: true,
             tries_store: false,
             output_gap: kahn_protocol::limits::SHORTEST_OUTPUT_GAP,
+            gatherers: None,
         })
     };
     let (kept, to) = dialled(&tell(node, link, beat())).unwrap();

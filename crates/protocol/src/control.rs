@@ -123,6 +123,17 @@ pub struct Heartbeat {
     pub tries_store: bool,
     /// How long this worker holds output that doesn't fill an object.
     pub output_gap: Time,
+    /// Those of this worker.
+    pub gatherers: Option<Gatherers>,
+}
+
+/// Who puts a worker's small objects in the store together with others', and gives it its turns for large ones.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Gatherers {
+    /// The one that it asks.
+    pub first: Contact,
+    /// The one that it asks if that fails, or is late.
+    pub second: Option<Contact>,
 }
 
 /// A worker's state.
@@ -172,6 +183,8 @@ pub struct StoreAccess {
     pub latency: Time,
     /// The number of the last [`Control::TryRead`] that worked.
     pub has_read: Option<u64>,
+    /// A gatherer that another has just overtaken.
+    pub overtaken: Option<WorkerId>,
 }
 
 /// What a new leader must know of a worker's part of a run, to adopt it.
@@ -373,6 +386,8 @@ pub struct WorkerView {
     pub domain: Option<String>,
     /// Whether it leads.
     pub is_leader: bool,
+    /// Whether it puts other workers' small objects in the store.
+    pub is_gatherer: bool,
     /// Threads for processes.
     pub threads: u32,
     /// Memory for processes and queues.

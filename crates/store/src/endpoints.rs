@@ -232,22 +232,6 @@ impl<Server> Endpoints<Server> {
         Err(Error::unavailable(place, format!("no answer in {give_up:.0?}")))
     }
 
-    /// Makes a call that repeats one which was begun elsewhere at `start`, once a repeat is allowed.
-    pub async fn repeat<T, E>(
-        &self,
-        timeouts: Timeouts,
-        start: Instant,
-        call: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        let repeats = self.repeats(timeouts);
-        let _repeat = repeats.take(start + timeouts.give_up / 3).await;
-        let (asked_at, answer) = (Instant::now(), call.await);
-        if has_overtaken(start, asked_at) {
-            repeats.give_back(1 + usize::from(answer.is_ok()));
-        }
-        answer
-    }
-
     /// The store has shown that it takes such calls again, so those that are stuck may be made anew.
     pub fn allow_repeats(&self, timeouts: Timeouts) {
         self.repeats(timeouts).give_back(usize::MAX);

@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use kahn_transport::Credentials;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::bookmark::Bookmark;
 use crate::descriptor::{self, Descriptor};
@@ -184,16 +184,6 @@ impl Store {
             true => Ok(()),
             false => Err(Error::unavailable(self.0.objects.place(name), "it was put, but is not there")),
         }
-    }
-
-    /// Makes a put of bytes that another process has been putting since `start`. It waits its turn among this
-    /// process's own repeats, since the store may only be slow.
-    pub async fn repeat_put<T, E>(
-        &self,
-        start: Instant,
-        put: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        self.0.objects.repeat_put(start, put).await
     }
 
     /// Whether it is in a bucket. There a put ends when it is dropped, while a file's write goes on, and keeps its bytes.

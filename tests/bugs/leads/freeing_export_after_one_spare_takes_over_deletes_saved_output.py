@@ -41,9 +41,19 @@ with Cluster() as site:
     time.sleep(5)
     for attempt in range(1, TRIES + 1):
         site.start(1, memory="256MiB")
-        workers, victim = site.status("job")["workers"], site.host("job", "out")
-        assert leader not in workers and victim != workers[-1], "the last worker puts the others' objects"
-        gatherer = site.workers[workers[-1]]
+        # The gatherer must be the job's other worker. One that is killed is replaced.
+        while True:
+            workers, victim = site.status("job")["workers"], site.host("job", "out")
+            listed = json.loads(site.ask("workers", "--json").stdout)["workers"]
+            gathering = next(it["address"] for it in listed if it["is_gatherer"])
+            assert leader not in workers
+            if gathering in workers and gathering != victim:
+                break
+            if gathering != leader:
+                end(site.workers[gathering])
+                site.start(1, memory="256MiB")
+            time.sleep(3)
+        gatherer = site.workers[gathering]
         for _ in range(2):
             seen = checkpoints()
             comes_true(lambda: checkpoints() - seen, 6, 0.02)
@@ -54,7 +64,7 @@ with Cluster() as site:
         time.sleep(5 if CONTROL else 0)
         gatherer.send_signal(signal.SIGSTOP)
         time.sleep(0.2)
-        site.execute("nft", "-f", "-", input=(LOSS % workers[-1].split(":")[1]).encode())
+        site.execute("nft", "-f", "-", input=(LOSS % gathering.split(":")[1]).encode())
         gatherer.send_signal(signal.SIGCONT)
         repair = threading.Timer(0.5, site.execute, ("nft", "delete", "table", "ip", "loss"))
         repair.start()

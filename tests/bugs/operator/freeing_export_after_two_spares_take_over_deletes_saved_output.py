@@ -43,9 +43,10 @@ def trial(site, minio, etcd, number):
     workers += [start("d"), start("d")]
     site.await_workers(7, "--store", store)
     until(lambda: site.saved(store, "night", "out0") > 4 * RATE * SIZE, 30, "the job has floors")
-    seats = site.status(store, "night")["workers"]
-    # The last seat gathers the others' objects, so the other rack dies.
-    rack = workers[3:5] if seats[-1] in (workers[1].address, workers[2].address) else workers[1:3]
+    listed = json.loads(site.kahn(store, "workers", "--json").stdout)["workers"]
+    # The rack that does not gather the others' objects dies.
+    gatherer = next(it["address"] for it in listed if it["is_gatherer"])
+    rack = workers[3:5] if gatherer in (workers[1].address, workers[2].address) else workers[1:3]
     slow.append(workers[-1])
     for n in range(SEATS):
         waits = site.kahn(store, "why", "night", f"out{n}", "--json").stdout.decode()

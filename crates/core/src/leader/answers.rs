@@ -77,6 +77,7 @@ impl Leader {
             address: member.profile.contact.address.to_string(),
             domain: member.profile.domain.clone(),
             is_leader: link == Link::Own,
+            is_gatherer: self.gathering.is_done_by(member.contact()),
             threads: member.profile.threads,
             memory: member.profile.memory,
             room: member.status.room,

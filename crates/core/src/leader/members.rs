@@ -119,7 +119,7 @@ pub(super) struct Members {
     reviewed_at: Time,
     /// Until then, a silence may be the leader's own.
     deaf_until: Time,
-    heartbeat_at: Time,
+    heartbeat_at: Option<Time>,
     /// What the last heartbeat said.
     output_gap: Time,
     pub arrivals: Arrivals,
@@ -144,7 +144,7 @@ impl Members {
             standby: None,
             reviewed_at: now,
             deaf_until: 0,
-            heartbeat_at: now,
+            heartbeat_at: Some(now),
             output_gap: 0,
             arrivals: Arrivals::new(now),
             released_at: now,
@@ -443,12 +443,16 @@ impl Members {
                 .is_some_and(|silence| (LEADER_DOUBT..LEADER_DOUBT + SILENCE).contains(&silence))
     }
 
-    /// Sends them if they are due, or there is a new standby. Those with `turns` are told to try the store.
+    pub fn hasten_heartbeats(&mut self) {
+        self.heartbeat_at = None;
+    }
+
+    /// Sends them if they are due, or there is a new standby.
     pub fn send_heartbeats(
         &mut self,
         io: &mut Io,
         heartbeat: Heartbeat,
-        turns: &BTreeSet<Link>,
+        for_worker: impl Fn(Link, WorkerId, Heartbeat) -> Heartbeat,
         is_unfit: impl Fn(&Profile) -> bool,
     ) {
         // A spare has a core to lead with. Every worker dials a new standby, so it changes only for a better.
@@ -470,15 +474,15 @@ impl Members {
             std::mem::replace(&mut self.output_gap, heartbeat.output_gap) == heartbeat.output_gap;
         if std::mem::replace(&mut self.standby, best) == best
             && has_same_gap
-            && io.now / HEARTBEAT == self.heartbeat_at / HEARTBEAT
+            && self.heartbeat_at.is_some_and(|at| at / HEARTBEAT == io.now / HEARTBEAT)
         {
             return;
         }
-        self.heartbeat_at = io.now;
+        self.heartbeat_at = Some(io.now);
         let standby = self.standby();
-        for &link in self.by_link.keys() {
-            let tries_store = turns.contains(&link);
-            io.send(link, Control::Heartbeat(Heartbeat { standby, tries_store, ..heartbeat }));
+        for (link, member) in self.iter() {
+            let heartbeat = for_worker(link, member.contact().id, Heartbeat { standby, ..heartbeat });
+            io.send(link, Control::Heartbeat(heartbeat));
         }
     }
 }

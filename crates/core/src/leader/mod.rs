@@ -9,6 +9,7 @@ mod answers;
 mod arrivals;
 mod backlog;
 mod beside;
+mod gatherers;
 mod health;
 mod history;
 mod job;
@@ -32,6 +33,7 @@ use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
 pub(crate) use self::beside::MOST_AT_ONCE;
+use self::gatherers::Gathering;
 use self::health::Health;
 use self::history::History;
 use self::job::Job;
@@ -60,6 +62,7 @@ pub(crate) struct Leader {
     history: History,
     log: Log,
     output_gap: OutputGap,
+    gathering: Gathering,
     /// One for each job that has not stopped, by name.
     jobs: BTreeMap<String, Job>,
     departures: Vec<Departure>,
@@ -90,6 +93,7 @@ impl Leader {
             health: Health::default(),
             log: Log::new(contact, ledger, io),
             output_gap: OutputGap::new(io.now),
+            gathering: Gathering::default(),
             jobs: BTreeMap::new(),
             departures: vec![],
             late_puts: LatePuts::default(),
@@ -172,6 +176,7 @@ impl Leader {
                         job.note_glances(io.now, link, glances);
                     }
                 }
+                status.store.overtaken.into_iter().for_each(|id| self.gathering.note_slow(io.now, id));
                 let usages = std::mem::take(&mut status.usages);
                 self.members.note_status(io.now, link, status, &usages);
                 let mut unsaved = std::mem::take(&mut self.unsaved);
@@ -202,8 +207,9 @@ impl Leader {
         if let Some(earlier) = self.members.link_of(profile.contact.id) {
             self.lose(io, earlier, Loss::Reconnected);
         }
+        let gatherers = self.gathering.of(profile.contact.id);
         self.members.join(io.now, link, profile, &runs);
-        io.send(link, Control::Heartbeat(self.heartbeat(io.now)));
+        io.send(link, Control::Heartbeat(Heartbeat { gatherers, ..self.heartbeat(io.now) }));
         for report in runs {
             self.with_run(io, report.run, |job, scope| job.take_report(scope, link, report));
         }
@@ -324,6 +330,7 @@ impl Leader {
             has_store: false,
             tries_store: false,
             output_gap: self.output_gap.get(),
+            gatherers: None,
         }
     }
 
@@ -346,7 +353,15 @@ impl Leader {
             self.output_gap.allow_for(self.log.ledger(), io.unix);
             let heartbeat = Heartbeat { has_store, ..self.heartbeat(io.now) };
             let needed = self.jobs.values().map(Job::memory_lacked_to_lead).max().unwrap_or(0);
-            self.members.send_heartbeats(io, heartbeat, &turns, |worker| {
+            if self.gathering.review(io.now, &self.members, &self.health) {
+                self.members.hasten_heartbeats();
+            }
+            let for_worker = |link, worker, heartbeat| Heartbeat {
+                tries_store: turns.contains(&link),
+                gatherers: self.gathering.of(worker),
+                ..heartbeat
+            };
+            self.members.send_heartbeats(io, heartbeat, for_worker, |worker| {
                 self.health.is_cut_off(worker.contact.id) || worker.memory < needed
             });
         }

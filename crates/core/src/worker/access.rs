@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kahn_protocol::control::{Heartbeat, Read, StoreAccess};
 use kahn_protocol::ledger::WorkerId;
-use kahn_protocol::limits::{PATH_TIMEOUT, SILENCE, STORE_OVERDUE};
+use kahn_protocol::limits::{HEARTBEAT, PATH_TIMEOUT, SILENCE, STORE_OVERDUE};
 use kahn_protocol::time::{SECOND, Time};
 use kahn_retry::Latency;
 
@@ -50,6 +50,8 @@ pub(super) struct Access {
     /// The read under way for the leader, with its number, and the number of the last that worked.
     reading: Option<(Ticket, u64)>,
     has_read: Option<u64>,
+    /// The gatherer that was last overtaken, and when.
+    pub overtaken: Option<(WorkerId, Time)>,
 }
 
 /// As much of a read as another worker can make without reserving memory.
@@ -86,6 +88,7 @@ impl Access {
             open,
             reading: None,
             has_read: None,
+            overtaken: None,
         }
     }
 
@@ -108,6 +111,7 @@ impl Access {
             tried,
             latency: self.latency.mean(),
             has_read: self.has_read,
+            overtaken: self.overtaken.filter(|&(_, at)| now < at + 2 * HEARTBEAT).map(|(id, _)| id),
         }
     }
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use kahn_network::ProcessId;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::budget::{Account, Budget, Claim};
-use kahn_protocol::control::{Control, News, RunReport, Status, StoreWait};
+use kahn_protocol::control::{Control, Gatherers, News, RunReport, Status, StoreWait};
 use kahn_protocol::delay::Hop;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::glance::Glance;
@@ -40,7 +40,7 @@ pub(crate) use self::outbox::{MOST_GROWTHS, awaits_commit, lasting_part};
 use self::restore::{Fetch, Restore};
 pub use self::states::Split;
 use self::upload::{Sent, Uploads};
-use crate::io::{Action, Io, QUIET_AFTER, Reply, Request, Requests, Ticket};
+use crate::io::{Action, Io, QUIET_AFTER, Reply, Request, Requests, Stored, Ticket};
 
 /// Memory comes back from other threads without a word, so a run that waits for it looks this often.
 const POLL: Time = 5 * MILLISECOND;
@@ -117,6 +117,7 @@ pub(crate) struct Worker {
     /// When a leader was last heard.
     led_at: Time,
     output_gap: Time,
+    gatherers: Option<Gatherers>,
     last_to_fetch: Tenure,
 }
 
@@ -131,6 +132,7 @@ impl Worker {
             access: Access::new(id),
             led_at: 0,
             output_gap: SHORTEST_OUTPUT_GAP,
+            gatherers: None,
             last_to_fetch: Tenure::default(),
         }
     }
@@ -206,6 +208,7 @@ impl Worker {
         match message {
             Control::Heartbeat(heartbeat) => {
                 self.output_gap = heartbeat.output_gap;
+                self.gatherers = heartbeat.gatherers.or(self.gatherers);
                 self.access.obey(io.now, &heartbeat);
             }
             Control::Prepare(plan) => {
@@ -342,6 +345,9 @@ impl Worker {
             tried_at
         });
         let Some(((id, purpose), reply)) = self.requests.answer(io, ticket, result) else { return };
+        if let Reply::Stored(Stored { overtaken: Some(gatherer), .. }) = reply {
+            self.access.overtaken = Some((gatherer, io.now));
+        }
         if purpose.source().is_none() {
             self.access.note_answer(io.now, tried_at);
         }
@@ -431,7 +437,7 @@ impl Worker {
             if !matches!(run.phase, Phase::Armed(_) | Phase::Lost) {
                 next = next.min(io.now + POLL);
             }
-            run.uploads.pacing.gap = self.output_gap;
+            run.uploads.pacing.obey(self.output_gap, self.gatherers);
             next = next.min(run.uploads.send(io, id, !self.budget.may_stage(), &mut self.requests));
             for mut news in run.uploads.take_news(io.now) {
                 if let News::Part(part) = &mut news {
@@ -516,7 +522,6 @@ impl Run {
                     self.add_output(io.now, keeper, output);
                 }
             }
-            Directive::Lives(ref lives) => self.uploads.pacing.follow(lives),
             Directive::KeepNothing => self.floors = Raising::default(),
             Directive::Keeper(keeper) => return self.floors.set_keeper(keeper),
             Directive::RaiseFloors => return self.floors.urge(io),

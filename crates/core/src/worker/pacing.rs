@@ -1,35 +1,27 @@
 //! When a worker sends output that doesn't fill an object, and who gathers its small objects with others'.
 
+use kahn_protocol::control::Gatherers;
 use kahn_protocol::limits::SHORTEST_OUTPUT_GAP;
-use kahn_protocol::lives::{Lives, Seat};
-use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 
 use crate::io::{Gathering, Io};
 
-/// More would make a gatherer's share of the traffic a burden to its own processes.
-const WORKERS_PER_GATHERER: usize = 50;
-
 pub(super) struct Pacing {
     /// As the leader last said.
-    pub gap: Time,
-    gatherer: Option<(Seat, Contact)>,
+    gap: Time,
+    pub gatherers: Option<Gatherers>,
+    /// A run of one worker has nobody to share objects with.
+    is_alone: bool,
     next: Time,
 }
 
 impl Pacing {
-    pub fn new(workers: &[Contact], index: u32) -> Self {
-        // Neighbours tend to have like sinks, so they are dealt to different gatherers.
-        let gatherers = workers.len().div_ceil(WORKERS_PER_GATHERER);
-        let seat = (workers.len() > 1).then(|| workers.len() - 1 - index as usize % gatherers);
-        Self { gap: SHORTEST_OUTPUT_GAP, gatherer: seat.map(|seat| (seat as Seat, workers[seat])), next: 0 }
+    pub fn new(workers: usize) -> Self {
+        Self { gap: SHORTEST_OUTPUT_GAP, gatherers: None, is_alone: workers == 1, next: 0 }
     }
 
-    /// Gathering goes with the seat.
-    pub fn follow(&mut self, lives: &Lives) {
-        for (seat, life) in lives.iter() {
-            self.gatherer.iter_mut().filter(|(own, _)| *own == seat).for_each(|it| it.1 = life.worker);
-        }
+    pub fn obey(&mut self, gap: Time, gatherers: Option<Gatherers>) {
+        (self.gap, self.gatherers) = (gap, gatherers.filter(|_| !self.is_alone));
     }
 
     /// Each put under way after the first adds a gap, so a slow store gets fewer and not more.
@@ -54,11 +46,7 @@ impl Pacing {
         self.gather(group, self.gap / 2)
     }
 
-    pub fn gatherer(&self) -> Option<Contact> {
-        self.gatherer.map(|(_, by)| by)
-    }
-
     fn gather(&self, group: String, window: Time) -> Option<Gathering> {
-        self.gatherer().map(|by| Gathering { by, group, window })
+        self.gatherers.map(|by| Gathering { by, group, window })
     }
 }

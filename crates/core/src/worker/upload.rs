@@ -147,7 +147,7 @@ impl Uploads {
             worker,
             shards: plan.shards.len(),
             object_bytes: (staging_limit / window::OBJECTS as u64).min(LARGEST_OBJECT),
-            pacing: Pacing::new(&plan.workers, plan.index),
+            pacing: Pacing::new(plan.workers.len()),
             window: Window::default(),
             output: Unsent::default(),
             tails: writers(plan, |end| matches!(end.beyond, Beyond::Store { is_tail: true, .. })).collect(),
@@ -286,7 +286,7 @@ impl Uploads {
             (Some(News::Output(Some(output), _)), Reply::Stored(Stored { object, start, .. })) => {
                 (output.object, output.start) = (object, start);
             }
-            (Some(News::Part(part)), Reply::Stored(Stored { object, start, object_bytes })) => {
+            (Some(News::Part(part)), Reply::Stored(Stored { object, start, object_bytes, .. })) => {
                 self.kept.note_object(object.clone(), part.number, object_bytes);
                 let manifest = &mut part.manifest;
                 (manifest.object, manifest.range) = (object, start..start + manifest.range.end);
@@ -478,7 +478,7 @@ impl Uploads {
         }
         open.objects += 1;
         self.kept.note_object(name.clone(), open.number, pack.len);
-        let gatherer = self.pacing.gatherer();
+        let gatherer = self.pacing.gatherers;
         self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks, gatherer }, None);
     }
 

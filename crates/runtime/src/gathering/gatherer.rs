@@ -17,8 +17,9 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::pace::Pace;
 use super::turns::{Turn, Turns};
-use super::{Answer, Ask, LEAST_WAIT, Offer, put_alone};
+use super::{Answer, Ask, LEAST_WAIT, Offer, Outcome, put_alone};
 use crate::wire;
 
 pub(crate) struct Gatherer {
@@ -27,6 +28,7 @@ pub(crate) struct Gatherer {
     /// By group.
     open: Mutex<HashMap<String, Batch>>,
     places: Semaphore,
+    pace: Mutex<Pace>,
     pub(super) turns: Arc<Turns>,
     /// Whether its last call did. A store that is in reach may still take nothing from this worker.
     has_failed: AtomicBool,
@@ -50,6 +52,7 @@ impl Gatherer {
             budget,
             open: Mutex::default(),
             places: Semaphore::new(GATHERED_AT_ONCE),
+            pace: Mutex::default(),
             turns: Turns::new(),
             has_failed: false.into(),
             reached_at: None.into(),
@@ -75,12 +78,13 @@ impl Gatherer {
                 }
                 Ask::Turn => {
                     turn = Some(self.keep_waiting(&mut stream, None, self.turns.take()).await?);
-                    Ok(None)
+                    Ok(Outcome::Done)
                 }
+                Ask::Pace => Ok(Outcome::Pace(self.pace())),
                 Ask::Confirm(name) => {
                     let confirm = Box::pin(self.store.confirm_put(&name));
                     let confirmed = self.keep_waiting(&mut stream, Some(Motion::default()), confirm).await?;
-                    self.note_outcome(confirmed.map(|()| None).map_err(|error| error.to_string()))
+                    self.note_outcome(confirmed.map(|()| Outcome::Done).map_err(|error| error.to_string()))
                 }
             };
             wire::write(&mut stream, &Some(answer)).await?;
@@ -109,6 +113,15 @@ impl Gatherer {
                 }
             }
         }
+    }
+
+    /// How long a put of gathered bytes would take now.
+    pub(super) fn pace(&self) -> Duration {
+        self.lock_pace().get()
+    }
+
+    fn lock_pace(&self) -> MutexGuard<'_, Pace> {
+        self.pace.lock().expect("no holder panics")
     }
 
     /// All who wait share one look.
@@ -148,10 +161,12 @@ impl Gatherer {
         sleep(first.window).await;
         let _place = timeout(Duration::from_nanos(LONGEST_GATHERING), self.places.acquire()).await;
         let batch = self.open().remove(&first.group).expect("only this closes a batch");
+        let start = self.lock_pace().begin();
         let whole = put_alone(&self.store, &first.name, batch.chunks, first.is_read_back);
         let whole = self.note_outcome(batch.motion.watch(whole).await.map_err(|error| format!("{error:#}")));
+        self.lock_pace().end(start);
         for (start, sender) in batch.offers {
-            _ = sender.send(whole.clone().map(|whole| Some(Stored { start, ..whole })));
+            _ = sender.send(whole.clone().map(|whole| Outcome::Stored(Stored { start, ..whole })));
         }
     }
 

@@ -4,17 +4,21 @@
 //! bucket from its own worker, but in a turn that the gatherer gives, and the gatherer confirms it. So only a few processes
 //! look at the store's marks.
 //!
-//! Nothing depends on the gatherer: if it fails, or has lost the store, the worker does all that itself. A slow store is
-//! no reason to leave it, since the workers' own calls would be many more.
+//! Nothing depends on a gatherer. If it fails, or has lost the store, the worker asks a second one, and then does all that
+//! itself. Output that is late also goes to the second, but only if that gets its own puts done much sooner. So a slow machine
+//! costs one more call, and a slow store none.
 //!
-//! The design is explained in `journal/decisions/store-calls.md`.
+//! The design is explained in `journal/decisions/store-calls.md` and `urgent-output-first.md`.
 
 mod gatherer;
 mod offers;
+mod pace;
 #[cfg(test)]
 mod tests;
 mod turns;
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,18 +26,20 @@ use anyhow::Result;
 use bytes::Bytes;
 use kahn_core::io::{Gathering, LARGEST_GATHERED, Stored};
 use kahn_protocol::budget::Budget;
+use kahn_protocol::control::Gatherers;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_store::{ReadBack, Store};
 use kahn_transport::Streams;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::gatherer::Gatherer;
 use self::offers::Offers;
 
 /// What a gatherer is asked. It is answered by an [`Answer`] in a `Some`, and until then by a `None` now and then while
 /// waiting makes sense.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 enum Ask {
     /// The bytes follow.
     Gather(Offer),
@@ -41,6 +47,15 @@ enum Ask {
     Turn,
     /// See [`Store::confirm_put`].
     Confirm(String),
+    /// How long its puts take now.
+    Pace,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Outcome {
+    Done,
+    Stored(Stored),
+    Pace(Duration),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,11 +68,12 @@ struct Offer {
     length: u32,
 }
 
-/// An offer is not late before this. It leaves the gatherer time to overtake its own slow put.
+/// A gatherer that gives no sign is awaited for this long at least.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// Output is not late before this has passed, after its window.
+const LEAST_LATENESS: Duration = Duration::from_millis(250);
 
-/// Only bytes that are gathered have a place.
-type Answer = Result<Option<Stored>, String>;
+type Answer = Result<Outcome, String>;
 
 /// A worker's way to put an object under a name of the store's choosing.
 pub(crate) struct Puts {
@@ -69,7 +85,7 @@ pub(crate) struct Puts {
 
 impl Puts {
     pub fn new(id: WorkerId, store: Store, budget: Arc<Budget>, streams: Arc<Streams>) -> Self {
-        let (gatherer, offers) = (Gatherer::new(store.clone(), budget), Offers::new(store.clone(), streams));
+        let (gatherer, offers) = (Gatherer::new(store.clone(), budget), Offers::new(streams));
         Self { id, store, gatherer, offers }
     }
 
@@ -85,26 +101,75 @@ impl Puts {
         let length = chunks.iter().map(Bytes::len).sum::<usize>() as u64;
         if length > LARGEST_GATHERED {
             let put = self.store.put_unique_unconfirmed(&name, chunks, read_back(is_read_back));
-            return Ok(Stored {
-                object: self.put_in_turn(by, Box::pin(put)).await?,
-                start: 0,
-                object_bytes: length,
-            });
+            let object = self.put_in_turn(by, Box::pin(put)).await?;
+            return Ok(Stored { object, start: 0, object_bytes: length, overtaken: None });
         }
         let window = Duration::from_nanos(window);
         let offer = Offer { name: name.clone(), group, window, is_read_back, length: length as u32 };
-        if by.id != self.id {
-            return self.offers.make(by, offer, chunks, alone).await;
-        }
-        match self.gatherer.add(offer, chunks, None).1.await {
-            Ok(Some(stored)) => Ok(stored),
-            _ => alone.await,
+        match Box::pin(self.gather(by, offer, chunks)).await {
+            Some(stored) => Ok(stored),
+            None => alone.await,
         }
     }
 
+    fn sound(&self, by: Gatherers) -> impl Iterator<Item = Contact> {
+        [by.first].into_iter().chain(by.second).filter(|it| !self.offers.is_suspect(it.id))
+    }
+
+    /// Has the first gatherer put the bytes, or the second if that is sooner.
+    async fn gather(&self, by: Gatherers, offer: Offer, chunks: Vec<Bytes>) -> Option<Stored> {
+        let (mut sound, put_at) = (self.sound(by), Instant::now() + offer.window);
+        let (first, second) = (sound.next()?, sound.next());
+        let mut usual = pin!(self.offer(first, offer.clone(), chunks.clone()));
+        let Some(second) = second else { return usual.await };
+        let other = pin!(async {
+            let stored = self.offer(second, offer.clone(), chunks.clone()).await?;
+            Some(Stored { overtaken: Some(first.id), ..stored })
+        });
+        tokio::select! { biased;
+            stored = &mut usual => return if stored.is_some() { stored } else { other.await },
+            // A checkpoint can wait.
+            () = self.until_quicker(second, put_at), if !offer.is_read_back => {}
+        }
+        tokio::select! { biased;
+            Some(stored) = usual => Some(stored),
+            Some(stored) = other => Some(stored),
+            else => None,
+        }
+    }
+
+    /// Returns once this gatherer could have made two puts since `start`.
+    async fn until_quicker(&self, gatherer: Contact, start: Instant) {
+        let mut due = start + LEAST_LATENESS;
+        loop {
+            sleep_until(due).await;
+            let pace = if gatherer.id == self.id {
+                self.gatherer.pace()
+            } else if let Some(Outcome::Pace(pace)) = self.offers.ask(gatherer, None, Ask::Pace, vec![]).await
+            {
+                pace
+            } else {
+                return pending().await;
+            };
+            due = start + 2 * pace;
+            if due <= Instant::now() {
+                return;
+            }
+        }
+    }
+
+    async fn offer(&self, to: Contact, offer: Offer, chunks: Vec<Bytes>) -> Option<Stored> {
+        let outcome = if to.id == self.id {
+            self.gatherer.add(offer, chunks, None).1.await.ok()
+        } else {
+            self.offers.ask(to, None, Ask::Gather(offer), chunks).await
+        };
+        if let Outcome::Stored(stored) = outcome? { Some(stored) } else { None }
+    }
+
     /// Puts an object under this very name.
-    pub async fn put_named(&self, name: String, chunks: Vec<Bytes>, gatherer: Option<Contact>) -> Result<()> {
-        let Some(by) = gatherer else { return Ok(self.store.put(&name, chunks).await?) };
+    pub async fn put_named(&self, name: String, chunks: Vec<Bytes>, by: Option<Gatherers>) -> Result<()> {
+        let Some(by) = by else { return Ok(self.store.put(&name, chunks).await?) };
         let put = async { self.store.put_unconfirmed(&name, chunks).await.map(|()| name.clone()) };
         self.put_in_turn(by, Box::pin(put)).await.map(drop)
     }
@@ -112,19 +177,21 @@ impl Puts {
     /// Makes a put that gives its object's name, and has that confirmed. Another machine may see a directory's files late.
     async fn put_in_turn(
         &self,
-        by: Contact,
+        by: Gatherers,
         put: impl Future<Output = kahn_store::Result<String>>,
     ) -> Result<String> {
-        let (object, is_confirmed) = if !self.store.is_bucket() {
-            (put.await?, false)
-        } else if by.id == self.id {
-            let (turn, object) = (self.gatherer.turns.take().await, put.await?);
-            turn.finish();
-            (object, false)
-        } else {
-            let (turn, object) = (self.offers.ask(by, None, Ask::Turn).await, put.await?);
-            let confirmed = self.offers.ask(by, turn, Ask::Confirm(object.clone())).await;
-            (object, confirmed.map(|stream| self.offers.keep(by, stream)).is_some())
+        let (object, is_confirmed) = match self.sound(by).next().filter(|_| self.store.is_bucket()) {
+            None => (put.await?, false),
+            Some(by) if by.id == self.id => {
+                let (turn, object) = (self.gatherer.turns.take().await, put.await?);
+                turn.finish();
+                (object, false)
+            }
+            Some(by) => {
+                let (turn, object) = (self.offers.take_turn(by).await, put.await?);
+                let confirmed = self.offers.ask(by, turn, Ask::Confirm(object.clone()), vec![]).await;
+                (object, confirmed.is_some())
+            }
         };
         if !is_confirmed {
             Box::pin(self.store.confirm_put(&object)).await?;
@@ -140,5 +207,6 @@ fn read_back(is_read_back: bool) -> ReadBack {
 async fn put_alone(store: &Store, name: &str, chunks: Vec<Bytes>, is_read_back: bool) -> Result<Stored> {
     let read_back = read_back(is_read_back);
     let object_bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-    Ok(Stored { object: store.put_unique(name, chunks, read_back).await?, start: 0, object_bytes })
+    let object = store.put_unique(name, chunks, read_back).await?;
+    Ok(Stored { object, start: 0, object_bytes, overtaken: None })
 }

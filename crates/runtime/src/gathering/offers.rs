@@ -1,30 +1,26 @@
-//! Offering bytes to another worker's gatherer, and doing without one that fails or is late.
+//! Asking another worker's gatherer, and noticing when it has failed or fallen silent.
 
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use anyhow::Result;
 use bytes::Bytes;
-use kahn_core::io::Stored;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_retry::{Latency, Suspicion};
-use kahn_store::Store;
 use kahn_transport::{Resumable, Streams};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use super::{Answer, Ask, LEAST_WAIT, Offer};
+use super::{Answer, Ask, LEAST_WAIT, Outcome};
 use crate::wire::{self, Greeting};
 
-/// Longer than a put may stand still. A gatherer that failed or was late gets no offer for this long at most.
+/// Longer than a put may stand still. A gatherer that failed or fell silent gets no offer for this long at most.
 const GIVE_UP: Duration = Duration::from_secs(60);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 
 pub(super) struct Offers {
-    store: Store,
     streams: Arc<Streams>,
     gatherers: Mutex<HashMap<WorkerId, Arc<Remote>>>,
 }
@@ -41,76 +37,54 @@ struct Standing {
 }
 
 impl Offers {
-    pub fn new(store: Store, streams: Arc<Streams>) -> Self {
-        Self { store, streams, gatherers: Mutex::default() }
+    pub fn new(streams: Arc<Streams>) -> Self {
+        Self { streams, gatherers: Mutex::default() }
     }
 
-    /// `alone` is begun only if the gatherer fails or is late. Then the first to succeed counts.
-    pub async fn make(
+    /// Whether it has lately failed, or fallen silent.
+    pub fn is_suspect(&self, id: WorkerId) -> bool {
+        self.remote(id).standing().suspicion.holds(Instant::now())
+    }
+
+    /// Gives up on a gatherer that fails, or gives no sign that waiting makes sense.
+    pub async fn ask(
         &self,
         to: Contact,
-        offer: Offer,
+        turn: Option<Resumable>,
+        ask: Ask,
         chunks: Vec<Bytes>,
-        alone: impl Future<Output = Result<Stored>>,
-    ) -> Result<Stored> {
-        let (remote, start) = (self.remote(to.id), Instant::now());
-        if remote.standing().suspicion.holds(Instant::now()) {
-            return alone.await;
-        }
-        let limit = offer.window + remote.limit();
-        let (signs, answer) = self.begin(to, None, Ask::Gather(offer), chunks);
-        let mut gathered = pin!(async {
-            let (stream, stored) = answer.await?;
-            self.keep(to, stream);
-            stored
-        });
-        match unless_still_for(limit, signs, &mut gathered).await {
-            Some(Some(stored)) => Ok(stored),
-            Some(None) => alone.await,
-            None => {
-                remote.standing().suspicion.blame(Instant::now());
-                let mut alone = pin!(alone);
-                let gathered = tokio::select! {
-                    gathered = gathered => gathered,
-                    stored = self.store.repeat_put(start, &mut alone) => return stored,
-                };
-                if let Some(stored) = gathered { Ok(stored) } else { alone.await }
-            }
-        }
-    }
-
-    /// Asks something that needs no bytes, and returns the connection if the gatherer has agreed.
-    pub async fn ask(&self, to: Contact, stream: Option<Resumable>, ask: Ask) -> Option<Resumable> {
-        let remote = self.remote(to.id);
-        if remote.standing().suspicion.holds(Instant::now()) {
-            return None;
-        }
-        let (signs, answer) = self.begin(to, stream, ask, vec![]);
-        let answer = unless_still_for(remote.limit(), signs, answer).await;
-        if answer.is_none() {
-            remote.standing().suspicion.blame(Instant::now());
-        }
-        answer?.map(|(stream, _)| stream)
-    }
-
-    /// Keeps a connection for a later question.
-    pub fn keep(&self, to: Contact, stream: Resumable) {
+    ) -> Option<Outcome> {
+        let (stream, outcome) = self.exchange(to, turn, ask, chunks).await?;
         self.remote(to.id).standing().idle.push(stream);
+        Some(outcome)
     }
 
-    /// Returns the gatherer's signs that waiting makes sense, and its answer.
-    fn begin(
+    /// The turn lasts until the connection is dropped, or used for a question.
+    pub async fn take_turn(&self, to: Contact) -> Option<Resumable> {
+        self.exchange(to, None, Ask::Turn, vec![]).await.map(|(stream, _)| stream)
+    }
+
+    async fn exchange(
         &self,
         to: Contact,
         stream: Option<Resumable>,
         ask: Ask,
         chunks: Vec<Bytes>,
-    ) -> (watch::Receiver<()>, impl Future<Output = Option<(Resumable, Option<Stored>)>> + use<>) {
+    ) -> Option<(Resumable, Outcome)> {
+        if self.is_suspect(to.id) {
+            return None;
+        }
         let (remote, (moves, signs)) = (self.remote(to.id), watch::channel(()));
         let stream = stream.or_else(|| remote.standing().idle.pop());
+        let limit =
+            remote.limit() + if let Ask::Gather(offer) = &ask { offer.window } else { Duration::ZERO };
         // It outlives its caller, since its outcome tells whether the gatherer is back.
-        let answer = tokio::spawn(remote.ask(to, self.streams.clone(), stream, ask, chunks, moves));
-        (signs, async { answer.await.ok().flatten() })
+        let answer = tokio::spawn(remote.clone().ask(to, self.streams.clone(), stream, ask, chunks, moves));
+        let answer = unless_still_for(limit, signs, answer).await;
+        if answer.is_none() {
+            remote.standing().suspicion.blame(Instant::now());
+        }
+        answer?.ok()?
     }
 
     fn remote(&self, id: WorkerId) -> Arc<Remote> {
@@ -155,7 +129,7 @@ impl Remote {
         ask: Ask,
         chunks: Vec<Bytes>,
         moves: watch::Sender<()>,
-    ) -> Option<(Resumable, Option<Stored>)> {
+    ) -> Option<(Resumable, Outcome)> {
         let asked_at = Instant::now();
         let exchange = async {
             let mut stream = match stream {

@@ -62,11 +62,11 @@ impl Storage {
     /// Whether bytes that are offered now become part of an object that has been paid for.
     fn joins_object(&mut self, now: Time, gathering: &Gathering) -> bool {
         self.priced.retain(|_, until| now <= *until);
-        let group = (gathering.by.id, gathering.group.clone());
+        let group = (gathering.by.first.id, gathering.group.clone());
         if self.priced.contains_key(&group) {
             return true;
         }
-        let under_way = self.under_way.entry(gathering.by.id).or_default();
+        let under_way = self.under_way.entry(gathering.by.first.id).or_default();
         under_way.retain(|&until| now < until);
         let wait = under_way.iter().nth_back(GATHERED_AT_ONCE - 1).map_or(0, |&until| until - now);
         under_way.push(self.busy_until);
@@ -231,14 +231,19 @@ impl World<'_> {
                 let mut object = format!("{name}.{attempt:x}");
                 gathered.retain(|_, (_, until)| self.now <= *until);
                 if let Some(gathering) = gathering.filter(|_| length(&chunks) <= LARGEST_GATHERED) {
-                    let open = gathered.entry((gathering.by.id, gathering.group));
+                    let open = gathered.entry((gathering.by.first.id, gathering.group));
                     object = open.or_insert((object, self.now + gathering.window)).0.clone();
                 }
                 let bytes = objects.entry(object.clone()).or_default();
                 let start = bytes.len() as u64;
                 *bytes = [std::slice::from_ref(bytes), &chunks].concat().concat().into();
                 self.tally.add("puts that share an object", (start > 0).into());
-                return Reply::Stored(Stored { object, start, object_bytes: bytes.len() as u64 });
+                return Reply::Stored(Stored {
+                    object,
+                    start,
+                    object_bytes: bytes.len() as u64,
+                    overtaken: None,
+                });
             }
             Request::Twin { names } => {
                 for name in names {

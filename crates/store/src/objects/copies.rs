@@ -17,7 +17,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::errors::{Absence, convert, passing};
 use super::{Objects, timeouts};
@@ -99,14 +99,6 @@ impl Objects {
         let attempt = |server| async move { ObjectStoreExt::copy(server, source, &spare_key(to)).await };
         optional(self.call_on_key(&place, timeouts("copy", COPIED_BYTES), Absence::IfNamed, attempt).await)
             .map(drop)
-    }
-
-    pub async fn repeat_put<T, E>(
-        &self,
-        start: Instant,
-        put: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, E> {
-        self.servers.repeat(timeouts("put", 0), start, put).await
     }
 
     async fn put_copy(&self, path: &Path, place: &str, chunks: Vec<Bytes>, is_unused: bool) -> Result<()> {
