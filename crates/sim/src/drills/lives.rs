@@ -161,6 +161,12 @@ pub(super) fn death_in_a_change(random: &mut Rng) -> Scenario {
     beside_spares(stream(random), &[change, death])
 }
 
+/// One thread stands still, so that its answer to a hold comes long after another's, whose worker has been replaced since.
+pub(super) fn death_in_a_slow_change(random: &mut Rng) -> Scenario {
+    let death = Trap { delay: random.u64(..200 * MILLISECOND), ..after(0, Fault::SeatCrash, 6) };
+    beside_spares(stream(random), &[after(2, Fault::Freeze, 3), after(0, Fault::Set, 0), death])
+}
+
 /// A reader has ended, with tokens that its sink has yet to get. The floors before it may not have passed that.
 pub(super) fn change_after_an_end(random: &mut Rng) -> Scenario {
     let mut draft = draft(None);
@@ -298,6 +304,7 @@ fn a_replaced_worker_runs_on_beside_its_successor() {
 fn a_worker_dies_during_a_set_or_a_stop() {
     let changed = ["settings that changed output", "stops that cut output short"];
     both_ways(death_in_a_change, &changed, &[&changed[..], &["lives"]].concat());
+    both_ways(death_in_a_slow_change, &changed[..1], &[changed[0], "lives"]);
 }
 
 #[test]

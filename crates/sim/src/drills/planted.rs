@@ -37,6 +37,6 @@ caught! {
     probes_of_an_earlier_epoch: AnyProbes, death_in_a_slow_proof, ["had sent none", "stays open until", "had not asked", "was not deadlocked", "overflow"];
     a_stuck_process_that_is_stopped_in_its_replay: StickAnyLife, death_in_a_deadlock, ["ends wrongly"];
     a_floor_whose_input_is_freed: FreedInput, death_far_ahead_of_the_copy, ["input is freed to"];
-    a_hold_that_outlasts_a_life: LastingHold, death_in_a_change, ["saves wrong bytes", "wrote other tokens"];
+    a_hold_that_outlasts_a_life: LastingHold, death_in_a_slow_change, ["saves wrong bytes", "wrote other tokens"];
     a_hold_that_is_never_let_go: LastingHold, death_in_a_change, ["never stops"];
 }

@@ -175,9 +175,7 @@ impl World<'_> {
             // The checker runs kinds of its own, to know the right tokens.
             on_own_thread(|| self.empty_outbox(index, run, hosted));
             let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };
-            // Unless someone asks, glances wait for a turn that is taken anyway, and add no steps to a seed.
-            let glance = if self.watching.answers.is_some() { hosted.shard.next_glance() } else { NEVER };
-            next = next.min(alarm).min(glance.saturating_add(born));
+            next = next.min(alarm).min(hosted.shard.next_glance().saturating_add(born));
         }
         METER.with_borrow_mut(|meter| meter.is_foreign_thread = false);
         if now < free_at {
