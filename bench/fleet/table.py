@@ -78,7 +78,7 @@ def outcome(run: Json) -> Cells:
 
 
 def limits(run: Json, workers: list[Machine], servers: list[Machine]) -> Cells:
-    start, end, saved = run["status"]["origin"], end_of(run), run["samples"][-1]["saved"]
+    start, end, saved = first_sample(run["status"]), end_of(run), run["samples"][-1]["saved"]
     if limit := workers_limit(run, workers):
         yield "the workers' limit", f"{limit:.1f} s"
     if rate := store_rate(servers, start, end):
@@ -116,7 +116,7 @@ def holdups(run: Json) -> Cells:
     slowest = everyone = 0.0
     for look in looks:
         causes.update(look["causes"])
-        seats = sorted(look["workers"], key=lambda seat: -seat["cores"]["withheld"])
+        seats = sorted(look["workers"], key=lambda seat: -(seat["cores"] or {}).get("withheld", 0))
         slowest += sum(seat["share"] for seat in seats[: len(seats) // 10])
         everyone += sum(seat["share"] for seat in seats)
     shares = ((cause, share / len(looks)) for cause, share in causes.most_common())
@@ -138,7 +138,7 @@ def column(file: Path, folder: Path) -> dict[str, str]:
     run = json.loads(file.read_text())
     if not run["samples"] or run["status"]["origin"] is None:
         return {"it took": "never seen to start"}
-    start, end = run["status"]["origin"], end_of(run)
+    start, end = first_sample(run["status"]), end_of(run)
     workers, servers = (machines(folder, role, start, end) for role in ("worker", "s3"))
     usual = statistics.median(it.rise("computing") for it in workers)
     workers = [it for it in workers if it.rise("computing") > SPARE * usual]
