@@ -8,7 +8,9 @@ use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, News, Profile, Status, Timings};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::floors::{FloorId, Height};
+use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT};
+use kahn_protocol::lives::{Seat, Tenure};
 use kahn_protocol::load::{CoreTime, MachineTime};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{Moment, Time};
@@ -116,6 +118,14 @@ impl Node {
     /// Whether it believes that it leads.
     pub fn is_leader(&self) -> bool {
         matches!(self.role, Role::Leader(_))
+    }
+
+    /// If it leads, has it move a seat as it would a late one, unless that is not safe.
+    pub fn move_seat(&mut self, moment: Moment, run: RunId, seat: Seat, host: Contact) {
+        self.set_time(moment);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.move_seat(&mut self.io, run, seat, host);
+        }
     }
 
     /// Takes one input.
@@ -236,7 +246,7 @@ impl Node {
     }
 
     /// The keeper that its worker was last told of, for each of its runs that raise floors.
-    pub fn keepers(&self) -> impl Iterator<Item = (kahn_protocol::lives::Tenure, Option<Contact>)> {
+    pub fn keepers(&self) -> impl Iterator<Item = (Tenure, Option<Contact>)> {
         self.worker.keepers()
     }
 

@@ -34,7 +34,10 @@ impl Assignment {
                 self.checkpoint = Some((*number, directive.clone()));
                 true
             }
-            Directive::Lives(lives) => raise(&mut self.epoch, lives.epoch().into()),
+            Directive::Lives(lives, _) => {
+                raise(&mut self.epoch, lives.epoch().into());
+                self.epoch() == lives.epoch()
+            }
             Directive::Urge(number) => raise(&mut self.urged, *number),
             Directive::Abandon(number) => raise(&mut self.abandoned, *number),
             Directive::Stick(processes) => {

@@ -21,6 +21,7 @@ use crate::floors::{FloorId, Holding, Outline, Transfer};
 use crate::glance::Glance;
 use crate::holdup::Holdup;
 use crate::ledger::{Extent, Job, RunId, SavedObject, SinkPosition, WaitReport, WorkerId};
+use crate::lives::Tenure;
 use crate::load::{CoreTime, MachineTime};
 use crate::plan::{Contact, WorkerPlan};
 use crate::time::Time;
@@ -41,7 +42,7 @@ pub enum Control {
     Listening(Listening),
     /// From a worker: the same.
     Starting(BTreeSet<String>),
-    /// From a worker: news of a run, with a number that rises.
+    /// From a worker: news of a run, with a number that rises, and [names its life](Tenure::of_news).
     News(RunId, u64, News),
     /// From a worker to the standby: this link is for [`Control::Elected`], and for joining after that.
     Standby,
@@ -53,16 +54,16 @@ pub enum Control {
     NotLeader(WorkerId),
     /// To a worker: build and restore its part of a run.
     Prepare(#[serde(with = "packed")] Box<WorkerPlan>),
-    /// To a worker: something for all its shards of a run.
-    Direct(RunId, Directive),
+    /// To a worker: something for all its shards of a seat.
+    Direct(Tenure, Directive),
     /// To a worker: what follows from a run's news, up to this number, is in the log.
     Committed(RunId, u64),
     /// To a spare: connect to the others among these workers, since it may be given a seat beside them.
     Warm(Vec<Contact>),
     /// To a worker: make a read that another keeps failing, and [give this number](StoreAccess::has_read) if it works.
     TryRead(u64, Read),
-    /// To a worker: drop a run.
-    Stop(RunId),
+    /// To a worker: drop a seat.
+    Stop(Tenure),
     /// To a worker: let these floors rise no more, and say what they hold.
     Seal(Vec<FloorId>),
     /// To a worker: no job needs these floors.
@@ -160,10 +161,10 @@ pub struct Status {
     /// Its calls to the bucket, and the bytes that it has offered in them.
     pub traffic: (u64, u64),
     /// Its runs' counters.
-    pub usages: Vec<(RunId, Usage)>,
+    pub usages: Vec<(Tenure, Usage)>,
     /// What their shards have seen since the last status.
     #[serde(with = "packed")]
-    pub glances: Vec<(RunId, Vec<Glance>)>,
+    pub glances: Vec<(Tenure, Vec<Glance>)>,
 }
 
 /// How the store treats a worker.
@@ -192,7 +193,7 @@ pub struct StoreAccess {
 pub struct RunReport {
     /// The run.
     pub run: RunId,
-    /// The worker's index in it.
+    /// The seat.
     pub index: u32,
     /// The number of its life in that seat.
     pub life: crate::lives::Epoch,

@@ -14,8 +14,9 @@ use crate::time::Time;
 pub enum Directive {
     /// Start. The job first started this long ago.
     Go(Time),
-    /// These lives have the run's seats, and all are ready. A new one gets this before [`Directive::Go`].
-    Lives(crate::lives::Lives),
+    /// These lives have the run's seats. All can take messages, but for those in the seats that are listed. A new one gets
+    /// this before [`Directive::Go`].
+    Lives(crate::lives::Lives, Vec<crate::lives::Seat>),
     /// Take a checkpoint.
     Checkpoint {
         /// Its number in the run, from 1.

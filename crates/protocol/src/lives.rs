@@ -1,6 +1,6 @@
 //! A run's seats, and who has each.
 //!
-//! A seat is one worker's share of a run, and a life is one worker's time in it. The epoch counts a run's new lives, and
+//! A seat is what one worker is given as a run starts, and a life is one worker's time in it. The epoch counts a run's new lives, and
 //! each has the number of the epoch that it begins. So every first life is 0, and no two later ones have one number.
 
 use std::collections::BTreeMap;
@@ -16,8 +16,8 @@ pub type Seat = u32;
 /// How many new lives a run has had, or the number of the life that made them so many.
 pub type Epoch = u32;
 
-/// What a worker knows its part of a run by. It may have several lives in one run, one after another, and nothing that
-/// was meant for one may reach the next.
+/// What a worker knows a seat of a run by. It may have several lives in one run, in turn or at once, and nothing that was
+/// meant for one may reach another. At most one of them is a first life.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenure {
     /// The run.
@@ -30,6 +30,11 @@ impl Tenure {
     /// Its news has higher numbers than this, and that of any earlier life lower ones.
     pub fn first_news(self) -> u64 {
         u64::from(self.life) << 32
+    }
+
+    /// The life whose news has this number.
+    pub fn of_news(run: RunId, number: u64) -> Self {
+        Self { run, life: (number >> 32) as Epoch }
     }
 }
 
@@ -62,7 +67,7 @@ impl Lives {
         self.0.get(&seat).map_or(0, |life| life.number)
     }
 
-    /// The seats that have changed hands.
+    /// The seats that have changed hands. A worker may have several.
     pub fn iter(&self) -> impl Iterator<Item = (Seat, Life)> {
         self.0.iter().map(|(&seat, &life)| (seat, life))
     }

@@ -21,7 +21,7 @@ pub enum Planted {
     AttachReleases,
     /// A keeper still takes the floors of a life that has been replaced.
     OpenKeeper,
-    /// The leader still takes the output and other news of a life that has been replaced.
+    /// The leader still takes the output of a life that has been replaced.
     AnySaves,
     /// A writer takes credit from any life of its reader.
     AnyCredit,

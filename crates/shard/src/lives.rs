@@ -1,8 +1,8 @@
 //! Which life of each other seat a shard deals with, and what it does when that changes.
 //!
-//! Only the leader tells of a new life, once that can take messages. Its own may come sooner, and wait for the news.
+//! Only the leader tells of a new life, and of when that can take messages. Its own may come sooner, and wait for the news.
 
-use kahn_protocol::lives::Lives;
+use kahn_protocol::lives::{Lives, Seat};
 use kahn_protocol::planted::Planted;
 
 use crate::channels::Far;
@@ -40,14 +40,24 @@ impl Shard {
         }
     }
 
-    pub(crate) fn take_lives(&mut self, lives: Lives) {
+    /// A later life sends nothing until it knows the others, since a worker may have another seat's first life.
+    pub(crate) fn await_lives(&mut self) {
+        let seats = self.channels.iter().filter_map(|(end, _)| Some(end.far_place()?.slot.worker));
+        let others = Vec::from_iter(seats.filter(|&seat| seat != self.slot.worker));
+        self.outbox.follow_lives(self.now, |_| false, &others);
+    }
+
+    pub(crate) fn take_lives(&mut self, lives: Lives, restoring: &[Seat]) {
         let before = std::mem::replace(&mut self.neighbours.lives, lives.clone());
-        self.detection.detector.enter(lives.epoch());
         let own = self.slot.worker;
         let is_new = |seat| seat != own && lives.of(seat) > before.of(seat);
+        self.outbox.follow_lives(self.now, is_new, restoring);
+        if lives == before {
+            return;
+        }
+        self.detection.detector.enter(lives.epoch());
         // Its markers may have been lost with the old life.
         self.with_snapshots(|snapshots, cx| snapshots.spoil_any(cx));
-        self.outbox.held.forget(self.now, is_new);
         for queue in self.channels.indexes() {
             if !self.channels[queue].far_place().is_some_and(|far| is_new(far.slot.worker)) {
                 continue;

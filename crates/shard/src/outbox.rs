@@ -1,5 +1,7 @@
 //! What a shard has to say.
 
+use std::collections::BTreeMap;
+
 use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::directive::Notice;
@@ -20,18 +22,30 @@ pub struct Outbox {
     /// Every message passes through here first.
     pub(crate) held: Flush,
     sender: (Seat, Epoch),
+    /// For the seats whose lives cannot take messages yet. They have given no credit, so this is little.
+    parked: BTreeMap<Seat, Vec<(Slot, Letter)>>,
 }
 
 impl Outbox {
     pub(crate) fn new(sender: (Seat, Epoch), held: Flush) -> Self {
-        Self { messages: vec![], reports: vec![], disk: vec![], held, sender }
+        Self { messages: vec![], reports: vec![], disk: vec![], held, sender, parked: BTreeMap::new() }
     }
 
     pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool) {
         let (seat, life) = self.sender;
         self.held.release(now, until, is_idle, |(to, message)| {
-            self.messages.push((to, Letter { seat, life, message }))
+            let letters = self.parked.get_mut(&to.worker).unwrap_or(&mut self.messages);
+            letters.push((to, Letter { seat, life, message }))
         });
+    }
+
+    /// Drops the letters for lives that are over, and from now on parks only those for the seats that are `restoring`.
+    pub(crate) fn follow_lives(&mut self, now: Time, is_new: impl Fn(Seat) -> bool, restoring: &[Seat]) {
+        self.held.forget(now, &is_new);
+        self.parked.retain(|&seat, _| !is_new(seat));
+        let ready = self.parked.extract_if(.., |seat, _| !restoring.contains(seat));
+        self.messages.extend(ready.flat_map(|(_, letters)| letters));
+        restoring.iter().for_each(|&seat| _ = self.parked.entry(seat).or_default());
     }
 
     pub(crate) fn notify(&mut self, notice: Notice) {

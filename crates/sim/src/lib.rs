@@ -25,6 +25,7 @@
 //! - Cluster: 1 to 6 machines of 1 to 3 threads. One seed in 100 has 48, and one in 1,000 has 400. A quarter of
 //!   clusters are short of memory, and the limit on bytes going to the store is as low as 1.
 //! - Planning: in one seed in three it is done beside the leader's thread, as for large networks, and takes up to 0.2 s.
+//! - Moves: from [`FIRST_SEED_WITH_MOVES`] on, seats move all the time, to spares and to busy workers.
 //! - Faults: up to 8, of 0.1 to 12 s each, which may overlap.
 //!
 //! A fault strikes just after some occasion: a probe, a growth, a piece of a checkpoint, a commit, the start of a run,
@@ -77,9 +78,12 @@ mod tally;
 mod world;
 
 use kahn_process::engine::guarded;
-use kahn_protocol::time::MILLISECOND;
+use kahn_protocol::time::{MILLISECOND, SECOND};
 
 pub use crate::tally::Tally;
+
+/// From here on, every job follows the clock, and for 20 s its seats are moved at random, up to 20 a second.
+pub const FIRST_SEED_WITH_MOVES: u64 = 5_000_000_000;
 
 /// What a seed that kept every promise did.
 #[derive(Debug, PartialEq)]
@@ -98,10 +102,15 @@ pub struct Summary {
 pub fn simulate(seed: u64, trace: bool) -> anyhow::Result<Summary> {
     guarded(|| {
         let mut random = fastrand::Rng::with_seed(seed);
-        let scenario = scenario::Scenario::draw(&mut random);
+        let has_moves = seed >= FIRST_SEED_WITH_MOVES;
+        let scenario =
+            if has_moves { clocked::draw(&mut random) } else { scenario::Scenario::draw(&mut random) };
         trace!(trace, 0, "{scenario}");
         let mut world = world::World::new(&scenario, random, trace);
         world.weather.planning = seed.is_multiple_of(3).then_some(0..200 * MILLISECOND);
+        if has_moves {
+            world.weather.moves = (20 * SECOND, (100 * MILLISECOND) << (seed % 5));
+        }
         Ok(world.run())
     })
 }

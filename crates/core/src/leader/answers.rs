@@ -67,8 +67,8 @@ impl Leader {
     }
 
     fn view(&self, link: Link, member: &Member) -> WorkerView {
-        let usages = || self.jobs.values().filter_map(|job| job.usage_on(link));
-        let jobs = self.jobs.iter().filter(|(_, job)| member.runs.contains_key(&job.run()));
+        let usages = || self.jobs.values().flat_map(|job| job.usage_on(link));
+        let jobs = self.jobs.iter().filter(|(_, job)| member.has_run(job.run()));
         let stages = || usages().flat_map(|usage| usage.stages.values());
         let unfitness = |name: &String| {
             Some((name.clone(), member.profile.why_unfit(self.log.ledger().jobs.get(name)?)?))

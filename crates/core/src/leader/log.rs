@@ -40,7 +40,7 @@ pub(super) enum OnCommit {
     /// The run has begun.
     Prepare,
     /// A seat has its next life.
-    Seat,
+    Seat(kahn_protocol::lives::Seat),
     /// A true deadlock is reported, so its members may stop.
     Stick(BTreeMap<ProcessId, kahn_protocol::lives::Epoch>),
     /// A checkpoint is committed, which needs these objects.

@@ -8,7 +8,7 @@ use kahn_protocol::control::{Control, Heartbeat, Listening, Profile, RunReport, 
 use kahn_protocol::floors::{FloorId, Holding, Outline};
 use kahn_protocol::ledger::{RunId, WorkerId, is_folder_of};
 use kahn_protocol::limits::{HEARTBEAT, LEADER_DOUBT, LONGEST_SILENCE, QUIET, SILENCE};
-use kahn_protocol::lives::{Epoch, Seat};
+use kahn_protocol::lives::{Seat, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{SECOND, Time};
 use kahn_protocol::usage::Usage;
@@ -22,11 +22,10 @@ const LOSS_MEMORY: Time = 600 * SECOND;
 /// A slow spell of a shared machine counts against it for about this long.
 const SPELL_MEMORY: Time = 4 * SECOND;
 
-/// A worker's part of a run.
+/// What a worker holds for one seat of a run.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Share {
-    /// Its seat, and the number of its life in that.
-    pub life: (Seat, Epoch),
+    pub seat: Seat,
     pub reserved: u64,
     /// The weight in its queues.
     pub queued: u64,
@@ -51,7 +50,7 @@ pub(super) struct Member {
     /// first status that is not known.
     pub disk: u64,
     pub most_disk: Option<u64>,
-    pub runs: BTreeMap<RunId, Share>,
+    pub runs: BTreeMap<Tenure, Share>,
     pub floors: BTreeMap<FloorId, HeldFloor>,
     /// When a run last let go of its memory here.
     pub released_at: Time,
@@ -96,7 +95,20 @@ impl Member {
     }
 
     pub fn other_runs(&self, run: RunId) -> impl Iterator<Item = &Share> {
-        self.runs.iter().filter(move |(other, _)| **other != run).map(|(_, share)| share)
+        self.runs.iter().filter(move |(other, _)| other.run != run).map(|(_, share)| share)
+    }
+
+    pub fn shares(&self, run: RunId) -> impl Iterator<Item = &Share> {
+        self.runs.iter().filter(move |(own, _)| own.run == run).map(|(_, share)| share)
+    }
+
+    pub fn has_run(&self, run: RunId) -> bool {
+        self.shares(run).next().is_some()
+    }
+
+    /// The memory that its seats of a run take.
+    pub fn held(&self, run: RunId) -> u64 {
+        self.shares(run).map(|share| share.reserved + share.queued).sum()
     }
 
     /// Whether other runs hold enough of its memory to be the reason why this one lacks some.
@@ -228,8 +240,8 @@ impl Members {
         self.changes += 1;
         let share = |report: &RunReport| {
             (
-                report.run,
-                Share { life: (report.index, report.life), reserved: report.reserved, ..Share::default() },
+                Tenure { run: report.run, life: report.life },
+                Share { seat: report.index, reserved: report.reserved, ..Share::default() },
             )
         };
         let member = Member {
@@ -309,7 +321,7 @@ impl Members {
         move |member| member.status.file_system.and_then(|FileSystem { id, .. }| Some((id, *rooms.get(&id)?)))
     }
 
-    pub fn note_status(&mut self, now: Time, link: Link, status: Status, usages: &[(RunId, Usage)]) {
+    pub fn note_status(&mut self, now: Time, link: Link, status: Status, usages: &[(Tenure, Usage)]) {
         let member = self.by_link.get_mut(&link).expect("only members report");
         if let Some(last) = member.status_at.replace(now) {
             member.heartbeat_gap.note(now.saturating_sub(last));
@@ -371,11 +383,11 @@ impl Members {
         }
     }
 
-    pub fn add_run(&mut self, link: Link, run: RunId, share: Share) {
+    pub fn add_run(&mut self, link: Link, run: Tenure, share: Share) {
         self.by_link.get_mut(&link).expect("runs are placed on members").runs.insert(run, share);
     }
 
-    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(RunId, &Share) -> bool) {
+    pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(Tenure, &Share) -> bool) {
         for (&link, member) in &mut self.by_link {
             for (run, _) in member.runs.extract_if(.., |&run, share| has_ended(run, share)) {
                 io.send(link, Control::Stop(run));

@@ -28,7 +28,8 @@ use std::sync::Arc;
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::{Control, Heartbeat, News, Profile, RunReport};
-use kahn_protocol::ledger::{EventKind, JobState, RunId};
+use kahn_protocol::ledger::{EventKind, JobState, Reason, RunId};
+use kahn_protocol::lives::{Seat, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time, milliseconds};
 
@@ -156,6 +157,11 @@ impl Leader {
         );
     }
 
+    pub fn move_seat(&mut self, io: &mut Io, run: RunId, seat: Seat, host: Contact) {
+        let cause = Reason::UnevenLoad.saying("it was asked for");
+        self.with_run(io, run, |job, scope| _ = job.move_seat(scope, seat, host, cause));
+    }
+
     pub fn receive(&mut self, io: &mut Io, link: Link, message: Control) {
         let is_member = self.members.hear(link, io.now);
         match message {
@@ -171,19 +177,19 @@ impl Leader {
             Control::Listening(listening) if is_member => self.members.note_listening(link, listening),
             Control::Starting(folders) if is_member => self.members.note_starting(link, folders),
             Control::Status(mut status) if is_member => {
-                for (run, glances) in std::mem::take(&mut status.glances) {
+                for (Tenure { run, life }, glances) in std::mem::take(&mut status.glances) {
                     if let Some(job) = self.jobs.values_mut().find(|job| job.run() == run) {
-                        job.note_glances(io.now, link, glances);
+                        job.note_glances(io.now, link, life, glances);
                     }
                 }
                 status.store.overtaken.into_iter().for_each(|id| self.gathering.note_slow(io.now, id));
                 let usages = std::mem::take(&mut status.usages);
                 self.members.note_status(io.now, link, status, &usages);
                 let mut unsaved = std::mem::take(&mut self.unsaved);
-                for (run, mut usage) in usages {
+                for (Tenure { run, life }, mut usage) in usages {
                     self.with_run(io, run, |job, scope| {
                         let written = std::mem::take(&mut usage.written);
-                        job.note_usage(link, usage);
+                        job.note_usage(link, life, usage);
                         unsaved
                             .entry(run)
                             .or_default()
@@ -300,7 +306,7 @@ impl Leader {
         let ledger = self.log.ledger();
         let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
         let current = BTreeMap::from_iter(live.map(|job| (job.run, &job.lives)));
-        self.members.stop_runs(io, |run, &Share { life: (seat, life), .. }| {
+        self.members.stop_runs(io, |Tenure { run, life }, &Share { seat, .. }| {
             run <= ledger.last_run && current.get(&run).is_none_or(|lives| life < lives.of(seat))
         });
     }

@@ -25,7 +25,7 @@ use kahn_protocol::control::{Control, Gatherers, News, RunReport, Status, StoreW
 use kahn_protocol::delay::Hop;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::glance::Glance;
-use kahn_protocol::ledger::{RunId, WorkerId};
+use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::{Contact, ShardPlan, WorkerPlan};
@@ -189,13 +189,13 @@ impl Worker {
             file_system: self.budget.disk.file_system(),
             resident: self.budget.resident(),
             store: self.access.status(now),
-            usages: self.runs.iter().map(|(&id, run)| (id.run, run.usage(now))).collect(),
+            usages: self.runs.iter().map(|(&id, run)| (id, run.usage(now))).collect(),
             ..Status::default()
         }
     }
 
-    pub fn take_glances(&mut self) -> Vec<(RunId, Vec<Glance>)> {
-        self.runs.iter_mut().map(|(id, run)| (id.run, std::mem::take(&mut run.glances))).collect()
+    pub fn take_glances(&mut self) -> Vec<(Tenure, Vec<Glance>)> {
+        self.runs.iter_mut().map(|(&id, run)| (id, std::mem::take(&mut run.glances))).collect()
     }
 
     pub fn forgive(&mut self, pause: Time) {
@@ -212,16 +212,17 @@ impl Worker {
                 self.access.obey(io.now, &heartbeat);
             }
             Control::Prepare(plan) => {
-                assert!(self.tenure_in(plan.run).is_none(), "a worker has one life at a time in a run");
-                self.runs.insert(plan.tenure(), Run::new(io.now, plan, &self.budget));
+                let earlier = self.runs.insert(plan.tenure(), Run::new(io.now, plan, &self.budget));
+                assert!(earlier.is_none(), "a worker has at most one first life in a run");
             }
-            Control::Direct(run, directive) => {
-                if let Some((&id, run)) = self.runs.iter_mut().find(|(id, _)| id.run == run) {
+            Control::Direct(id, directive) => {
+                if let Some(run) = self.runs.get_mut(&id) {
                     run.direct(io, id, directive, &self.keeper);
                 }
             }
             Control::Committed(run, number) => {
-                if let Some((&id, run)) = self.runs.iter_mut().find(|(id, _)| id.run == run) {
+                let id = Tenure::of_news(run, number);
+                if let Some(run) = self.runs.get_mut(&id) {
                     for segment in run.outbox.output_until(number) {
                         run.floors.note_saved(segment);
                         run.uploads.delays.note_passed(io.now, Hop::Committed, segment);
@@ -234,21 +235,17 @@ impl Worker {
             }
             Control::Warm(workers) => io.act(Action::Warm(workers)),
             Control::TryRead(number, read) => self.access.try_read(io, number, read),
-            Control::Stop(run) => self.tenure_in(run).into_iter().for_each(|id| self.stop(io, id)),
+            Control::Stop(id) => self.stop(io, id),
             Control::Seal(ids) => self.keeper.seal(ids),
             Control::DropFloors(ids) => self.keeper.drop_floors(&ids),
             _ => {}
         }
     }
 
-    fn tenure_in(&self, run: RunId) -> Option<Tenure> {
-        self.runs.keys().copied().find(|id| id.run == run)
-    }
-
     fn stop(&mut self, io: &mut Io, id: Tenure) {
         if self.runs.remove(&id).is_some() {
             self.requests.cancel(io, |(run, _)| *run == id);
-            self.keeper.end_run(id.run);
+            self.keeper.end_run(id);
             io.act(Action::StopRun(id));
         }
     }

@@ -141,7 +141,7 @@ pub struct Job {
     /// Once it has finished: the most tokens that any of its live sources has read, or `u64::MAX` if that is unknown.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub read_to: Option<u64>,
-    /// By worker: the number of its last finding in this run that the log has. It may tell a new leader again.
+    /// By seat: the number of its last finding in this run that the log has. It may tell a new leader again.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub heard: BTreeMap<u64, u64>,
     /// Set while a feeder or a capture cannot write its journal.
@@ -501,7 +501,6 @@ impl Job {
             }
             &RunChange::Life(seat, worker) => {
                 let last = std::mem::replace(&mut self.workers[seat as usize], worker).id;
-                self.heard.remove(&last);
                 self.unseated.retain(|&id| id != last);
                 self.unseated.push(last);
                 self.unseated.drain(..self.unseated.len().saturating_sub(MOST_UNSEATED));
@@ -510,7 +509,7 @@ impl Job {
                 self.strays.entry(self.run).or_default().note_life();
             }
             RunChange::Stalled(stall) => self.stall = stall.clone(),
-            RunChange::Heard(worker, number) => _ = self.heard.insert(*worker, *number),
+            RunChange::Heard(seat, number) => _ = self.heard.insert(*seat, *number),
             RunChange::WorkerDied => self.deaths += 1,
             RunChange::DropCheckpoint => {
                 (self.checkpoint, self.spare_checkpoint, self.floors) = Default::default()

@@ -137,7 +137,8 @@ pub enum RunChange {
     Hold(Cause),
     /// This is its longest stall that lasts, or with `None`, it has none.
     Stalled(Option<Stall>),
-    /// The log has what follows from this worker's findings, up to the news with this number.
+    /// The log has what follows from this seat's findings, up to the news with this number. Earlier builds gave a
+    /// worker's id, but no other build adopts their runs.
     Heard(u64, u64),
     /// As [`JobChange::Died`], in logs before format 5.
     WorkerDied,

@@ -210,7 +210,7 @@ impl World {
                 self.serve(name, |shard, now| shard.receive(now, letter))?
             }
             Event::Order(name, order) => {
-                if let Order::Directive(Directive::Lives(lives)) = &order {
+                if let Order::Directive(Directive::Lives(lives, _)) = &order {
                     self.known.insert(name, lives.clone());
                 }
                 self.serve(name, |shard, now| shard.obey(now, order))?
@@ -282,7 +282,7 @@ impl World {
         self.serve(name, |shard, now| shard.obey(now, Order::Arm))?;
         if self.current().iter().all(|name| self.shards.contains_key(name)) {
             if life > 0 {
-                self.direct(self.current(), &Directive::Lives(self.lives.clone()));
+                self.direct(self.current(), &Directive::Lives(self.lives.clone(), vec![]));
             }
             let waiting = std::mem::take(&mut self.waiting);
             self.direct(waiting, &Directive::Go(self.clock.now()));

@@ -177,7 +177,7 @@ impl Checker<'_> {
                 );
                 self.tally.add("waits after five deaths", (runs == 5).into())
             }
-            RunChange::Life(seat, _) => self.note_life(*seat),
+            RunChange::Life(seat, host) => self.note_life(*seat, *host),
             RunChange::Unsurveyed => self.note_unsurveyed(now),
             RunChange::Hold(_)
             | RunChange::Dropped(_)

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::{RunId, WorkerId};
 use kahn_protocol::lives::{Epoch, Lives, Seat};
+use kahn_protocol::plan::Contact;
 
 use super::Checker;
 use super::picture::Picture;
@@ -90,8 +91,16 @@ impl Checker<'_> {
         job.run == id.run && !job.state.has_stopped() && job.lives.of(id.slot.worker) == id.life
     }
 
+    /// Whether the log has given its seat a later life, in a run that goes on.
+    pub fn is_replaced(&self, id: FloorId) -> bool {
+        self.job().run == id.run && self.job().lives.of(id.slot.worker) > id.life
+    }
+
     /// The log is about to give a seat a new life.
-    pub(super) fn note_life(&mut self, seat: Seat) {
+    pub(super) fn note_life(&mut self, seat: Seat, host: Contact) {
+        self.tally.add("lives as guests", self.job().workers.contains(&host).into());
+        // The request that the store ignores may be one of the life that ends.
+        self.note_fault();
         let (run, life) = (self.job().run, self.job().lives.epoch() + 1);
         self.pasts.0.push((run, self.job().lives.clone(), self.runs[&run].clone()));
         self.floors.note_sources((run, life), self.job().floors.clone());

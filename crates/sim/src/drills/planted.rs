@@ -30,7 +30,7 @@ caught! {
     a_writer_that_drops_what_it_replays: DropReplayed, two_deaths, ["gone for nothing"];
     an_attachment_that_releases: AttachReleases, two_deaths, ["is released to"];
     a_keeper_that_serves_a_replaced_life: OpenKeeper, unheard_worker, ["floors lack tokens", "gone for nothing"];
-    output_from_a_replaced_life: AnySaves, slow_drain, ["never stops", "saves wrong bytes"];
+    output_from_a_replaced_life: AnySaves, slow_drain, ["a checkpoint is ahead", "saves wrong bytes"];
     credit_from_a_replaced_life: AnyCredit, unheard_worker, ["never taken back", "attaches first"];
     tokens_from_a_replaced_life: AnyTokens, unheard_worker, ["wrong token", "saves wrong bytes"];
     a_proof_that_outlasts_its_epoch: KeepProofs, death_in_a_proof, ["lasts"];

@@ -48,7 +48,7 @@ pub(super) struct Lane {
     shards: BTreeMap<Tenure, Hosted>,
     /// Its thread is in a long firing until then, of this run.
     free_at: Time,
-    last_firing: RunId,
+    last_firing: Tenure,
     /// It holds its shards' lock until then.
     pub busy_until: Time,
     wake_at: Time,
@@ -60,7 +60,7 @@ impl Lane {
             inbox: vec![],
             shards: BTreeMap::new(),
             free_at: 0,
-            last_firing: 0,
+            last_firing: Tenure::default(),
             busy_until: 0,
             wake_at: NEVER,
         }
@@ -148,9 +148,9 @@ impl World<'_> {
 
         // Runs take turns to go first.
         let mut turns: Vec<_> = shards.iter_mut().collect();
-        turns.sort_by_key(|(tenure, _)| tenure.run <= last_firing);
+        turns.sort_by_key(|(tenure, _)| **tenure <= last_firing);
         let mut next = NEVER;
-        for (&Tenure { run, .. }, hosted) in turns {
+        for (&tenure @ Tenure { run, .. }, hosted) in turns {
             if has_changed {
                 self.checker(run).observe(now, hosted.id, &hosted.lives, &hosted.shard);
             }
@@ -167,7 +167,7 @@ impl World<'_> {
                         let until = born + LaneClock(clock.0.clone()).now();
                         self.checkers.iter_mut().for_each(|checker| checker.note_firing(now..until));
                         hosted.firing = Some((firing, began..until));
-                        (free_at, last_firing) = (until.min(now + TAKE_OVER_AFTER), run);
+                        (free_at, last_firing) = (until.min(now + TAKE_OVER_AFTER), tenure);
                     }
                 }
             }
@@ -227,7 +227,10 @@ impl World<'_> {
                 shards.insert(tenure, Hosted { id, shard, firing: None, lives, workers, connections });
             }
             Mail::Stop(tenure) => {
-                shards.remove(&tenure).into_iter().for_each(|_| self.halt(tenure.run, index))
+                // A seat that has moved is no loss to the others of its worker.
+                if shards.remove(&tenure).is_some_and(|it| !self.checker(tenure.run).is_replaced(it.id)) {
+                    self.halt(tenure.run, index)
+                }
             }
             Mail::Order(tenure @ Tenure { run, .. }, order) => {
                 let Some(Hosted { id, shard, lives, workers, connections, .. }) = shards.get_mut(&tenure)
@@ -235,7 +238,7 @@ impl World<'_> {
                     return;
                 };
                 let id = *id;
-                if let Order::Directive(Directive::Lives(later)) = &order {
+                if let Order::Directive(Directive::Lives(later, _)) = &order {
                     lives
                         .follow(later, Arc::make_mut(workers))
                         .iter()
@@ -281,7 +284,7 @@ impl World<'_> {
                 METER.with_borrow_mut(|meter| meter.paces[job][process as usize].tried_in = id.run);
             }
             // Until now, its probes could not reach the new life.
-            Order::Directive(Directive::Lives(_)) => self.mishaps.calm.disturb(Reach::Queues, self.now),
+            Order::Directive(Directive::Lives(..)) => self.mishaps.calm.disturb(Reach::Queues, self.now),
             _ => {}
         }
     }
@@ -303,12 +306,14 @@ impl World<'_> {
             }
             let now = self.now;
             self.checker(run).note_message(now, *id, slot, &message.message);
-            if slot.worker == own.worker {
-                self.post(index, slot.thread, Mail::Message(id.tenure(), message));
+            let receiver =
+                if slot.worker == own.worker { id.tenure() } else { lives.tenure(run, slot.worker) };
+            if workers[slot.worker as usize] == workers[own.worker as usize] {
+                self.post(index, slot.thread, Mail::Message(receiver, message));
             } else {
                 let connect = || self.connection_to(index, workers[slot.worker as usize]);
                 let connection = *connections.entry(slot.worker).or_insert_with(connect);
-                self.send_message(connection, [id.tenure(), lives.tenure(run, slot.worker)], slot, message);
+                self.send_message(connection, [id.tenure(), receiver], slot, message);
             }
         }
         for request in shard.outbox().disk.drain(..) {

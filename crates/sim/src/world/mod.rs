@@ -5,6 +5,7 @@ mod disk;
 mod lane;
 mod mending;
 mod mishaps;
+mod moving;
 mod renumbering;
 mod storage;
 mod watching;
@@ -41,6 +42,7 @@ const MOST_STEPS: u64 = 5_000_000;
 /// Workers and connections are named by their indexes, which are never reused.
 enum Event {
     Tick,
+    Move,
     Boot {
         machine: usize,
     },
@@ -181,6 +183,7 @@ impl<'a> World<'a> {
         }
         self.scenario.workloads.iter().for_each(|workload| self.submit(workload));
         self.schedule(TICK, Event::Tick);
+        self.plan_move();
         for steps in 0..MOST_STEPS {
             let ((now, _), event) = self.events.pop_first().expect("the tick goes on");
             self.now = now;
@@ -241,6 +244,7 @@ impl<'a> World<'a> {
                     assert!(!is_overdue, "the job never stops: {}", checker.describe());
                 }
             }
+            Event::Move => self.ask_for_move(),
             Event::Boot { machine } => self.boot(machine),
             Event::Resubmit { job } => self.resubmit(job),
             Event::Node { worker } => self.step_node(worker),

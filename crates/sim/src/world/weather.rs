@@ -11,6 +11,8 @@ pub struct Weather {
     pub spells: BTreeMap<usize, Vec<(Range<Time>, f64)>>,
     /// How long a new life's shards take to start.
     pub cold_start: Time,
+    /// Until when the leader is asked to move random seats to random workers, and the longest gap between two.
+    pub moves: (Time, Time),
     /// If networks are planned beside the leader's thread, as large ones are: how long a task may take.
     pub planning: Option<Range<Time>>,
     /// When a worker that wins the lead stands still over the work of that, and for how long.

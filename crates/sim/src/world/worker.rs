@@ -42,7 +42,7 @@ pub(super) struct Worker {
     pub tickets: BTreeSet<Ticket>,
     /// The shards that it has had.
     own_floors: BTreeSet<FloorId>,
-    runs: BTreeMap<RunId, Arc<[Contact]>>,
+    runs: BTreeMap<Tenure, Arc<[Contact]>>,
     inbox: Vec<Input>,
     /// Events for other times are stale.
     wake_at: Time,
@@ -50,7 +50,7 @@ pub(super) struct Worker {
 
 impl Worker {
     pub fn has_run(&self, run: RunId) -> bool {
-        self.runs.contains_key(&run)
+        self.runs.keys().any(|tenure| tenure.run == run)
     }
 
     /// Kept tokens are paid for, from a budget that is not overdrawn for them.
@@ -131,7 +131,7 @@ impl World<'_> {
         self.deaths.insert(index, self.now);
         let worker = self.workers[index].take().expect("a machine's worker is alive");
         worker.lanes.iter().flat_map(Lane::runs).for_each(|run| self.halt(run, index));
-        for &run in worker.runs.keys().filter(|_| worker.node.is_leader()) {
+        for &Tenure { run, .. } in worker.runs.keys().filter(|_| worker.node.is_leader()) {
             self.availability.note_seated_leaders_death(self.job_of(run), worker.contact.address);
         }
         self.close_sockets(index);
@@ -141,7 +141,7 @@ impl World<'_> {
         self.workers[index].as_mut().expect("the worker is alive")
     }
 
-    fn moment(&self, machine: usize, born: Time) -> Moment {
+    pub(super) fn moment(&self, machine: usize, born: Time) -> Moment {
         let unix = UNIX_AT_START + self.now as f64 / SECOND as f64 + self.machines[machine].skew;
         Moment { now: self.now - born, unix }
     }
@@ -157,7 +157,7 @@ impl World<'_> {
         self.wake_node(index, self.now + delay);
     }
 
-    fn wake_node(&mut self, index: usize, time: Time) {
+    pub(super) fn wake_node(&mut self, index: usize, time: Time) {
         let time = time.max(self.now).max(self.worker(index).paused_until);
         if time < self.worker(index).wake_at {
             self.worker(index).wake_at = time;
@@ -236,9 +236,7 @@ impl World<'_> {
             Action::Send(super::watching::WATCHER, answer) => self.take_answer(answer),
             Action::Send(link, message) => self.send_control(index, link, message),
             Action::HangUp(link) => self.hang_up(index, link),
-            Action::StartRun(Tenure { run, .. }, workers) => {
-                drop(self.worker(index).runs.insert(run, workers.into()))
-            }
+            Action::StartRun(run, workers) => drop(self.worker(index).runs.insert(run, workers.into())),
             Action::Warm(workers) => {
                 let own = self.worker(index).contact;
                 workers.into_iter().filter(|&to| to != own).for_each(|to| _ = self.connection_to(index, to));
@@ -252,7 +250,7 @@ impl World<'_> {
                 });
                 let onto_disk = seed.plan.ends.iter().filter(|end| end.restored_chunk > 0).count();
                 self.tally.add("backlogs restored onto a disk", onto_disk as u64);
-                let (thread, workers) = (seed.plan.slot.thread, self.worker(index).runs[&run].clone());
+                let (thread, workers) = (seed.plan.slot.thread, self.worker(index).runs[&tenure].clone());
                 self.post(index, thread, Mail::Start(tenure, Box::new(seed), workers));
             }
             Action::Order(tenure @ Tenure { run, .. }, thread, order) => {
@@ -301,7 +299,7 @@ impl World<'_> {
                 self.restart(machine, until);
             }
             Action::StopRun(run) => {
-                self.worker(index).runs.remove(&run.run);
+                self.worker(index).runs.remove(&run);
                 for thread in 0..self.worker(index).lanes.len() as u32 {
                     self.post(index, thread, Mail::Stop(run));
                 }

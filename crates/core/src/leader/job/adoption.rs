@@ -6,17 +6,18 @@ use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::control::{News, RunReport};
-use kahn_protocol::lives::Seat;
+use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::{Epoch, Tenure};
 use kahn_protocol::time::Time;
 
 use super::lifecycle::Interruption;
-use super::roster::{Layout, Roster};
+use super::roster::{Layout, Post, Roster};
 use crate::io::Link;
 use crate::leader::scope::Scope;
 
 #[derive(Default)]
 pub(super) struct Adoption {
-    reports: BTreeMap<Link, RunReport>,
+    reports: BTreeMap<(Link, Epoch), RunReport>,
     /// How many processes they have.
     processes: usize,
     /// The news that needs the whole run.
@@ -31,8 +32,6 @@ pub(super) struct Adopted {
     pub roster: Roster,
     pub assignment: Assignment,
     pub age: Option<Time>,
-    /// The seats whose new lives have yet to go.
-    pub restoring: Vec<Seat>,
     pub news: Vec<(Link, u64, News)>,
 }
 
@@ -41,7 +40,7 @@ impl Adoption {
         self.age = self.age_at(now).max(report.age).map(|age| (age, now));
         self.is_broken |= report.is_audit;
         self.processes += report.processes.values().map(Vec::len).sum::<usize>();
-        self.reports.insert(link, report);
+        self.reports.insert((link, report.life), report);
     }
 
     fn age_at(&self, now: Time) -> Option<Time> {
@@ -49,13 +48,13 @@ impl Adoption {
     }
 
     pub fn has(&self, link: Link) -> bool {
-        self.reports.contains_key(&link)
+        self.reports.keys().any(|&(own, _)| own == link)
     }
 
     /// Returns the news if it is output, which is committed at once.
-    pub fn defer(&mut self, link: Link, number: u64, news: News) -> Option<News> {
+    pub fn defer(&mut self, run: RunId, link: Link, number: u64, news: News) -> Option<News> {
         match news {
-            _ if !self.has(link) => {}
+            _ if !self.reports.contains_key(&(link, Tenure::of_news(run, number).life)) => {}
             News::Output(Some(_), _) if !self.is_broken => return Some(news),
             news => self.deferred.push((link, number, news)),
         }
@@ -102,17 +101,14 @@ impl Adoption {
                     .for_each(|&process| slots[process as usize] = Slot { worker: report.index, thread });
             }
         }
-        let links = self.reports.iter().map(|(&link, report)| (link, report.index as usize)).collect();
+        let post = |(&(link, life), report): (_, &RunReport)| {
+            (report.index, Post { link, life, is_briefed: life == 0 || report.age.is_some() })
+        };
+        let posts = BTreeMap::from_iter(self.reports.iter().map(post));
         Adopted {
-            roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), slots }, links),
+            roster: Roster::new(scope.run, Layout { workers: scope.job.workers.clone(), slots }, posts),
             assignment,
             age: self.age_at(scope.io.now),
-            restoring: self
-                .reports
-                .values()
-                .filter(|it| it.life > 0 && it.age.is_none())
-                .map(|it| it.index)
-                .collect(),
             news: self.deferred,
         }
     }

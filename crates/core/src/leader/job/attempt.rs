@@ -23,7 +23,7 @@ impl Basis {
         let sinks = Vec::from_iter(job.sinks.iter().filter(|(sink, _)| is_meant(**sink)));
         let floors = Vec::from_iter(floors.iter().flat_map(Whole::heights));
         let wishes = (job.options, job.most_workers, job.most_memory, job.may_follow_clock());
-        Self(ledger::encode(&(wishes, &job.settings, &job.lives, &job.checkpoint, sinks, floors)))
+        Self(ledger::encode(&(wishes, &job.settings, &job.checkpoint, sinks, floors)))
     }
 }
 

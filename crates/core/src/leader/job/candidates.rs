@@ -1,6 +1,6 @@
 //! The workers that a job could run on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_protocol::plan::Contact;
 
@@ -39,7 +39,7 @@ pub(super) fn last_unseating(scope: &Scope, member: &Member) -> Option<usize> {
 
 /// The budget of those of these workers that are up.
 pub(super) fn memory_of(scope: &Scope, workers: &[Contact]) -> u64 {
-    workers
+    BTreeSet::from_iter(workers)
         .iter()
         .filter_map(|worker| scope.members.find(worker.id))
         .map(|(_, member)| member.profile.memory)
@@ -48,7 +48,8 @@ pub(super) fn memory_of(scope: &Scope, workers: &[Contact]) -> u64 {
 
 /// Whether the job has run on more workers than these, or on more memory, since it was submitted.
 pub(super) fn has_had_more(scope: &Scope, workers: &[Contact]) -> bool {
-    workers.len() < scope.job.most_workers as usize || memory_of(scope, workers) < scope.job.most_memory
+    BTreeSet::from_iter(workers).len() < scope.job.most_workers as usize
+        || memory_of(scope, workers) < scope.job.most_memory
 }
 
 pub(super) fn contacts(chosen: &Chosen) -> Vec<Contact> {

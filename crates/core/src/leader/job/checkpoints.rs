@@ -7,9 +7,9 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Part;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Checkpoint, Job, RunId};
+use kahn_protocol::lives::Seat;
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
-use crate::io::Link;
 use crate::leader::scope::Scope;
 
 /// The rest between checkpoints is the longest of these, so that they cost a small part of any job.
@@ -46,7 +46,7 @@ struct Refusal {
 enum State {
     /// The next is ordered at this time.
     Resting(Time),
-    Gathering(BTreeMap<Link, Part>),
+    Gathering(BTreeMap<Seat, Part>),
     /// It is on its way into the log. No worker wrote more than this for it.
     Committing(u64),
 }
@@ -233,10 +233,10 @@ impl Checkpoints {
         }
     }
 
-    pub fn take_part(&mut self, run: RunId, link: Link, part: Part) -> Option<Complete> {
+    pub fn take_part(&mut self, run: RunId, seat: Seat, part: Part) -> Option<Complete> {
         let State::Gathering(parts) = &mut self.state else { return None };
         if part.number == self.number {
-            parts.insert(link, part);
+            parts.insert(seat, part);
         }
         if parts.len() < self.workers {
             return None;

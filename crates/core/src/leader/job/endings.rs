@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
-use kahn_protocol::ledger::{RunChange, SinkPosition};
+use kahn_protocol::ledger::{Job, RunChange, SinkPosition};
 use kahn_protocol::limits::{HEARTBEAT, LONGEST_SILENCE};
 use kahn_protocol::time::Time;
 
@@ -46,6 +46,10 @@ impl Endings {
 
     pub fn has(&self, sink: ProcessId) -> bool {
         self.ended.contains_key(&sink)
+    }
+
+    pub fn has_unlogged(&self, job: &Job) -> bool {
+        self.ended.keys().any(|&sink| job.sink(sink).ending.is_none())
     }
 
     pub fn has_all(&self) -> bool {

@@ -12,7 +12,7 @@ impl Job {
     pub(super) fn tidy_up(&mut self, scope: &mut Scope) {
         self.enter(State::Tidying(scope.io.now + STORE_OVERDUE));
         self.cancel_requests(scope.io);
-        scope.members.stop_runs(scope.io, |run, _| run == self.run);
+        scope.members.stop_runs(scope.io, |tenure, _| tenure.run == self.run);
         self.state = State::Tidying(
             scope.io.now + STORE_OVERDUE + self.cleanup.finish(scope, self.placement.as_ref()),
         );

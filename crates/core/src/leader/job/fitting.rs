@@ -4,14 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use kahn_protocol::checkpoint::PieceEntry;
+use kahn_protocol::lives::Seat;
 
 use super::candidates::{Chosen, Promised, among, candidates, contacts};
 use super::placement::Placement;
 use super::planning::{Plans, Shortage, Terms, plan};
 use super::room;
-use super::roster::{Layout, Roster};
+use super::roster::{Layout, Post, Roster};
 use super::succession::same_slots;
-use crate::io::Link;
 use crate::leader::beside::Pending;
 use crate::leader::members::Member;
 use crate::leader::scope::Scope;
@@ -69,7 +69,7 @@ fn laid_out(
     layout: &Layout,
     pieces: &[PieceEntry],
 ) -> Option<Plans> {
-    let layout = layout.with_live_idlers(scope);
+    let layout = layout.for_new_run(scope);
     plan(scope, placement, pieces, &among(candidates, &layout.workers)?, Terms::Exactly(&layout.slots)).ok()
 }
 
@@ -98,14 +98,14 @@ pub(super) fn could_restore(
 ) -> Pending<bool> {
     let restored = roster.layout.restored_weights(pieces);
     // Planning is dear, and no token takes twice its weight.
-    let is_roomy = |(&link, &index): (&Link, &usize)| {
+    let is_roomy = |(&seat, &Post { link, .. }): (&Seat, &Post)| {
         scope.members.get(link).is_none_or(|member| {
             let reserved: u64 = member.runs.values().map(|share| share.reserved).sum();
             let taken = reserved + scope.members.leading_bytes();
-            2 * restored[index] <= member.profile.memory.saturating_sub(taken)
+            2 * restored[seat as usize] <= member.profile.memory.saturating_sub(taken)
         })
     };
-    if roster.links.iter().all(is_roomy) {
+    if roster.posts.iter().all(is_roomy) {
         return Pending::ready(true);
     }
     let (layout, has_leaver) = (roster.layout.clone(), roster.leaver(scope).is_some());

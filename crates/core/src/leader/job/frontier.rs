@@ -22,12 +22,11 @@ use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
 use kahn_protocol::directive::{Behind, Directive, Survey, Taken};
 use kahn_protocol::ledger::{Job, RunChange};
-use kahn_protocol::lives::Epoch;
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::time::Time;
 use kahn_retry::Backoff;
 
 use super::roster::Roster;
-use crate::io::Link;
 use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
@@ -61,8 +60,8 @@ pub(super) struct Frontier {
 }
 
 struct Open {
-    /// How many shards of each worker have yet to answer.
-    unanswered: BTreeMap<Link, usize>,
+    /// How many shards of each seat have yet to answer.
+    unanswered: BTreeMap<Seat, usize>,
     /// The answers so far, unless it was asked in an earlier epoch.
     found: Option<Survey>,
     covered: Pending,
@@ -79,6 +78,10 @@ impl Frontier {
         self.proofs.push(proof);
     }
 
+    pub fn has_proofs(&self) -> bool {
+        !self.proofs.is_empty() || self.survey.iter().any(|open| !open.proofs.is_empty())
+    }
+
     /// Some processes start again from floors. Any change that waits here may be beyond them, so it is dropped.
     pub fn go_back(&mut self) -> Vec<RunChange> {
         self.behind = Behind::Writing;
@@ -93,9 +96,9 @@ impl Frontier {
         covered.chain(self.uncovered.drain(..)).map(|(change, _)| change).collect()
     }
 
-    /// That worker will answer no more.
-    pub fn forget(&mut self, link: Link) {
-        self.survey.iter_mut().for_each(|open| _ = open.unanswered.remove(&link));
+    /// That seat's life will answer no more.
+    pub fn forget(&mut self, seat: Seat) {
+        self.survey.iter_mut().for_each(|open| _ = open.unanswered.remove(&seat));
     }
 
     pub fn is_behind(&self) -> bool {
@@ -131,7 +134,7 @@ impl Frontier {
         let proofs = Vec::from_iter(self.proofs.drain(..).filter(|it| it.epoch == scope.job.lives.epoch()));
         let with_settings = !covered.is_empty() || !proofs.is_empty();
         self.survey = Some(Open {
-            unanswered: roster.shards_by_link(),
+            unanswered: roster.shards_by_seat(),
             found: Some(Survey::default()),
             covered,
             proofs,
@@ -144,13 +147,13 @@ impl Frontier {
         &mut self,
         scope: &mut Scope,
         graph: &Graph,
-        (link, part): (Link, Survey),
+        (seat, part): (Seat, Survey),
         is_end: bool,
     ) -> Option<Survey> {
         let open = self.survey.as_mut().expect("a survey is asked before it is answered");
-        *open.unanswered.get_mut(&link).expect("each shard answers a survey once") -= 1;
-        if open.unanswered[&link] == 0 {
-            open.unanswered.remove(&link);
+        *open.unanswered.get_mut(&seat).expect("each shard answers a survey once") -= 1;
+        if open.unanswered[&seat] == 0 {
+            open.unanswered.remove(&seat);
         }
         if let Some(found) = &mut open.found {
             found.add(part);

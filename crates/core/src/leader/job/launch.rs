@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
+use kahn_protocol::lives::Seat;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::attempt::{Attempt, Basis};
@@ -12,7 +13,7 @@ use super::fitting::search;
 use super::floors::Whole;
 use super::placement::{Lack, Placement};
 use super::planning::{Plans, Shortage};
-use super::roster::Roster;
+use super::roster::{Post, Roster};
 use crate::leader::beside::Place;
 use crate::leader::members::Share;
 use crate::leader::scope::Scope;
@@ -130,11 +131,11 @@ fn send(scope: &mut Scope, placement: &mut Placement, plans: Plans, floors: Opti
             floors.inspect(|floors| floors.restore_in(&mut plan));
             scope.members.add_run(
                 link,
-                scope.run,
-                Share { life: (plan.index, 0), reserved, queued: 0, has_turn },
+                plan.tenure(),
+                Share { seat: plan.index, reserved, queued: 0, has_turn },
             );
             scope.io.send(link, Control::Prepare(Box::new(plan)));
-            roster.links.insert(link, index);
+            roster.posts.insert(index as Seat, Post { link, life: 0, is_briefed: true });
         }
     }
     if has_turn {

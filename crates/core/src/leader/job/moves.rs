@@ -18,11 +18,13 @@ pub(super) enum Move {
     Off(Contact, Cause),
 }
 
-/// A worker has been told to raise its floors, for a spare to take its seat.
+/// A seat has been told to raise its floors, for another worker to take it.
+#[derive(Clone)]
 pub(super) struct Handover {
-    pub worker: Contact,
+    /// `None` if its worker is drained, so that any will do.
+    pub host: Option<Contact>,
     pub cause: Cause,
-    /// It goes by then, with such floors as its keeper has.
+    /// It goes by then, with such floors as its keeper has. It is `NEVER` while its plan is being tried.
     pub deadline: Time,
 }
 
@@ -41,5 +43,5 @@ pub(super) fn are_newcomers_due(scope: &Scope, roster: &Roster, replay: Time) ->
     let newcomers = candidates(scope, false).len().min(wanted).saturating_sub(workers);
     let replays = workers.div_ceil(newcomers.max(1)).min(MOST_REPLAYS_AWAITED) as Time;
     let is_due = scope.io.now >= scope.members.settled_at() + NEWCOMERS_DELAY + replays * replay;
-    newcomers > 0 && is_due && roster.links.len() >= workers
+    newcomers > 0 && is_due && roster.posts.len() >= workers
 }

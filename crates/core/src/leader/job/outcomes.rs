@@ -11,7 +11,7 @@ use super::candidates::{has_had_more, memory_of};
 use super::checkpoints::Complete;
 use super::fitting::could_restore;
 use super::lifecycle::Interruption;
-use super::moves::{Handover, Move};
+use super::moves::Move;
 use super::placement::Lack;
 use super::purpose::Purpose;
 use super::run::Outcome;
@@ -30,23 +30,25 @@ impl Job {
         let is_awaited = awaits_commit(&news);
         match (&mut self.state, &self.placement) {
             (State::Adopting(adoption), _) => {
-                if let Some(News::Output(Some(output), _)) = adoption.defer(link, number, news) {
+                if let Some(News::Output(Some(output), _)) = adoption.defer(scope.run, link, number, news) {
                     news::save(scope, output);
                 }
             }
             (State::Placed(_), _) if self.purpose.is_audit() && matches!(news, News::Output(..)) => {}
             // Nothing of a life that has been replaced is committed or acknowledged.
-            (State::Placed(run), Some(placement)) if run.roster.is_seated(scope, link, number) => {
+            (State::Placed(run), Some(placement))
+                if let Some(seat) = run.sender(scope, link, number, &news) =>
+            {
                 // Output is known by its offsets, but nothing tells a finding from its repeat.
                 let finder =
-                    run.roster.worker(link).filter(|_| is_awaited && !matches!(news, News::Output(..)));
-                let is_repeat = finder.is_some_and(|finder| scope.job.heard.get(&finder.id) >= Some(&number));
+                    Some(u64::from(seat)).filter(|_| is_awaited && !matches!(news, News::Output(..)));
+                let is_repeat = finder.is_some_and(|finder| scope.job.heard.get(&finder) >= Some(&number));
                 scope.commits.is_urgent |=
                     matches!(&news, News::Notice(Notice::AskFor(permit)) if permit.is_pressing);
                 let news = if is_repeat { lasting_part(news) } else { Some(news) };
-                let outcome = news.and_then(|news| run.take_news(scope, placement, link, news));
+                let outcome = news.and_then(|news| run.take_news(scope, placement, seat, news));
                 if let Some(finder) = finder.filter(|_| !is_repeat) {
-                    scope.commit(RunChange::Heard(finder.id, number));
+                    scope.commit(RunChange::Heard(finder, number));
                 }
                 if is_awaited {
                     scope.then(OnCommit::Acknowledge(link, number));
@@ -63,10 +65,10 @@ impl Job {
         {
             if run.is_starting() || self.purpose.is_audit() {
                 return self.make_move(scope, Some(moves::for_leaver(leaver)));
-            } else if run.is_started() {
-                self.hurry_for(scope, leaver);
             }
+            Vec::from_iter(run.roster.leavers(scope)).into_iter().for_each(|it| self.hurry_for(scope, it));
         }
+        self.hand_over(scope);
         if self.placed().is_some() {
             self.manifests.advance(scope.io);
         }
@@ -75,7 +77,11 @@ impl Job {
         let is_audit = self.purpose.is_audit();
         if self.purpose.is_ordinary() {
             let pause_cause = run.store_waits.pause_cause(scope);
-            self.lifecycle.review(scope, pause_cause, run.is_started().then_some(&run.roster.layout.workers));
+            self.lifecycle.review(
+                scope,
+                pause_cause,
+                run.is_in_service().then_some(&run.roster.layout.workers),
+            );
         }
         run.findings.exhaustion.may_retry = placement.order.may_change(scope.job);
         let outcome = run.advance(scope, placement, is_audit);
@@ -99,10 +105,12 @@ impl Job {
                     self.lifecycle.note_running(scope, &run.roster.layout.workers);
                 }
             }
-            Outcome::Seated => {
-                run.go_on(scope, placement);
+            Outcome::Seated(seat) => {
+                let is_awaited = run.go_on(scope, placement, seat);
                 placement.last = Some(run.roster.layout.clone());
-                self.lifecycle.note_running(scope, &run.roster.layout.workers);
+                if is_awaited && run.is_in_service() {
+                    self.lifecycle.note_running(scope, &run.roster.layout.workers);
+                }
             }
             // Tokens that queues share are restored once for each, so a job can hold more than it could restore.
             Outcome::Checkpoint(complete) => {
@@ -161,7 +169,6 @@ impl Job {
                 let of = run.floors_of;
                 self.lose_floors(scope, of, &why)
             }
-            Outcome::Handover(Handover { worker, cause, .. }) => self.hand_over(scope, worker, cause),
             Outcome::Raised(began) => self.move_after(scope, false, began),
             Outcome::Down(sink, cause) if !self.purpose.is_audit() => {
                 if !placement.apart.insert(sink) {
@@ -264,7 +271,7 @@ impl Job {
     /// It ran on more or larger workers before a failure, so it waits for them instead of giving up.
     fn await_workers(&mut self, scope: &mut Scope, (reason, what): (Reason, &str), lack: String) {
         let (State::Placed(run), Some(placement)) = (&self.state, &mut self.placement) else { return };
-        let workers = &run.roster.layout.workers;
+        let workers = &Vec::from_iter(run.roster.layout.distinct_workers());
         placement.lack = Lack::Workers(workers.len(), memory_of(scope, workers), lack);
         let cause = format!("{what} on the {} workers that are left", workers.len());
         self.restart(scope, Interruption::Failure(reason.saying(cause)));

@@ -162,7 +162,7 @@ impl Placement {
         let mut memory = member.profile.memory.saturating_sub(taken);
         let is_full = matches!(&self.lack, Lack::Room(full) if full.contains(&member.contact()));
         if is_full && member.other_runs(scope.run).next().is_some() {
-            let own = member.runs.get(&scope.run).map_or(0, |share| share.reserved);
+            let own: u64 = member.shares(scope.run).map(|share| share.reserved).sum();
             memory = memory.min(member.status.room + own);
         }
         memory.saturating_sub(run_bytes(scope, member))

@@ -74,7 +74,13 @@ pub(super) fn plan(
         Terms::Exactly(slots) => planner.plan(Some(slots))?,
         Terms::Lives(Roster { layout: Layout { workers, slots }, windows, .. }, seats) => {
             let may_overdraw = seats.iter().all(|&seat| chosen[seat as usize].1.runs.is_empty());
-            Planner { workers, may_overdraw, ..planner }.plan_seats(slots, seats, windows)?
+            let mut hosts = hosts.clone();
+            for &seat in seats {
+                let (host, member) = (&mut hosts[seat as usize], chosen[seat as usize].1);
+                host.memory =
+                    host.memory.saturating_sub(member.shares(scope.run).map(|it| it.reserved).sum());
+            }
+            Planner { workers, hosts: &hosts, may_overdraw, ..planner }.plan_seats(slots, seats, windows)?
         }
         Terms::Alone(wish) => alone(scope, chosen, &planner, wish)?,
     };

@@ -47,12 +47,11 @@ impl Job {
         let (State::Adopting(adoption), Some(placement)) = (&mut self.state, &mut self.placement) else {
             return;
         };
-        let Adopted { roster, assignment, age, restoring, news } =
-            std::mem::take(adoption).finish(scope, absent);
+        let Adopted { roster, assignment, age, news } = std::mem::take(adoption).finish(scope, absent);
         tracing::info!("the run of {} is adopted", scope.name);
         placement.last = Some(roster.layout.clone());
         let mut run = Run::new(scope, roster);
-        run.seats = Seats::adopted(&restoring);
+        run.seats = Seats::adopted(&run.roster);
         run.adopt(scope, placement, &assignment, age);
         if absent.is_empty() {
             run.catch_up(scope, placement, &assignment);
@@ -61,11 +60,14 @@ impl Job {
             assignment.directives().iter().any(|directive| matches!(directive, Directive::Stick(_)));
         self.enter(State::Placed(run.into()));
         self.lifecycle.note_placed();
-        for seat in BTreeSet::from_iter(absent.values().map(|slot| slot.worker)) {
-            let worker = scope.job.workers[seat as usize];
+        let mut empty = BTreeMap::<_, BTreeSet<_>>::new();
+        for slot in absent.values() {
+            empty.entry(scope.job.workers[slot.worker as usize]).or_default().insert(slot.worker);
+        }
+        for (worker, seats) in empty {
             let lost = scope.members.loss(worker.id).map(|loss| Interruption::Lost(vec![(worker, loss)]));
             if self.placed().is_some() {
-                self.replace(scope, worker, lost.unwrap_or(Interruption::NewLeader));
+                self.replace_seats(scope, &Vec::from_iter(seats), lost.unwrap_or(Interruption::NewLeader));
             }
         }
         news.into_iter().for_each(|(link, number, news)| self.take_news(scope, link, number, news));

@@ -7,7 +7,7 @@ use kahn_protocol::delay::Hop;
 use kahn_protocol::glance::Glance;
 use kahn_protocol::holdup::Holdups;
 use kahn_protocol::ledger::{self, JobState, Reason};
-use kahn_protocol::lives::Seat;
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 
@@ -74,11 +74,11 @@ impl Job {
         Some(Usage { no_checkpoint: run.checkpoints.obstacle(usage.spilled_bytes > 0), ..usage })
     }
 
-    pub fn note_glances(&mut self, now: Time, link: Link, glances: Vec<Glance>) {
+    pub fn note_glances(&mut self, now: Time, link: Link, life: Epoch, glances: Vec<Glance>) {
         if let State::Placed(run) = &mut self.state
-            && let Some(&seat) = run.roster.links.get(&link)
+            && let Some(seat) = run.roster.seat_of(link, life)
         {
-            glances.into_iter().for_each(|glance| run.glances.note(now, seat as Seat, glance));
+            glances.into_iter().for_each(|glance| run.glances.note(now, seat, glance));
         }
     }
 
@@ -95,7 +95,7 @@ impl Job {
     ) -> Option<Holdups> {
         let (run, placement) = self.placed().zip(self.placement.as_ref())?;
         let saving_seconds = |process: ProcessId| {
-            let usage = run.usage.get(&members.link_of(run.roster.host_of(process).id)?)?;
+            let usage = run.usage.get(&(run.roster.index_of(process) as Seat))?;
             let delays = usage.delays.get(&placement.loaded.stages[process as usize])?;
             Some(delays.range(Hop::Stored..).map(|(_, delay)| delay.mean()).sum())
         };
@@ -112,8 +112,11 @@ impl Job {
         stages.filter(|(id, _)| of_sinks.contains(id)).map(|(_, stage)| stage.firings).sum()
     }
 
-    pub fn usage_on(&self, link: Link) -> Option<&Usage> {
-        self.placed()?.usage.get(&link)
+    pub fn usage_on(&self, link: Link) -> impl Iterator<Item = &Usage> {
+        self.placed().into_iter().flat_map(move |run| {
+            let seats = run.roster.posts.iter().filter(move |(_, post)| post.link == link);
+            seats.filter_map(|(seat, _)| run.usage.get(seat))
+        })
     }
 
     /// Passes a client's question on to its run, if it has one.
@@ -139,7 +142,7 @@ impl Job {
         let goes =
             |&own: &Link| own == link || scope.members.get(own).is_some_and(|own| own.is_going(scope.io.now));
         match &self.state {
-            State::Placed(run) => run.roster.links.keys().any(goes),
+            State::Placed(run) => run.roster.posts.values().any(|post| goes(&post.link)),
             State::Tidying(_) | State::Stopping => false,
             // One that is paused needs room when it goes on.
             _ => {

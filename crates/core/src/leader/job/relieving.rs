@@ -1,4 +1,4 @@
-//! Letting a worker go that is drained, slow or silent, and has not been lost.
+//! Moving seats from workers that are drained, slow or silent, and have not been lost. Any number move at once.
 //!
 //! A spare takes over from a worker in two cases:
 //!
@@ -16,46 +16,87 @@
 use kahn_protocol::ledger::{Cause, Reason};
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
+use kahn_protocol::time::NEVER;
 
+use super::candidates::candidates;
 use super::lifecycle::Interruption;
-use super::moves::{self, Move};
-use super::seats::plan_lives;
+use super::moves::{self, Handover, Move};
+use super::seats::{has_floors, has_room_for, plan_lives};
 use super::state::{Job, State};
 use crate::election::Loss;
 use crate::leader::scope::Scope;
 
 impl Job {
     /// As [`Job::successor`], for a life that could also wait.
-    fn relief(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
+    fn relief(&self, scope: &Scope, seat: Seat) -> Option<Contact> {
         self.placed().filter(|run| run.checkpoints.may_lose_another(scope))?;
-        // A spare that is in trouble itself is better than none only once the worker is lost.
+        // A host that is in trouble itself is better than none only once the worker is lost.
         let is_heard =
-            |spare: Contact| scope.members.find(spare.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
-        self.successor(scope, worker).filter(|&(_, spare)| is_heard(spare))
+            |host: &Contact| scope.members.find(host.id).is_some_and(|(_, it)| !it.is_quiet(scope.io.now));
+        self.successor(scope, seat).filter(is_heard)
     }
 
     /// A worker has been silent for a moment. A needless life costs less than waiting until it is surely lost.
     pub fn doubt_worker(&mut self, scope: &mut Scope, worker: Contact) {
-        let (Some(run), Some((seat, _))) = (self.placed(), self.relief(scope, worker)) else { return };
         // To what a user's sink writes, it would be a crash and a second writer.
-        let writes_outside = |process| scope.job.sinks.get(process).is_some_and(|sink| sink.writes_outside);
-        if !run.roster.processes_of(seat).iter().any(writes_outside) {
-            self.replace(scope, worker, Interruption::Lost(vec![(worker, Loss::Silent)]));
+        let writes_outside = |process| scope.job.sinks.get(&process).is_some_and(|sink| sink.writes_outside);
+        let Some(run) = self.placed() else { return };
+        let is_free = |&seat: &Seat| {
+            self.relief(scope, seat).is_some()
+                && !run.roster.processes_of(seat).into_iter().any(writes_outside)
+        };
+        // One at a time, since the next may then have nowhere to go.
+        if let Some(seat) = run.roster.seats_of(worker).into_iter().find(is_free) {
+            self.replace_seats(scope, &[seat], Interruption::Lost(vec![(worker, Loss::Silent)]));
         }
     }
 
     /// Hurries what a worker that is drained waits for: its own fresh floors, or else a checkpoint.
     pub(super) fn hurry_for(&mut self, scope: &mut Scope, leaver: Contact) {
-        if self.placed().is_some_and(|run| run.handover.is_some()) {
-            return;
+        for seat in self.placed().map(|run| run.roster.seats_of(leaver)).unwrap_or_default() {
+            let has_relief =
+                self.placed().is_some_and(|run| !run.is_moving(seat)) && self.relief(scope, seat).is_some();
+            let State::Placed(run) = &mut self.state else { return };
+            if has_relief && run.hangs.is_empty() {
+                run.begin_handover(scope, seat, None, moves::drain_of(leaver));
+            } else if run.is_started() && !run.is_moving(seat) {
+                run.checkpoints.urge(scope.io.now);
+            }
         }
-        let has_relief = self.relief(scope, leaver).is_some();
-        let State::Placed(run) = &mut self.state else { return };
-        if has_relief && run.hangs.is_empty() {
-            run.begin_handover(scope, leaver, moves::drain_of(leaver));
-        } else {
-            run.checkpoints.urge(scope.io.now);
+    }
+
+    /// Whether a seat could move now, at no risk of a restart.
+    pub(super) fn may_move(&self, scope: &Scope, seat: Seat) -> bool {
+        self.placed().is_some_and(|run| !run.is_moving(seat)) && self.is_free_to_go(scope, seat)
+    }
+
+    fn is_free_to_go(&self, scope: &Scope, seat: Seat) -> bool {
+        self.placed().is_some_and(|run| {
+            run.roster.posts.get(&seat).is_some_and(|post| has_floors(scope, &run.roster, seat, post.life))
+                && self.may_have_lives(scope)
+                && !run.awaits_calm(scope)
+                && run.seats.is_safe_to_move(seat)
+        })
+    }
+
+    /// Whether a worker could take a seat now, beside any that it has.
+    pub(super) fn may_host(&self, scope: &Scope, seat: Seat, host: Contact) -> bool {
+        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return false };
+        let member = candidates(scope, false).into_iter().find(|(_, member)| member.contact() == host);
+        member.is_some_and(|(_, member)| {
+            host != run.roster.worker(seat)
+                && !member.is_quiet(scope.io.now)
+                && has_room_for(scope, placement, &run.roster, seat, member)
+        })
+    }
+
+    /// Begins to move a seat, and returns whether it could. The seat stays if that has changed once its floors are fresh.
+    pub fn move_seat(&mut self, scope: &mut Scope, seat: Seat, host: Contact, cause: Cause) -> bool {
+        let may_move = self.may_move(scope, seat) && self.may_host(scope, seat, host);
+        if let (State::Placed(run), true) = (&mut self.state, may_move) {
+            run.begin_handover(scope, seat, Some(host), cause);
         }
+        may_move
     }
 
     /// Looks for a slow machine in the latest reading.
@@ -66,37 +107,61 @@ impl Job {
             return;
         };
         let speeds = placement.seat_speeds(scope, &run.roster.layout, &window);
-        let Some((seat, speed)) = run.stragglers.review(&window, &speeds).filter(|_| run.handover.is_none())
+        let Some((seat, speed)) =
+            run.stragglers.review(&window, &speeds).filter(|_| run.moving().next().is_none())
         else {
             return;
         };
         let (worker, now) = (run.roster.layout.workers[seat as usize], scope.io.now);
-        let Some((_, spare)) = self.relief(scope, worker) else { return };
-        let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
+        let Some(spare) = self.relief(scope, seat) else { return };
+        let Some(placement) = &mut self.placement else { return };
         if !placement.costs.was_just_slow(spare.id, now) {
             placement.costs.limit_speed(worker.id, speed, now);
             let cause = format!("worker {} had {:.0}% of the usual speed", worker.address, 100.0 * speed);
-            run.begin_handover(scope, worker, Reason::UnevenLoad.saying(cause));
+            self.move_seat(scope, seat, spare, Reason::UnevenLoad.saying(cause));
         }
     }
 
-    /// Its floors are fresh, or have been waited for. If the spare has gone meanwhile, nothing happens. A worker that is only
-    /// slow is not worth a restart.
-    pub(super) fn hand_over(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
-        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return };
-        let Some(next @ (seat, spare)) = self.successor(scope, worker) else { return };
-        if cause.reason != Reason::UnevenLoad {
-            return self.replace(scope, worker, Interruption::Move(cause));
-        } else if !run.seats.is_safe_to_move(seat) {
-            return;
+    /// Goes on with the seats whose floors are fresh, or have been waited for.
+    pub(super) fn hand_over(&mut self, scope: &mut Scope) {
+        while let State::Placed(run) = &mut self.state
+            && let Some((&seat, handover)) =
+                run.handovers.iter_mut().find(|(_, it)| scope.io.now >= it.deadline)
+        {
+            handover.deadline = NEVER;
+            let Handover { host, cause, .. } = handover.clone();
+            match host {
+                Some(host) => self.try_plan(scope, seat, host, cause),
+                None => {
+                    run.handovers.remove(&seat);
+                    if self.successor(scope, seat).is_some() {
+                        self.replace_seats(scope, &[seat], Interruption::Move(cause));
+                    }
+                }
+            }
         }
-        let mut workers = run.roster.layout.workers.clone();
-        workers[seat as usize] = spare;
+    }
+
+    /// A seat that need not move is not worth a restart, so it goes only if it is known to fit.
+    fn try_plan(&mut self, scope: &mut Scope, seat: Seat, host: Contact, cause: Cause) {
+        let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return };
+        let (mut workers, post) = (run.roster.layout.workers.clone(), run.roster.posts[&seat]);
+        workers[seat as usize] = host;
         let answer = plan_lives(scope, placement, (&run.roster, &workers), &[seat], &[]);
         self.then(scope, answer, move |job, scope, plans| {
-            let is_safe = job.placed().is_some_and(|run| run.seats.is_safe_to_move(seat));
-            if plans.is_ok() && is_safe && job.successor(scope, worker) == Some(next) {
-                job.replace(scope, worker, Interruption::Move(cause));
+            let State::Placed(run) = &mut job.state else { return };
+            if run.roster.posts.get(&seat) != Some(&post) {
+                return;
+            }
+            run.handovers.remove(&seat);
+            // The plan took no account of another that is on its way there.
+            let is_promised = run.roster.seats_of(host).iter().any(|&other| !run.seats.is_planned(other));
+            if plans.is_ok()
+                && !is_promised
+                && job.is_free_to_go(scope, seat)
+                && job.may_host(scope, seat, host)
+            {
+                job.give_seat(scope, seat, host, Some(cause));
             }
         });
     }
@@ -109,8 +174,13 @@ impl Job {
             }
             (Some(Move::Off(leaver, cause)), _) => {
                 let must_wait = self.placed().is_some_and(|run| {
-                    let awaits_floors = run.hangs.is_empty() && self.successor(scope, leaver).is_some();
-                    run.is_started() && (awaits_floors || !run.checkpoints.may_lose_another(scope))
+                    let awaits_floors = run.hangs.is_empty()
+                        && run
+                            .roster
+                            .seats_of(leaver)
+                            .iter()
+                            .any(|&seat| self.successor(scope, seat).is_some());
+                    run.is_in_service() && (awaits_floors || !run.checkpoints.may_lose_another(scope))
                 });
                 if !must_wait {
                     self.replace(scope, leaver, Interruption::Move(cause));

@@ -1,5 +1,6 @@
-//! Letting one worker go: by a [new life](super::seats) in its seat while the others run on, or else by a new run.
+//! Letting one worker go: by a [new life](super::seats) in each of its seats while the others run on, or else by a new run.
 
+use kahn_protocol::ledger::Cause;
 use kahn_protocol::lives::Seat;
 use kahn_protocol::plan::Contact;
 
@@ -10,30 +11,58 @@ use super::state::{Job, State};
 use crate::leader::scope::Scope;
 
 impl Job {
-    /// A worker's seat and the spare that would take it, if the run can go on in that way.
-    pub(super) fn successor(&self, scope: &Scope, worker: Contact) -> Option<(Seat, Contact)> {
+    /// Whether its run could go on with new lives.
+    pub(super) fn may_have_lives(&self, scope: &Scope) -> bool {
+        self.placed().zip(self.placement.as_ref()).is_some_and(|(run, placement)| {
+            matches!(self.purpose, Purpose::Work)
+                && scope.job.pause.is_none()
+                && run.keepers.is_some()
+                && attendance::old_start(scope, placement.graph()).is_none()
+                && self.deaths.awaited(scope, placement.graph()).is_none()
+        })
+    }
+
+    /// The worker that would take a seat, if the run can go on in that way.
+    pub(super) fn successor(&self, scope: &Scope, seat: Seat) -> Option<Contact> {
         let (run, placement) = self.placed().zip(self.placement.as_ref())?;
-        let seat = run.roster.seat_of(worker)?;
-        let may_go_on = matches!(self.purpose, Purpose::Work)
-            && scope.job.pause.is_none()
-            && run.keepers.is_some()
-            && attendance::old_start(scope, placement.graph()).is_none()
-            && self.deaths.awaited(scope, placement.graph()).is_none();
-        Some((seat, may_go_on.then(|| run.seats.spare_for(scope, placement, &run.roster, seat))??))
+        self.may_have_lives(scope).then(|| run.seats.host_for(scope, placement, &run.roster, seat))?
     }
 
     pub(super) fn replace(&mut self, scope: &mut Scope, worker: Contact, interruption: Interruption) {
-        let (Some((seat, spare)), is_hit) = (self.successor(scope, worker), self.hit_by(&interruption))
-        else {
-            return self.restart(scope, interruption);
+        let seats = self.placed().map(|run| run.roster.seats_of(worker)).unwrap_or_default();
+        self.replace_seats(scope, &seats, interruption);
+    }
+
+    /// The job pauses until these have new lives.
+    pub(super) fn replace_seats(&mut self, scope: &mut Scope, seats: &[Seat], interruption: Interruption) {
+        let is_hit = self.hit_by(&interruption);
+        let has_given = |&seat: &Seat| {
+            self.successor(scope, seat).map(|host| self.give_seat(scope, seat, host, None)).is_some()
         };
-        let (State::Placed(run), Some(placement)) = (&mut self.state, &mut self.placement) else { return };
-        tracing::info!("worker {} takes the seat of {} in {}", spare.address, worker.address, scope.name);
-        run.unseat(scope, seat, spare);
-        self.lifecycle.note_life(seat, worker, spare);
-        placement.queued.note_restart();
-        self.deaths.tried_at = scope.io.now;
-        self.retries.note_end(scope.io.now);
+        if seats.is_empty() || !seats.iter().all(has_given) {
+            self.restart_run(scope);
+        } else {
+            self.deaths.tried_at = scope.io.now;
+            self.retries.note_end(scope.io.now);
+            self.placement.iter_mut().for_each(|placement| placement.queued.note_restart());
+        }
         self.note_interruption(scope, interruption, &is_hit);
+    }
+
+    /// Logs a seat's next life. With a cause it only moves, and the job does not pause for it.
+    pub(super) fn give_seat(
+        &mut self,
+        scope: &mut Scope,
+        seat: Seat,
+        host: Contact,
+        moved_for: Option<Cause>,
+    ) {
+        let State::Placed(run) = &mut self.state else { return };
+        let last = run.roster.worker(seat);
+        tracing::info!("worker {} takes the seat of {} in {}", host.address, last.address, scope.name);
+        if moved_for.is_none() {
+            self.lifecycle.note_life(seat, last, host);
+        }
+        run.unseat(scope, seat, host, moved_for);
     }
 }

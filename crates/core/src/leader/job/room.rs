@@ -1,5 +1,7 @@
 //! Whether other workers have room for a job as it runs now, with its backlogs.
 
+use std::collections::BTreeMap;
+
 use kahn_network::placement::place;
 
 use super::candidates::{Chosen, Promised};
@@ -23,7 +25,7 @@ fn needs(placement: &Placement) -> Vec<u64> {
 
 /// What each of the job's workers has set aside beyond its processes' own, such as for the tokens of a firing.
 fn overhead(scope: &Scope, placement: &Placement) -> u64 {
-    let shares = scope.members.iter().filter_map(|(_, member)| member.runs.get(&scope.run));
+    let shares = scope.members.iter().flat_map(|(_, member)| member.shares(scope.run));
     let (reserved, workers) =
         shares.fold((0, 0), |(bytes, count), share| (bytes + share.reserved, count + 1));
     reserved.saturating_sub(placement.loaded.least_memory.iter().sum()) / u64::max(workers, 1)
@@ -74,7 +76,7 @@ pub(super) fn try_on(
     let mut taken = vec![0; chosen.len()];
     slots.iter().zip(needs).for_each(|(slot, bytes)| taken[slot.worker as usize] += bytes);
     let beyond = |((link, member), bytes): (&(Link, &Member), u64)| {
-        let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
+        let held = member.held(scope.run);
         (*link, if bytes > 0 { (bytes + overhead).saturating_sub(held) } else { 0 })
     };
     Ok(chosen.iter().zip(taken).map(beyond).collect())
@@ -82,17 +84,17 @@ pub(super) fn try_on(
 
 /// Whether each worker to which a move brings processes has room for all of its share, in memory or on its disk.
 pub(super) fn has_room(scope: &Scope, placement: &Placement, present: &Layout, next: &Layout) -> bool {
-    let mut shares = vec![(0, false); next.workers.len()];
+    let mut shares = BTreeMap::<_, (u64, bool)>::new();
     let needs =
         needs(placement).into_iter().zip(0..).map(|(bytes, id)| bytes.max(placement.states.room_for(id)));
     for ((slot, before), bytes) in next.slots.iter().zip(&present.slots).zip(needs) {
-        let (share, gains) = &mut shares[slot.worker as usize];
+        let (share, gains) = shares.entry(next.workers[slot.worker as usize]).or_default();
         *share += bytes;
         *gains |= next.workers[slot.worker as usize] != present.workers[before.worker as usize];
     }
-    next.workers.iter().zip(shares).filter(|(_, (_, gains))| *gains).all(|(worker, (share, _))| {
+    shares.into_iter().filter(|(_, (_, gains))| *gains).all(|(worker, (share, _))| {
         scope.members.find(worker.id).is_some_and(|(_, member)| {
-            let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
+            let held = member.held(scope.run);
             share <= member.status.room + member.status.disk_room + held
         })
     })

@@ -8,9 +8,8 @@ use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Control;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::RunId;
-use kahn_protocol::lives::Seat;
+use kahn_protocol::lives::{Epoch, Seat, Tenure};
 use kahn_protocol::plan::{Contact, WorkerPlan};
-use kahn_protocol::planted::Planted;
 use serde::{Deserialize, Serialize};
 
 use super::candidates::candidates;
@@ -18,14 +17,19 @@ use crate::io::{Io, Link};
 use crate::leader::scope::Scope;
 use crate::plan::windows;
 
-/// Workers, and each process's slot among them. It is stored after a merged manifest.
+/// The worker of each seat, and each process's slot among those. It is stored after a merged manifest.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Layout {
+    /// One that has guests is here more than once.
     pub workers: Vec<Contact>,
     pub slots: Vec<Slot>,
 }
 
 impl Layout {
+    pub fn distinct_workers(&self) -> BTreeSet<Contact> {
+        self.workers.iter().copied().collect()
+    }
+
     /// By process: whether it is on one of these workers.
     pub fn is_on(&self, workers: &[Contact]) -> Vec<bool> {
         self.slots.iter().map(|slot| workers.contains(&self.workers[slot.worker as usize])).collect()
@@ -40,46 +44,52 @@ impl Layout {
         restored
     }
 
-    /// The loss of a worker that has no processes ends no run. This has a spare in the place of each, or else nobody.
-    pub fn with_live_idlers(&self, scope: &Scope) -> Self {
+    /// For a new run, in which each worker has one seat. A spare takes the place of a guest's host, and of a worker that has
+    /// no processes and is lost. If there is none, the guest joins its host's seat, and the other is left out.
+    pub fn for_new_run(&self, scope: &Scope) -> Self {
         let live = BTreeSet::from_iter(candidates(scope, true).iter().map(|(_, member)| member.contact()));
-        let (own, busy) = (
-            BTreeSet::from_iter(self.workers.iter().copied()),
-            BTreeSet::from_iter(self.slots.iter().map(|slot| slot.worker)),
-        );
+        let (own, busy) =
+            (self.distinct_workers(), BTreeSet::from_iter(self.slots.iter().map(|slot| slot.worker)));
         let (mut spares, mut workers, mut indexes) = (live.difference(&own), vec![], vec![]);
+        let mut firsts = BTreeMap::new();
         for (index, worker) in (0..).zip(&self.workers) {
-            indexes.push(workers.len() as u32);
-            workers.extend(if busy.contains(&index) || live.contains(worker) {
-                Some(worker)
-            } else {
-                spares.next()
-            });
+            let (next, first) = (workers.len() as u32, firsts.get(worker).copied());
+            let stays = first.is_none() && (busy.contains(&index) || live.contains(worker));
+            let taken = if stays { Some(worker) } else { spares.next() };
+            firsts.extend(stays.then_some((worker, next)));
+            indexes.push(first.filter(|_| taken.is_none()).unwrap_or(next));
+            workers.extend(taken);
         }
         let slots = self.slots.iter().map(|&slot| Slot { worker: indexes[slot.worker as usize], ..slot });
         Self { workers, slots: slots.collect() }
     }
 }
 
+/// Where a seat's life is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Post {
+    pub link: Link,
+    pub life: Epoch,
+    /// A new life is told nothing until it is ready, and then all at once.
+    pub is_briefed: bool,
+}
+
 #[derive(Clone)]
 pub(super) struct Roster {
     run: RunId,
     pub layout: Layout,
-    /// The workers that have processes, with their indexes in the layout. A new life has none until it has its plan.
-    pub links: BTreeMap<Link, usize>,
+    /// For the seats that have processes. A new life has none until it has its plan.
+    pub posts: BTreeMap<Seat, Post>,
     pub shards: BTreeSet<Slot>,
     /// By channel, as they were planned. A new leader has none until it has planned a life.
     pub windows: Vec<u64>,
 }
 
 impl Roster {
-    pub fn new(run: RunId, layout: Layout, links: BTreeMap<Link, usize>) -> Self {
-        let busy = BTreeSet::from_iter(layout.slots.iter().map(|slot| slot.worker as usize));
-        assert!(
-            links.values().all(|index| busy.contains(index)),
-            "only a worker that has processes has a link"
-        );
-        Self { run, shards: layout.slots.iter().copied().collect(), layout, links, windows: vec![] }
+    pub fn new(run: RunId, layout: Layout, posts: BTreeMap<Seat, Post>) -> Self {
+        let busy = BTreeSet::from_iter(layout.slots.iter().map(|slot| slot.worker));
+        assert!(posts.keys().all(|seat| busy.contains(seat)), "only a seat that has processes has a post");
+        Self { run, shards: layout.slots.iter().copied().collect(), layout, posts, windows: vec![] }
     }
 
     /// Takes the windows from the plans of the whole run, unless it has them.
@@ -89,26 +99,35 @@ impl Roster {
         }
     }
 
-    pub fn worker(&self, link: Link) -> Option<Contact> {
-        self.links.get(&link).map(|&index| self.layout.workers[index])
+    pub fn worker(&self, seat: Seat) -> Contact {
+        self.layout.workers[seat as usize]
     }
 
-    /// Whether the news with this number is of a life that has a seat. Its worker may have had another before.
-    pub fn is_seated(&self, scope: &Scope, link: Link, number: u64) -> bool {
-        let first_news = |&index: &usize| scope.job.lives.tenure(self.run, index as Seat).first_news();
-        self.links.get(&link).is_some_and(|index| number > first_news(index) || Planted::AnySaves.is_on())
+    /// The seat that this life of a worker's has, unless it has been replaced.
+    pub fn seat_of(&self, link: Link, life: Epoch) -> Option<Seat> {
+        self.posts.iter().find(|(_, post)| (post.link, post.life) == (link, life)).map(|(&seat, _)| seat)
     }
 
-    /// A worker that waits for this run to let it go.
+    /// A worker's seats that have processes.
+    pub fn seats_of(&self, worker: Contact) -> Vec<Seat> {
+        let seats = (0..).zip(&self.layout.workers).filter(|(_, own)| **own == worker).map(|(seat, _)| seat);
+        seats.filter(|&seat| self.shards_of(seat).next().is_some()).collect()
+    }
+
+    /// The workers that wait for this run to let them go.
+    pub fn leavers(&self, scope: &Scope) -> impl Iterator<Item = Contact> {
+        let leaving = scope.members.iter().filter(|(_, member)| member.status.is_leaving);
+        let seated = leaving.filter(|(link, _)| self.posts.values().any(|post| post.link == *link));
+        seated.map(|(_, member)| member.contact())
+    }
+
     pub fn leaver(&self, scope: &Scope) -> Option<Contact> {
-        let mut leaving = scope.members.iter().filter(|(_, member)| member.status.is_leaving);
-        leaving.find(|(link, _)| self.links.contains_key(link)).map(|(_, member)| member.contact())
+        self.leavers(scope).next()
     }
 
-    /// A worker's seat, if that has processes.
-    pub fn seat_of(&self, worker: Contact) -> Option<Seat> {
-        let seat = self.layout.workers.iter().position(|&own| own == worker)? as Seat;
-        self.shards_of(seat).next().map(|_| seat)
+    /// The seats whose lives take directives.
+    pub fn briefed(&self) -> impl Iterator<Item = (Seat, Post)> {
+        self.posts.iter().filter(|(_, post)| post.is_briefed).map(|(&seat, &post)| (seat, post))
     }
 
     pub fn shards_of(&self, worker: Seat) -> impl Iterator<Item = &Slot> {
@@ -119,9 +138,9 @@ impl Roster {
         (0..).zip(&self.layout.slots).filter(|(_, slot)| slot.worker == seat).map(|(id, _)| id).collect()
     }
 
-    /// How many shards each worker has.
-    pub fn shards_by_link(&self) -> BTreeMap<Link, usize> {
-        self.links.iter().map(|(&link, &index)| (link, self.shards_of(index as Seat).count())).collect()
+    /// How many shards each of the [`briefed`](Self::briefed) has.
+    pub fn shards_by_seat(&self) -> BTreeMap<Seat, usize> {
+        self.briefed().map(|(seat, _)| (seat, self.shards_of(seat).count())).collect()
     }
 
     pub fn index_of(&self, process: ProcessId) -> usize {
@@ -136,12 +155,15 @@ impl Roster {
         self.direct_each(io, |_| Some(directive.clone()));
     }
 
-    /// Sends each worker, by its index, a directive of its own.
+    /// Sends each seat a directive of its own.
     pub fn direct_each(&self, io: &mut Io, mut directive: impl FnMut(usize) -> Option<Directive>) {
-        for (&link, &index) in &self.links {
-            if let Some(directive) = directive(index) {
-                io.send(link, Control::Direct(self.run, directive));
-            }
+        for (seat, _) in self.briefed() {
+            directive(seat as usize).into_iter().for_each(|directive| self.tell(io, seat, directive));
         }
+    }
+
+    pub fn tell(&self, io: &mut Io, seat: Seat, directive: Directive) {
+        let Post { link, life, .. } = self.posts[&seat];
+        io.send(link, Control::Direct(Tenure { run: self.run, life }, directive));
     }
 }

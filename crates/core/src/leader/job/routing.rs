@@ -2,6 +2,7 @@
 
 use kahn_protocol::control::{Control, RunReport};
 use kahn_protocol::directive::Directive;
+use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::usage::Usage;
 
@@ -16,13 +17,13 @@ use crate::leader::log::OnCommit;
 use crate::leader::scope::Scope;
 
 impl Job {
-    pub fn note_usage(&mut self, link: Link, mut usage: Usage) {
+    pub fn note_usage(&mut self, link: Link, life: Epoch, mut usage: Usage) {
         if let State::Placed(run) = &mut self.state
-            && let Some(worker) = run.roster.worker(link)
+            && let Some(seat) = run.roster.seat_of(link, life)
         {
             let delays = usage.delays.values_mut().flat_map(|delays| delays.values_mut());
-            delays.for_each(|delay| delay.worker = Some(worker.address));
-            run.usage.insert(link, usage);
+            delays.for_each(|delay| delay.worker = Some(run.roster.worker(seat).address));
+            run.usage.insert(seat, usage);
         }
     }
 
@@ -69,7 +70,7 @@ impl Job {
 
     pub fn lose_worker(&mut self, scope: &mut Scope, link: Link, worker: Contact, loss: Loss) {
         let is_hit = match &self.state {
-            State::Placed(run) => run.roster.seat_of(worker).is_some(),
+            State::Placed(run) => !run.roster.seats_of(worker).is_empty(),
             State::Adopting(adoption) => adoption.has(link),
             _ => false,
         };
@@ -85,7 +86,7 @@ impl Job {
                 self.manifests.gather(scope);
                 self.enter(State::Preparing(scope.io.now));
             }
-            (OnCommit::Seat, State::Placed(run), _) => run.seats.note_logged(),
+            (OnCommit::Seat(seat), State::Placed(run), _) => run.seats.note_logged(seat),
             (OnCommit::Acknowledge(link, number), ..) => {
                 scope.io.send(link, Control::Committed(self.run, number))
             }

@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
-use kahn_protocol::control::Control;
+use kahn_protocol::control::News;
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
-use kahn_protocol::lives::Seat;
+use kahn_protocol::lives::{Seat, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{NEVER, SECOND, Time};
@@ -28,7 +28,7 @@ use super::moves::{self, Handover};
 use super::paths::BrokenPaths;
 use super::placement::Placement;
 use super::room;
-use super::roster::Roster;
+use super::roster::{Post, Roster};
 use super::seats::{Seats, spares};
 use super::settings::Settings;
 use super::stand::Stand;
@@ -50,8 +50,8 @@ const CUT_OFF_CHECK_GAP: Time = SECOND;
 pub(super) enum Outcome {
     /// Every worker has restored its part.
     Ready,
-    /// So has every new life.
-    Seated,
+    /// So has this seat's new life.
+    Seated(Seat),
     Checkpoint(Complete),
     /// Every shard has reported its load.
     Reading,
@@ -69,8 +69,6 @@ pub(super) enum Outcome {
     FloorsLost(String),
     /// Every keeper has the floors that were ordered at this time.
     Raised(Time),
-    /// This worker's seat is ready for a spare.
-    Handover(Handover),
     /// A process has failed, for this cause.
     Failed {
         cause: String,
@@ -97,8 +95,8 @@ impl Outcome {
 }
 
 enum Phase {
-    /// These workers have yet to restore their parts. At that time, the job says so.
-    Starting { unready: BTreeSet<Link>, overdue_at: Time },
+    /// These seats have yet to restore their parts. At that time, the job says so.
+    Starting { unready: BTreeSet<Seat>, overdue_at: Time },
     /// The job's age at some time, that time, and when the log was last told.
     Started { age: Time, at: Time, logged_at: Time },
 }
@@ -134,9 +132,9 @@ pub(super) struct Run {
     /// `None` until it has started.
     pub balance: Option<Balance>,
     pub stragglers: Stragglers,
-    pub handover: Option<Handover>,
+    pub handovers: BTreeMap<Seat, Handover>,
     pub headway: Headway,
-    pub usage: BTreeMap<Link, Usage>,
+    pub usage: BTreeMap<Seat, Usage>,
     pub glances: Glances,
     pub broken_paths: BrokenPaths,
     pub replay_report_at: Time,
@@ -150,7 +148,7 @@ impl Run {
         let (now, processes) = (scope.io.now, roster.layout.slots.len());
         Self {
             phase: Phase::Starting {
-                unready: roster.links.keys().copied().collect(),
+                unready: roster.posts.keys().copied().collect(),
                 overdue_at: now + START_OVERDUE,
             },
             seats: Seats::default(),
@@ -176,7 +174,7 @@ impl Run {
             store_waits: StoreWaits::default(),
             balance: None,
             stragglers: Stragglers::default(),
-            handover: None,
+            handovers: BTreeMap::new(),
             headway: Headway::new(now, scope.job),
             usage: BTreeMap::new(),
             glances: Glances::default(),
@@ -198,14 +196,50 @@ impl Run {
         !self.is_starting() && self.seats.are_full()
     }
 
-    pub fn note_ready(&mut self, link: Link) -> Option<Outcome> {
+    /// Whether they all do, but for seats that only move. The job does not pause for those.
+    pub fn is_in_service(&self) -> bool {
+        !self.is_starting() && !self.seats.awaits_any()
+    }
+
+    /// Whether something waits for a moment with no replay, which moves must therefore leave it: a `stop`, a `set`, an ending,
+    /// a deadlock, or a checkpoint that is long overdue.
+    pub fn awaits_calm(&self, scope: &Scope) -> bool {
+        let job = scope.job;
+        job.stopping.is_some()
+            || job.settings.iter().any(|change| change.at.is_none())
+            || self.endings.has_unlogged(job)
+            || !self.findings.proofs.is_empty()
+            || self.frontier.has_proofs()
+            || !self.checkpoints.may_lose_another(scope)
+    }
+
+    pub fn is_moving(&self, seat: Seat) -> bool {
+        self.handovers.contains_key(&seat) || self.seats.is_vacant(seat)
+    }
+
+    /// The seats that are on their way to a worker, with that.
+    pub fn moving(&self) -> impl Iterator<Item = (Seat, Contact)> {
+        let handed = self.handovers.iter().filter_map(|(&seat, handover)| Some((seat, handover.host?)));
+        handed.chain(self.seats.vacant().map(|seat| (seat, self.roster.worker(seat))))
+    }
+
+    /// The seat of the life whose news has this number, unless that has been replaced.
+    pub fn sender(&self, scope: &Scope, link: Link, number: u64, news: &News) -> Option<Seat> {
+        let life = Tenure::of_news(scope.run, number).life;
+        let replaced = || {
+            self.seats
+                .replaced(link, life)
+                .filter(|_| Planted::AnySaves.is_on() && matches!(news, News::Output(..)))
+        };
+        self.roster.seat_of(link, life).or_else(replaced)
+    }
+
+    pub fn note_ready(&mut self, seat: Seat) -> Option<Outcome> {
         match &mut self.phase {
             Phase::Starting { unready, .. } => {
-                (unready.remove(&link) && unready.is_empty()).then_some(Outcome::Ready)
+                (unready.remove(&seat) && unready.is_empty()).then_some(Outcome::Ready)
             }
-            Phase::Started { .. } => {
-                self.seats.note_ready(self.roster.links[&link] as Seat).then_some(Outcome::Seated)
-            }
+            Phase::Started { .. } => self.seats.is_vacant(seat).then_some(Outcome::Seated(seat)),
         }
     }
 
@@ -233,10 +267,9 @@ impl Run {
     /// Tells the workers all that a life must know before it goes, and then to go. Those that have gone take no harm.
     fn brief(&mut self, scope: &mut Scope, placement: &Placement) {
         let Phase::Started { age, at, .. } = self.phase else { panic!("a run is taken up before it goes") };
-        assert!(self.seats.are_full(), "a life is named to the others only once it is ready");
         if !scope.job.lives.is_empty() {
-            assert_eq!(scope.job.workers, self.roster.layout.workers, "a life is logged before it starts");
-            self.roster.direct(scope.io, &Directive::Lives(scope.job.lives.clone()));
+            let restoring = self.seats.vacant().collect();
+            self.roster.direct(scope.io, &Directive::Lives(scope.job.lives.clone(), restoring));
         }
         match &mut self.keepers {
             Some(keepers) => keepers.advance(scope, &self.roster),
@@ -265,7 +298,7 @@ impl Run {
         self.take_up(scope, placement, History::default(), age);
         let committed = scope.job.checkpoint.as_ref().filter(|last| last.run == scope.run);
         let has_all = self.seats.are_full()
-            && self.roster.shards_by_link().values().sum::<usize>() == self.roster.shards.len();
+            && self.roster.shards_by_seat().values().sum::<usize>() == self.roster.shards.len();
         self.checkpoints.adopt(assignment, committed.map_or(0, |last| last.number), has_all);
         if self.keepers.is_some() {
             self.frontier.go_back();
@@ -288,24 +321,27 @@ impl Run {
         self.keepers.is_some() && !spares(scope, &self.roster).is_empty()
     }
 
-    pub fn begin_handover(&mut self, scope: &mut Scope, worker: Contact, cause: Cause) {
-        let link = scope.members.link_of(worker.id).expect("a life ends with its worker");
-        scope.io.send(link, Control::Direct(scope.run, Directive::RaiseFloors));
-        self.handover = Some(Handover { worker, cause, deadline: scope.io.now + HANDOVER_PATIENCE });
+    pub fn begin_handover(&mut self, scope: &mut Scope, seat: Seat, host: Option<Contact>, cause: Cause) {
+        self.roster.tell(scope.io, seat, Directive::RaiseFloors);
+        self.handovers.insert(seat, Handover { host, cause, deadline: scope.io.now + HANDOVER_PATIENCE });
     }
 
     /// Gives a seat to another worker. Whatever rested on the last one's answers begins again, as under a new leader.
-    pub fn unseat(&mut self, scope: &mut Scope, seat: Seat, next: Contact) {
-        let (now, processes) = (scope.io.now, self.roster.processes_of(seat));
-        self.broken_paths.forget(self.roster.layout.workers[seat as usize]);
-        if let Some((&link, _)) = self.roster.links.iter().find(|(_, index)| **index == seat as usize) {
-            self.usage.remove(&link);
-            self.store_waits.note(now, link, next, None);
-            self.frontier.forget(link);
+    /// With a cause it only moves, and the job does not pause for it.
+    pub fn unseat(&mut self, scope: &mut Scope, seat: Seat, next: Contact, moved_for: Option<Cause>) {
+        let (now, processes, last) = (scope.io.now, self.roster.processes_of(seat), self.roster.worker(seat));
+        if self.roster.seats_of(last) == [seat] {
+            self.broken_paths.forget(last);
         }
+        if let Some(post) = self.roster.posts.get(&seat) {
+            self.store_waits.note(now, post.link, next, None);
+        }
+        self.usage.remove(&seat);
+        self.handovers.remove(&seat);
+        self.frontier.forget(seat);
         self.stragglers.note_life(seat);
         self.glances.forget(seat);
-        self.seats.vacate(scope, &mut self.roster, seat, next);
+        self.seats.vacate(scope, &mut self.roster, seat, next, moved_for);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
         if !Planted::LastingHold.is_on() {
             (self.stop, self.settings) = Default::default();
@@ -321,14 +357,19 @@ impl Run {
         self.end_sinks(scope, ended);
     }
 
-    /// Every seat has a life again.
-    pub fn go_on(&mut self, scope: &mut Scope, placement: &Placement) {
+    /// A seat's new life is ready. Returns whether the job has paused for it.
+    pub fn go_on(&mut self, scope: &mut Scope, placement: &Placement, seat: Seat) -> bool {
+        let is_awaited = self.seats.note_ready(scope, &mut self.roster, seat);
+        if !Planted::LastingHold.is_on() {
+            (self.stop, self.settings) = Default::default();
+        }
         self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
         self.brief(scope, placement);
         let (now, history) =
             (scope.io.now, self.balance.take().expect("the run has started").into_history(false));
         self.balance =
             Some(Balance::new(now, placement.graph(), &self.roster, history, Some(now - self.placed_at)));
+        is_awaited
     }
 
     pub fn end_sinks(&mut self, scope: &Scope, ended: Vec<(ProcessId, SinkPosition, Ending)>) {
@@ -373,12 +414,10 @@ impl Run {
         } else if !self.seats.are_full() {
             let why = self.seats.fill(scope, placement, &mut self.roster).err()?;
             return Some(Outcome::for_lack_of_life(&why));
-        } else if let Some(handover) = self.handover.take_if(|handover| now >= handover.deadline) {
-            return Some(Outcome::Handover(handover));
         }
         if let Phase::Starting { unready, overdue_at } = &mut self.phase {
             if let Some(late) =
-                unready.first().filter(|_| now >= *overdue_at).and_then(|&link| self.roster.worker(link))
+                unready.first().filter(|_| now >= *overdue_at).map(|&seat| self.roster.worker(seat))
             {
                 *overdue_at = NEVER;
                 scope.record_stall(
@@ -395,9 +434,9 @@ impl Run {
             }
         }
         if !is_audit {
-            let backlog = |link| {
+            let backlog = |seat| {
                 self.usage
-                    .get(link)
+                    .get(seat)
                     .map_or(0, |usage| usage.kinds.values().map(|kind| kind.queued_bytes).sum())
             };
             if self.frontier.is_behind() {
@@ -406,7 +445,7 @@ impl Run {
             }
             while !self.frontier.is_behind()
                 && let Some(directive) =
-                    self.checkpoints.due(now, scope.jobs, scope.job, self.roster.links.keys().map(backlog))
+                    self.checkpoints.due(now, scope.jobs, scope.job, self.roster.posts.keys().map(backlog))
             {
                 self.roster.direct(scope.io, &directive);
             }
@@ -455,7 +494,7 @@ impl Run {
     /// Workers that have joined since it was placed must be tried first.
     pub fn out_of_memory(&self, scope: &Scope, placement: &Placement, crowded: Vec<Contact>) -> Outcome {
         let available = placement.choose(scope, candidates(scope, false)).len();
-        if crowded.is_empty() && available > self.roster.layout.workers.len() {
+        if crowded.is_empty() && available > self.roster.layout.distinct_workers().len() {
             return Outcome::Broken(
                 Reason::QueuesTooLarge.saying("its queues need the memory of workers that have joined"),
             );
@@ -488,12 +527,13 @@ impl Run {
         // Samples come from holders, which any other worker would wait for too.
         let reads_store = !(placement.has_antennas && self.is_started());
         let unable = if reads_store { self.store_waits.unable_alone(scope) } else { vec![] };
-        let trouble = |&link: &Link| {
-            let (id, is_unable) = (self.roster.worker(link)?.id, unable.contains(&link));
-            (is_unable || scope.health.is_cut_off(id)).then_some((link, id, self.store_waits.cause_on(link)?))
+        let trouble = |(&seat, &Post { link, .. })| {
+            let (worker, is_unable) = (self.roster.worker(seat), unable.contains(&link));
+            let cause = self.store_waits.cause_on(link)?;
+            (is_unable || scope.health.is_cut_off(worker.id)).then_some((link, worker, cause))
         };
         let check = self.cut_off_check.take();
-        let (link, id, cause) = self.roster.links.keys().find_map(trouble)?;
+        let (link, worker, cause) = self.roster.posts.iter().find_map(trouble)?;
         let check = check.unwrap_or_else(|| {
             let links = scope.members.iter().map(|(link, _)| link);
             let useless =
@@ -510,8 +550,8 @@ impl Run {
         };
         fits.then_some(())?;
         if unable.contains(&link) {
-            scope.health.suspect(scope.io.now, id);
+            scope.health.suspect(scope.io.now, worker.id);
         }
-        Some((self.roster.worker(link)?, cause.into()))
+        Some((worker, cause.into()))
     }
 }

@@ -58,7 +58,7 @@ pub(super) fn for_backlogs(
     pieces: &[PieceEntry],
     cycles: &[Arc<Cycle>],
 ) -> Option<Move> {
-    let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
+    let (present, graph) = (&present.for_new_run(scope), placement.graph());
     let as_move = |layout: Layout, cause: &str| {
         (layout != *present && fits(scope, placement, &layout, pieces))
             .then(|| Move::To(layout, Reason::Backlog.saying(cause)))
@@ -105,7 +105,7 @@ fn on_larger(scope: &Scope, present: &Layout, placement: &Placement, cycle: &Cyc
     let worker = |process: ProcessId| present.slots[process as usize].worker;
     let size = |&process: &ProcessId| {
         let (_, member) = scope.members.find(present.workers[worker(process) as usize].id)?;
-        let held = member.runs.get(&scope.run).map_or(0, |share| share.reserved + share.queued);
+        let held = member.held(scope.run);
         Some((member.profile.memory.max(held), worker(process)))
     };
     BTreeSet::from_iter(ends.iter().filter_map(size)).into_iter().find_map(|(size, from)| {
@@ -200,7 +200,7 @@ pub(super) fn for_outgrown(
     pieces: &[PieceEntry],
     process: ProcessId,
 ) -> Option<Move> {
-    let (present, graph) = (&present.with_live_idlers(scope), placement.graph());
+    let (present, graph) = (&present.for_new_run(scope), placement.graph());
     let from = present.slots[process as usize].worker;
     let (_, own) = scope.members.find(present.workers[from as usize].id)?;
     // A spare takes all that the job has on that worker.

@@ -203,11 +203,15 @@ impl Job {
     /// Rolls the job back to its last checkpoint.
     pub(super) fn restart(&mut self, scope: &mut Scope, interruption: Interruption) {
         let is_hit = self.hit_by(&interruption);
-        if self.placed().is_some_and(Run::is_started) || matches!(self.state, State::Adopting(_)) {
+        self.restart_run(scope);
+        self.note_interruption(scope, interruption, &is_hit);
+    }
+
+    pub(super) fn restart_run(&mut self, scope: &mut Scope) {
+        if self.placed().is_some_and(Run::is_in_service) || matches!(self.state, State::Adopting(_)) {
             self.retries.note_end(scope.io.now);
         }
         self.begin(scope);
-        self.note_interruption(scope, interruption, &is_hit);
     }
 
     /// By process: whether its worker has died. It is empty if none has, or while a run is being adopted.
@@ -216,7 +220,9 @@ impl Job {
         if dead.is_empty() {
             return vec![];
         }
-        dead.retain(|&worker| run.roster.seat_of(worker).is_none_or(|seat| run.seats.is_planned(seat)));
+        let has_run =
+            |seats: Vec<_>| seats.is_empty() || seats.iter().any(|&seat| run.seats.is_planned(seat));
+        dead.retain(|&worker| has_run(run.roster.seats_of(worker)));
         run.roster.layout.is_on(&dead)
     }
 

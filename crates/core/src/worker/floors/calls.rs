@@ -7,8 +7,8 @@ use bytes::Bytes;
 use kahn_protocol::budget::Staged;
 use kahn_protocol::control::Control;
 use kahn_protocol::floors::{Fragment, Refusal, Transfer};
-use kahn_protocol::ledger::RunId;
 use kahn_protocol::limits::LONGEST_SILENCE;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
 
@@ -22,7 +22,7 @@ pub(super) type Entries = Vec<Arc<Entry>>;
 
 /// A copy that this worker has sent, or a floor that it has asked for.
 struct Call {
-    run: RunId,
+    run: Tenure,
     link: Link,
     heard_at: Time,
     /// The link shares these bytes until it has sent them.
@@ -51,7 +51,7 @@ impl Calls {
     pub fn call(
         &mut self,
         io: &mut Io,
-        (run, to): (RunId, Contact),
+        (run, to): (Tenure, Contact),
         sent: Entries,
         message: impl FnOnce(u64) -> Transfer,
     ) -> u64 {
@@ -85,7 +85,7 @@ impl Calls {
     }
 
     /// Forgets a run's calls. The links stay, for the next run.
-    pub fn end_run(&mut self, run: RunId) {
+    pub fn end_run(&mut self, run: Tenure) {
         self.calls.retain(|_, call| call.run != run);
         self.arriving
             .retain(|(link, number), _| matches!(link, Link::Accepted(_)) || self.calls.contains_key(number));

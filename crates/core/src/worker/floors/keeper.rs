@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::Control;
 use kahn_protocol::floors::{FloorId, Height, Holding, Outline, Refusal, Transfer};
-use kahn_protocol::ledger::RunId;
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{SECOND, Time};
 
@@ -167,7 +167,7 @@ impl Keeper {
         news
     }
 
-    pub fn end_run(&mut self, run: RunId) {
+    pub fn end_run(&mut self, run: Tenure) {
         self.calls.end_run(run);
     }
 

@@ -293,9 +293,9 @@ impl Shard {
         let bytes = |entries: &[Arc<Entry>]| entries.iter().map(|entry| entry.bytes()).sum::<usize>();
         tracing::debug!("a floor has {} bytes, of which {} are new", bytes(&floor.entries), bytes(&new));
         let serials = || floor.labels().map(|label| label.serial);
-        let call = own
-            .calls
-            .call(io, (id.run, keeper), new, |call| Transfer::Keep(call, id, height, serials().collect()));
+        let call = own.calls.call(io, (id.tenure(), keeper), new, |call| {
+            Transfer::Keep(call, id, height, serials().collect())
+        });
         let copy = Copy { keeper, number: height, serials: serials().collect(), fed: floor.fed().collect() };
         self.sending = Some((call, copy));
         NEVER

@@ -66,7 +66,7 @@ impl Restoring {
                         _ => "no worker delivers one of them",
                     })?;
                     let want = |call| Transfer::Want(call, id, height, source.processes.clone());
-                    let call = keeper.calls.call(io, (run.run, holder), vec![], want);
+                    let call = keeper.calls.call(io, (run, holder), vec![], want);
                     self.awaited.push((source, Some(call), refusal.max(why)));
                 }
             }

@@ -119,7 +119,7 @@ impl Exhaustion {
         let involved = BTreeSet::from_iter(hops.map(|hop| describe.roster.host_of(hop.process)));
         let members = involved.iter().filter_map(|worker| Some(scope.members.find(worker.id)?.1));
         let released_at = members.clone().map(|member| member.released_at).max().unwrap_or(0);
-        let shared: Vec<_> = members.filter(|member| member.runs.len() > 1).collect();
+        let shared: Vec<_> = members.filter(|member| member.other_runs(scope.run).next().is_some()).collect();
         let crowded = shared.iter().filter(|member| member.is_crowded(scope.run));
         let crowded: Vec<_> = crowded.map(|member| member.contact()).collect();
         let mut settled_at = released_at.clamp(changed_at, changed_at + LONGEST_DELAY);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kahn_protocol::plan::Contact;
 use kahn_retry::Whereabouts;
 
-/// Gives a keeper to each of `seats` that has none, or has one that it should not stay with.
+/// Gives a keeper to each of `seats`, the workers that have any, that has none, or has one that it should not stay with.
 ///
 /// `candidates` says of each worker that may keep floors whether it is one of the run's. A keeper shares as little
 /// risk with its seat as can be. Workers keep each other's floors in pairs, since many failures at once then hit a floor

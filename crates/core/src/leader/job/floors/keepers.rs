@@ -6,35 +6,38 @@ use kahn_protocol::directive::Directive;
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunChange;
 use kahn_protocol::limits::FLOOR_PERIOD;
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::time::Time;
 use kahn_retry::Whereabouts;
 
 use super::choice::choose_keepers;
-use crate::io::Link;
 use crate::leader::job::roster::Roster;
 use crate::leader::scope::Scope;
 
 #[derive(Default)]
 pub(in crate::leader::job) struct Keepers {
-    /// What each of the run's workers has been told.
-    told: BTreeMap<Contact, Option<Contact>>,
-    /// The members' count of changes and the run's links, when it last looked.
-    seen: (u64, Vec<Link>),
-    /// When floors were last ordered to rise, and the workers that have yet to say that they have.
+    /// The keeper of all the seats of each of the run's workers.
+    chosen: BTreeMap<Contact, Contact>,
+    /// What each life has been told.
+    told: BTreeMap<(Seat, Epoch), Option<Contact>>,
+    /// The members' count of changes, when it last looked.
+    seen: u64,
+    /// When floors were last ordered to rise, and the seats that have yet to say that they have.
     raised_at: Option<Time>,
-    rising: BTreeSet<Link>,
+    rising: BTreeSet<Seat>,
 }
 
 impl Keepers {
     pub fn advance(&mut self, scope: &mut Scope, roster: &Roster) {
-        if self.seen.0 != scope.members.changes || !roster.links.keys().eq(&self.seen.1) {
-            self.seen = (scope.members.changes, roster.links.keys().copied().collect());
-            if !self.rising.iter().all(|link| roster.links.contains_key(link)) {
+        let has_new_lives =
+            !roster.briefed().map(|(seat, post)| (seat, post.life)).eq(self.told.keys().copied());
+        if std::mem::replace(&mut self.seen, scope.members.changes) != self.seen || has_new_lives {
+            if has_new_lives {
                 self.rising.clear();
             }
             self.appoint(scope, roster);
-            self.drop_former_copies(scope, roster);
+            self.drop_former_copies(scope);
             drop_replaced(scope, roster);
         }
     }
@@ -46,36 +49,38 @@ impl Keepers {
         // One that has lost its seat for silence is still a member for a while.
         let fit = fit.filter(|member| own.contains(&member.contact()) || !member.is_quiet(scope.io.now));
         let candidates = fit.map(|member| (member.contact(), own.contains(&member.contact()))).collect();
-        let mut keepers =
-            BTreeMap::from_iter(self.told.iter().filter_map(|(&seat, &keeper)| Some((seat, keeper?))));
+        let keepers = &mut self.chosen;
         // An earlier leader's choice shows in the copies.
         for member in members().filter(|_| self.told.is_empty()) {
             let copies = member.floors.iter().filter(|(id, held)| held.is_copy && is_current(scope, id));
             keepers.extend(copies.map(|(id, _)| (workers[id.slot.worker as usize], member.contact())));
         }
-        let seats = Vec::from_iter(roster.links.values().map(|&index| workers[index]));
+        // A seat may have come to its keeper.
+        keepers.retain(|worker, keeper| worker != keeper);
+        let seats =
+            Vec::from_iter(BTreeSet::from_iter(roster.shards.iter().map(|slot| roster.worker(slot.worker))));
         let whereabouts = |worker: Contact| {
             let member = scope.members.find(worker.id);
             member.map_or(Whereabouts::new(worker.address, None), |(_, member)| member.whereabouts())
         };
-        choose_keepers(&mut keepers, &seats, &candidates, whereabouts);
+        choose_keepers(keepers, &seats, &candidates, whereabouts);
         let before = std::mem::take(&mut self.told);
-        roster.direct_each(scope.io, |index| {
-            let keeper = keepers.get(&workers[index]).copied();
-            self.told.insert(workers[index], keeper);
-            (before.get(&workers[index]) != Some(&keeper)).then_some(Directive::Keeper(keeper))
-        });
+        for (seat, post) in roster.briefed() {
+            let keeper = keepers.get(&roster.worker(seat)).copied();
+            self.told.insert((seat, post.life), keeper);
+            if before.get(&(seat, post.life)) != Some(&keeper) {
+                roster.tell(scope.io, seat, Directive::Keeper(keeper));
+            }
+        }
     }
 
     /// Once a seat's keeper has a floor, any other copy falls behind what is released. The seat's own word may not
     /// reach its former keeper.
-    fn drop_former_copies(&self, scope: &mut Scope, roster: &Roster) {
+    fn drop_former_copies(&self, scope: &mut Scope) {
         let mut kept = BTreeMap::new();
         for (_, member) in scope.members.iter() {
             let keeper = member.contact();
-            let is_ward = |id: &FloorId| {
-                self.told.get(&roster.layout.workers[id.slot.worker as usize]) == Some(&Some(keeper))
-            };
+            let is_ward = |id: &FloorId| self.told.get(&(id.slot.worker, id.life)) == Some(&Some(keeper));
             let wards = member.floors.keys().filter(|id| is_current(scope, id) && is_ward(id));
             kept.extend(wards.map(|&id| (id, keeper)));
         }
@@ -88,14 +93,14 @@ impl Keepers {
     pub fn urge(&mut self, scope: &mut Scope, roster: &Roster) {
         let now = scope.io.now;
         if self.rising.is_empty() && self.raised_at.is_none_or(|at| now >= at + FLOOR_PERIOD) {
-            (self.raised_at, self.rising) = (Some(now), roster.links.keys().copied().collect());
+            (self.raised_at, self.rising) = (Some(now), roster.briefed().map(|(seat, _)| seat).collect());
             roster.direct(scope.io, &Directive::RaiseFloors);
         }
     }
 
     /// Once every worker has raised its floors, returns when they were ordered to.
-    pub fn note_raised(&mut self, link: Link) -> Option<Time> {
-        self.raised_at.filter(|_| self.rising.remove(&link) && self.rising.is_empty())
+    pub fn note_raised(&mut self, seat: Seat) -> Option<Time> {
+        self.raised_at.filter(|_| self.rising.remove(&seat) && self.rising.is_empty())
     }
 }
 
