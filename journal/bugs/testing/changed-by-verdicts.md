@@ -10,14 +10,14 @@ the cause now rests on the drills. Those missed that [a healthy worker can be na
 
 ## Glances in the simulator
 
-A lane is woken for its glances only in the drills that ask what the job waits for. Elsewhere it takes them at its next turn, so the other seeds keep their schedules.
-While every lane was woken, the shifted schedules failed three drills. None was traced.
+Every lane is woken for its glances, as on workers. When that was first tried, the shifted schedules failed drills, and for a while only the new drills had those wakes.
+The same failures show today with more seeds, and were traced there.
 
-| drill | what it showed |
-| --- | --- |
-| `no_life_begins_from_a_former_keepers_copy`, seed 17 | "the floors lack tokens", the message of a listed bug |
-| `no_life_begins_from_a_floor_that_the_last_one_has_passed` | None of its 24 schedules met that bug |
-| `a_worker_that_reaches_no_other_costs_two_spares_at_most`, seed 8 | Two restarts beside its two lives |
+| drill | what it showed | cause |
+| --- | --- | --- |
+| `no_life_begins_from_a_former_keepers_copy`, seeds 62 and 73 | "the floors lack tokens" | In seed 62 the new keeper is the leader, so the drill kills all three. That is the listed bug of `a_new_leader_begins_no_life_from_a_former_keepers_copy`, which costs a whole restart |
+| `a_worker_that_reaches_no_other_costs_two_spares_at_most`, seed 12 | a restart beside its two lives | Two workers are blamed for one's broken paths, and "no worker delivers" a floor to a successor. That belongs to the blaming of paths |
+| `a_hold_that_outlasts_a_life` | in 1,000 seeds its planted rule only hung the job | Wrong bytes need a round of holds that ends long after a worker that had answered was replaced. `death_in_a_slow_change` freezes another thread for that, and shows them in 7 seeds of 300 |
 
-The wakes were tried again at 76b10362, after [two faults](../../decisions/store-storms.md) had been repaired. Those three drills then passed, as did all others but one. That proves little, since their schedules had shifted again.
-The one was `a_hold_that_outlasts_a_life`: in 1,000 seeds its planted rule only hung the job, and never gave wrong bytes. That drill must aim better at its race before every lane can be woken, so the wakes are still only in the new drills.
+Two wrong guesses came first: a `set` just as the new life starts showed no wrong bytes in 300 seeds, whether the replay was quick or slow.
+The planted rule keeps its signs, and the earlier drill still runs, with and without it.
