@@ -49,6 +49,6 @@ Each column is one run, in this order, on virtual Zen 4 machines. The bytes were
 
 1. **A few listeners set the lag.** In the first run the mean antenna was written after 0.6 s, and the slowest after 3.4 s throughout. Holders changed about 375 times after the start, against 2,015 at fbd7538b.
    36 warnings took packets for a stepped clock, and 10 for another sample rate. Neither was so.
-2. **Gaps were 3.8% and 5.0% at full size, and 0.6% at half.** They follow the senders: in the first run 7 of the 32 had under 0.05%, and the one whose host withheld most had 26%. So the senders' machines probably dropped most of them.
+2. **Gaps were 3.8% and 5.0% at full size, and 0.6% at half.** They follow the senders: in the first run 7 of the 32 had under 0.05%, and one whose host withheld 1.7 of its 4 cores had 26%. So the senders' machines probably dropped most of them.
 3. **No worker was said to be silent or out of reach.** With relays, streams took 56 new paths, at most 16 in a second, and 2,657 handshakes were abandoned. Without them, at half the load, that was 2 and 975.
    The run with relays was the worst, and 36 of its 57 stalls were on puts, though plain puts were quick. One run does not show that relays caused that.
