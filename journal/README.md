@@ -152,6 +152,8 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The correlator's kernel](decisions/correlator-kernel.md): it gains by needing fewer multiplications, more than by tuning.
 - [The gain solver](decisions/gain-solver.md): rescaled rounds of least squares. Its flagging is **partly replaced** by the next.
 - [Flagging gains](decisions/gains-are-flagged-at-a-fixed-tolerance.md): the tolerance is fixed, and each integration's measured bounds are saved.
+- [Diffuse emission](decisions/diffuse-emission.md): each integration's residuals weigh its baselines. A fixed cut fails compact arrays.
+- [Setting gains and masks](decisions/gains-are-set-in-the-solvers.md): set gains go round the calibration loop, as solved ones do.
 - [The pulse search](decisions/pulse-search.md): its trials spread as the sweep grows, and a verifier measures each candidate.
 - [Doubtful pulses](decisions/doubtful-pulses.md): a pulse must also show within its blocks to be confirmed. It is dumped either way.
 - [Steps in a beam](decisions/a-baseline-stops-at-steps.md): a baseline takes its level only from between them, so lost frames hide no bright pulse.

@@ -29,6 +29,7 @@ impl Client {
             } else if job.submission.network != submission.network {
                 return Err(bad_input(format!("job `{name}` has just been given another network")));
             }
+            SettingChange::check_room(changes, &job.settings).map_err(bad_input)?;
             let mut all = job.settings.clone();
             for change in changes {
                 let change = SettingChange { at: None, counts_all: false, ..change.clone() };

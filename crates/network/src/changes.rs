@@ -24,6 +24,9 @@ pub struct SettingChange {
     /// Its positions count the tokens of all inputs. That is the same for all the changes of a job.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub counts_all: bool,
+    /// Its processes count other tokens than those of a lockstep's step, so it shares a position only with such changes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub apart: bool,
 }
 
 /// How many tokens a process has read when a change takes effect. [`Settings::input`] says which.
@@ -39,7 +42,26 @@ pub enum Positions {
 impl SettingChange {
     /// A change for all the processes of this name or stage.
     pub fn new(processes: String, values: Params, at: Option<Positions>) -> Self {
-        Self { processes, values, at, except: BTreeSet::new(), counts_all: false }
+        Self { processes, values, at, except: BTreeSet::new(), counts_all: false, apart: false }
+    }
+
+    /// Its values for people, with only the length of any long text.
+    pub fn brief_values(&self) -> Params {
+        let brief = |value| long_bytes(value).map_or(value.clone(), |it| format!("({it} bytes)").into());
+        self.values.iter().map(|(key, value)| (key.clone(), brief(value))).collect()
+    }
+
+    /// Refuses long texts, such as tables of gains, once a job's come to too much. Every reader of the log holds them all.
+    pub fn check_room(new: &[Self], earlier: &[Self]) -> Result<()> {
+        const MOST_MIB: usize = 32;
+        let [new, earlier] = [new, earlier]
+            .map(|all| all.iter().flat_map(|it| it.values.values()).filter_map(long_bytes).sum::<usize>());
+        ensure!(
+            new == 0 || new + earlier <= MOST_MIB << 20,
+            "the log keeps up to {MOST_MIB} MiB of a job's long settings; these take {new} bytes, and earlier ones {earlier}. \
+             Start another job with them"
+        );
+        Ok(())
     }
 
     /// Whether it is for the process with this name.
@@ -117,6 +139,10 @@ impl SettingChange {
     }
 }
 
+fn long_bytes(value: &serde_json::Value) -> Option<usize> {
+    value.as_str().map(str::len).filter(|&bytes| bytes > 200)
+}
+
 /// The changes that have their positions, by the name or stage that each is for.
 pub struct Placed<'a>(BTreeMap<&'a str, Vec<(u32, &'a SettingChange)>>);
 
@@ -165,7 +191,8 @@ pub fn schedule(process: &GraphProcess, registry: &Registry, changes: &[SettingC
 
 impl std::fmt::Display for SettingChange {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let values = Vec::from_iter(self.values.iter().map(|(key, value)| format!("{key} = {value}")));
+        let values =
+            Vec::from_iter(self.brief_values().iter().map(|(key, value)| format!("{key} = {value}")));
         write!(f, "`{}` has {}", self.processes, values.join(", "))?;
         match &self.at {
             None => Ok(()),

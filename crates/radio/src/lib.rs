@@ -98,7 +98,11 @@ fn check_integration(blocks: u64) -> Result<()> {
 }
 
 /// The latest `rules` of the kinds that calibrate.
-const RULES: usize = 1;
+const RULES: usize = 2;
+
+/// The last that the gain table differs by. The generators' sky keeps them: it lacks nothing that the later ones allow
+/// for, and its bytes are frozen.
+const SEEDED_RULES: usize = 1;
 
 fn check_rules(rules: usize) -> Result<()> {
     ensure!(rules <= RULES, "this build has no `rules` beyond {RULES}");

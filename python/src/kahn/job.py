@@ -73,15 +73,26 @@ class Job:
         point: Mapping[int, tuple[float, float]] | None = None,
         flag: Iterable[int | str] | str = (),
         unflag: Iterable[int | str] | str = (),
+        mask: Iterable[int] | str = (),
+        unmask: Iterable[int] | str = (),
+        gains: PathLike | None = None,
+        release_gains: bool = False,
         threshold: float | None = None,
     ) -> None:
-        """Changes an observation: points beams at `(ra, dec)` in degrees, flags antennas, or sets the threshold."""
-        flagged, unflagged = (
-            (antennas if isinstance(antennas, str) else ",".join(map(str, antennas))) or None
-            for antennas in (flag, unflag)
-        )
+        """Changes an observation, as the flags of `kahn set` do. Beams are pointed at `(ra, dec)` in degrees."""
+        lists = {
+            name: (items if isinstance(items, str) else ",".join(map(str, items))) or None
+            for name, items in (("flag", flag), ("unflag", unflag), ("mask", mask), ("unmask", unmask))
+        }
         places = " ".join(f"{beam}={float(ra)},{float(dec)}" for beam, (ra, dec) in (point or {}).items())
-        self._call("set", point=places or None, flag=flagged, unflag=unflagged, threshold=threshold)
+        self._call(
+            "set",
+            point=places or None,
+            gains=gains,
+            release_gains=release_gains,
+            threshold=threshold,
+            **lists,
+        )
 
     def stop(self, *, fill_gaps: bool = False, end_short: bool = False, drop_input: bool = False) -> None:
         """Ends the job's sources, so that it saves what it has and finishes. The flags are `kahn stop`'s."""

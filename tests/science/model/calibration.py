@@ -62,6 +62,8 @@ class Sums:
     squares: Real
     terms: Real
     flux: Real
+    lost: Real
+    """`[antenna][antenna]`: what a baseline that was weighed down adds to the gains' leaks."""
 
     @classmethod
     def of(cls, visibilities: Complex, blocks: NDArray[np.int_], models: Complex, applied: Complex) -> "Sums":
@@ -82,6 +84,7 @@ class Sums:
             (weights * abs(visibilities) ** 2 / blocks.clip(1)).sum(axis=1),
             (present - 1.0) * (power > 0),
             flux.clip(0) * blocks.diagonal(),
+            0 * weights,
         )
 
     def __add__(self, other: "Sums") -> "Sums":
@@ -90,15 +93,19 @@ class Sums:
         )
 
     @np.errstate(all="ignore")
-    def responses(self, applied: Complex, quality: NDArray[np.void], own: Fit) -> tuple[Complex, Real]:
-        """What the band's check gets of this channel: distances from 1, and their weights."""
-        is_trusted = is_solved(quality) & (own.power.any() and np.median(own.misfit[own.power > 0]) <= 4)
+    def responses(
+        self, applied: Complex, quality: NDArray[np.void], own: Fit, noise: float
+    ) -> tuple[Complex, Real]:
+        """What the band's check gets of this channel: distances from 1, and their weights. `noise` is the misfit's unit."""
+        is_trusted = is_solved(quality) & (
+            own.power.any() and np.median(own.misfit[own.power > 0]) <= 4 * noise
+        )
         is_trusted &= ~were_wrong(applied, quality, own, or_doubtful=True)
         square = abs(applied) ** 2
         divisor = self.expected @ (square * is_trusted) * square
         distances = self.projected @ (applied * is_trusted) * applied.conj() / divisor - 1
         common = (self.terms - 1) * self.flux * square / self.power
-        variances = (1 + common) * THERMAL / divisor + quality["error"].astype(float) ** 2
+        variances = noise * (1 + common) * THERMAL / divisor + quality["error"].astype(float) ** 2
         variances = variances.clip(abs(distances / 15) ** 2)
         is_made = is_solved(quality) & (divisor > 0)
         errors = 0.04 * 2 ** (np.rint(8 * np.log2(np.sqrt(variances) / 0.04)).clip(-56, 70) / 8)
@@ -106,11 +113,9 @@ class Sums:
         return np.where(is_made, steps * errors / 8, 0), np.where(is_made, errors**-2, 0)
 
     @np.errstate(all="ignore")
-    def fit(self, applied: Complex, priors: Real) -> Fit:
+    def settle(self, applied: Complex, priors: Real) -> tuple[Complex, Real, float, Real]:
         """In `f64`. The rounds work on what is left after the `applied` gains."""
         power, square = _divide(self.power, self.blocks), abs(applied) ** 2
-        if not self.expected.any():
-            return Fit(applied, np.full(len(power), np.inf), power, power * 0)
         projected = self.projected * np.outer(applied.conj(), applied)
         expected = self.expected * np.outer(square, square)
         update, divisor, change = _settle(projected, expected, np.sqrt(power / square).astype(complex))
@@ -119,6 +124,14 @@ class Sums:
         ratios, turns = _tie(projected * both / THERMAL, expected * abs(both) ** 2 / THERMAL, totals, priors)
         if (turns != 1).any():
             update, divisor, change = _settle(projected, expected, update * turns)
+        return update, divisor, change, ratios
+
+    @np.errstate(all="ignore")
+    def fit(self, applied: Complex, priors: Real) -> Fit:
+        power, square = _divide(self.power, self.blocks), abs(applied) ** 2
+        if not self.expected.any():
+            return Fit(applied, np.full(len(power), np.inf), power, power * 0)
+        update, divisor, change, ratios = self.settle(applied, priors)
         freedom = self.terms - 2 + 1 / np.count_nonzero(power)
         misfit = (self.squares - abs(update) ** 2 * divisor).clip(0) / (freedom * THERMAL) * (divisor > 0)
         own = _divide(misfit.clip(1) * THERMAL, divisor)
@@ -224,7 +237,8 @@ def doubt(
 class Estimates:
     """What is known of one channel's gains. It leaves out the rules that take a minute or more to matter."""
 
-    def __init__(self, antennas: int) -> None:
+    def __init__(self, antennas: int, *, is_tapered: bool) -> None:
+        self.is_tapered, self.leak = is_tapered, np.zeros(antennas)
         self.gain, self.trend = np.zeros((2, antennas), complex)
         self.power, self.age = np.zeros((2, antennas))
         self.courses, self.seconds = Courses.new(self.gain, self.age, 1), 0.0
@@ -260,24 +274,34 @@ class Estimates:
         self.courses.state *= turn
 
     @np.errstate(all="ignore")
-    def update(self, sums: Sums, applied: Complex, seconds: float) -> Fit:
-        """Takes in an integration, and gives its own fit."""
+    def wait(self, seconds: float) -> Real:
+        """Lets an integration go by, and gives the gains' relative variances."""
         self.age, self.seconds = self.age + seconds, seconds
         self.pooled = seconds + (self.pooled if self.pool else 0)
-        priors = self.variance_now() / abs(self.gain) ** 2
-        own = sums.fit(applied, priors)
-        if not sums.expected.any() or np.median(own.misfit[own.power > 0]) > 4:
-            if self._take_in(own, seconds):
+        return self.variance_now() / abs(self.gain) ** 2
+
+    @property
+    def noise(self) -> float:
+        """The unit in which a misfit spoils a fit."""
+        return max(self.misfit, 1) if self.is_tapered and np.isfinite(self.misfit) else 1
+
+    @np.errstate(all="ignore")
+    def update(self, sums: Sums, applied: Complex, priors: Real) -> Fit:
+        """Takes in that integration, and gives its own fit."""
+        own, square = sums.fit(applied, priors), abs(applied) ** 2
+        leaks = _divide(sums.lost @ square, sums.expected @ square)
+        if not sums.expected.any() or np.median(own.misfit[own.power > 0]) > 4 * self.noise:
+            if self._take_in(own, leaks, self.seconds):
                 self.pool = None
             return own
         new = (self.pool + sums).fit(applied, priors) if self.pool else own
         self.pool = self.pool + sums if self.pool else sums
         if np.count_nonzero(new.is_usable & (new.variance <= RIPE * abs(new.gain) ** 2)) >= 3:
-            self._take_in(new, self.pooled)
+            self._take_in(new, leaks, self.pooled)
             self.pool = None
         return own
 
-    def _take_in(self, new: Fit, seconds: float) -> bool:
+    def _take_in(self, new: Fit, leaks: Real, seconds: float) -> bool:
         is_usable, old = new.is_usable, self.variance_now(seconds)
         if np.count_nonzero(is_usable) < 3:
             return False
@@ -327,6 +351,7 @@ class Estimates:
             (1 - share) ** n * own + share**n * more
             for n, own, more in zip((1, 2, 2), self.excess, new.excess, strict=True)
         ]
+        self.leak[has] = (leaks * _noise(new.excess))[has]
         self.excess[:, has] = np.array(averaged)[:, has]
         self.gain[has], self.variance[has] = gain[has], variance[has]
         self.trend[has] = np.where(is_fresh | is_followed, 0, trend)[has]
@@ -340,7 +365,8 @@ class Estimates:
 
     def _bias(self) -> Real:
         """The relative variance that does not average down."""
-        (sizes, variances, growths), shared = self.excess[:, self.is_known], 0.0
+        units = _noise(self.excess) if self.is_tapered else np.ones(len(self.gain))
+        (sizes, variances, growths), shared = (self.excess / [units, units**2, units])[:, self.is_known], 0.0
         if len(sizes) and (noise := np.median(variances)):
             weights = noise / variances.clip(noise)
             mean, count = np.average(sizes, weights=weights), weights.sum()
@@ -352,7 +378,9 @@ class Estimates:
                 lobe = 2 + (height + min(height + 3 / count, 0.6) - 2) / (1 + count * chance**2 / 2)
                 shared = lobe * (size + certain * 4 / max(count - 3, 1) ** 2)
         sizes, variances, growths = self.excess
-        return np.asarray((sizes - 3 * np.sqrt(variances + growths * sizes.clip(0))).clip(shared))
+        return np.asarray(
+            (sizes - 3 * np.sqrt(variances + growths * sizes.clip(0))).clip(shared * units) + self.leak
+        )
 
     @np.errstate(all="ignore")
     def solutions(self) -> tuple[Complex, NDArray[np.void]]:
@@ -406,6 +434,11 @@ def choose_phase(polarisations: list[Estimates]) -> None:
     turn = np.sign(sum(own.coming()[0][own.is_known].sum() for own in polarisations)).conj() or 1
     for own in polarisations:
         own.turn(turn)
+
+
+def _noise(excess: Real) -> Real:
+    """The relative variance that noise gives one fit."""
+    return _divide(2 * excess[1], excess[2])
 
 
 def _divide(dividend: Any, divisor: NDArray[Any]) -> NDArray[Any]:

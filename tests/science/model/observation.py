@@ -12,6 +12,7 @@ from . import calibration, rfi, search
 from .filter_bank import TAPS
 from .sky import Sky
 from .strays import strays
+from .taper import tapered
 from .units import BLOCK_VALUES, SPECTRA, VALUE_SPECTRA
 
 FilterBank = Callable[[NDArray[np.int8]], NDArray[np.complex128]]
@@ -67,7 +68,7 @@ def observe(
     length, estimates = (
         manifest["integration_blocks"],
         {
-            (channel, side.start): calibration.Estimates(count // len(sides))
+            (channel, side.start): calibration.Estimates(count // len(sides), is_tapered=manifest["wideband"])
             for channel in range(band.channels)
             for side in sides
         },
@@ -137,10 +138,13 @@ def observe(
                 new = calibration.Sums.of(
                     sums[channel, side, side], shared_blocks[channel, side, side], model, own
                 )
-                last_misfit = estimate.misfit
-                fit = estimate.update(new, own, length * band.block_seconds)
+                last_misfit, noise = estimate.misfit, estimate.noise
+                priors = estimate.wait(length * band.block_seconds)
+                if estimate.is_tapered:
+                    new = tapered(new, own, np.array(manifest["positions"]), priors, noise)
+                fit = estimate.update(new, own, priors)
                 distances[side, channel], strengths[side, channel] = new.responses(
-                    own, quality[side, channel], fit
+                    own, quality[side, channel], fit, noise
                 )
                 is_fresh[side, channel], stated = estimate.age == 0, quality[side, channel]
                 is_wrong = calibration.were_wrong(own, stated, fit)

@@ -70,10 +70,19 @@ impl Set {
                      if it still runs, use `--mend`",
                     change.processes
                 ))),
-                false => Ok(change.to_string()),
+                false => Ok(self.describe(change)),
             });
         }
+        lines.dedup_by(|one, other| matches!((one, other), (Ok(one), Ok(other)) if one == other));
         Ok(lines)
+    }
+
+    fn describe(&self, change: &SettingChange) -> String {
+        #[cfg(feature = "radio")]
+        if let Some(line) = self.observation.describe(change) {
+            return line;
+        }
+        change.to_string()
     }
 
     fn changes(&self, network: &Network) -> Result<Vec<SettingChange>> {

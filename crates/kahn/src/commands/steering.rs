@@ -1,10 +1,13 @@
 //! The flags of `set` that only an observation has.
 
+use std::path::PathBuf;
+
 use anyhow::{Context, Result};
 use clap::Args;
 use kahn_network::Network;
-use kahn_network::changes::SettingChange;
+use kahn_network::changes::{Positions, SettingChange};
 use kahn_radio::Instrument;
+use kahn_radio::units::SOLUTION_DELAY;
 use serde::Deserialize;
 
 use super::instrument_of;
@@ -22,6 +25,18 @@ pub struct Steering {
     /// Give these antennas their weight again
     #[arg(long, value_name = "ANTENNAS", value_delimiter = ',', help_heading = OBSERVATION)]
     unflag: Vec<String>,
+    /// Give these channels no weight, such as 7,40-52
+    #[arg(long, value_name = "CHANNELS", value_delimiter = ',', help_heading = OBSERVATION)]
+    mask: Vec<String>,
+    /// Give these channels their weight again
+    #[arg(long, value_name = "CHANNELS", value_delimiter = ',', help_heading = OBSERVATION)]
+    unmask: Vec<String>,
+    /// Apply the gains of this calfits file, until others are set or they are released
+    #[arg(long, value_name = "FILE", help_heading = OBSERVATION)]
+    gains: Option<PathBuf>,
+    /// Go back to the gains that are solved, or that the array file holds
+    #[arg(long, conflicts_with = "gains", help_heading = OBSERVATION)]
+    release_gains: bool,
     /// The least signal-to-noise ratio of a candidate
     #[arg(long, value_name = "SNR", help_heading = OBSERVATION)]
     threshold: Option<f64>,
@@ -53,6 +68,26 @@ impl Steering {
             instrument()?;
             changes.extend(Instrument::set_threshold(threshold));
         }
+        if !self.mask.is_empty() || !self.unmask.is_empty() {
+            changes.push(instrument()?.mask(&self.mask, &self.unmask)?);
+        }
+        if let Some(path) = &self.gains {
+            changes.extend(instrument()?.hold_gains(path)?);
+        }
+        if self.release_gains {
+            instrument()?;
+            changes.push(Instrument::release_gains());
+        }
         Ok(changes)
+    }
+
+    /// What to say of a change of gains that has been made, which is the same for every channel's.
+    pub fn describe(&self, change: &SettingChange) -> Option<String> {
+        let &Positions::All(solved) = change.at.as_ref().filter(|_| change.apart)? else { return None };
+        let gains = self
+            .gains
+            .as_ref()
+            .map_or("the night's own gains".into(), |path| format!("the gains of {}", path.display()));
+        Some(format!("{gains} apply from integration {} on", solved + SOLUTION_DELAY))
     }
 }

@@ -11,6 +11,9 @@
 //! **An antenna that stands out** is a stray even if the fit is not spoilt: its misfit is over four times the median, and
 //! its own gain leaves its baselines over 14% off.
 //!
+//! **Emission that the model lacks** is [weighed down](super::least_squares::taper) first, under rules 2. The 4 above
+//! then counts in units of the last misfit that was taken in, and so do the checks' variances.
+//!
 //! # How well the errors are stated
 //!
 //! Over random arrays of 6 to 11 antennas (`cargo test -p kahn-radio calibration -- --nocapture`):
@@ -32,6 +35,7 @@ use super::band_check::Check;
 use super::estimates::{Estimates, GOOD, is_usable};
 use super::fluxes::refitted;
 use super::hindsight::{doubtful_gains, wrong_gains};
+use super::least_squares::taper::Tapered;
 use super::least_squares::{FEWEST_ANTENNAS, Fit, Sums};
 use super::presence::Presence;
 use super::sky_model::ModelSource;
@@ -39,6 +43,7 @@ use super::solution::Solution;
 use super::strays::strays;
 use crate::elements::Cf32;
 use crate::median;
+use crate::sky::Position;
 
 /// A fit is ripe once enough antennas have this relative variance: an error of 14%. Among noisier fits, only those that
 /// chance has made too large would seem usable.
@@ -64,6 +69,7 @@ pub struct Integration<'a> {
     pub measured: &'a [Complex32],
     pub presence: &'a [Presence<'a>],
     pub model: &'a [ModelSource],
+    pub positions: &'a [Position],
     pub applied: &'a [Solution],
     pub seconds: f32,
 }
@@ -80,9 +86,11 @@ impl Verdicts {
     fn of(sums: &Sums, applied: &[Solution], fits: &[Option<Fit>], usual_misfit: f32, rules: usize) -> Self {
         let mut misfits = Vec::from_iter(fits.iter().flatten().map(|fit| fit.misfit));
         let middle = median(&mut misfits).unwrap_or_default();
-        let is_spoilt = middle > SPOILT;
+        // A real sky always has more than the model, and only what is new is a sign of trouble.
+        let noise = if rules >= 2 { usual_misfit } else { 1.0 };
+        let is_spoilt = middle > SPOILT * noise;
         let mut strays =
-            if is_spoilt { strays(sums, applied, usual_misfit) } else { vec![false; fits.len()] };
+            if middle > SPOILT { strays(sums, applied, usual_misfit) } else { vec![false; fits.len()] };
         // In a large array, a few such antennas hardly show in the others' misfits.
         let stands_out = |fit: &Fit| {
             fit.misfit > SPOILT * middle.max(1.0)
@@ -94,7 +102,8 @@ impl Verdicts {
         let wrong = [wrong_gains(applied, fits), doubtful_gains(applied, fits), strays];
         let trusted =
             |(solution, is_off): (&Solution, &bool)| solution.quality.is_solved() && !is_spoilt && !is_off;
-        let responses = sums.responses(&Vec::from_iter(applied.iter().zip(&wrong[1]).map(trusted)));
+        let mut responses = sums.responses(&Vec::from_iter(applied.iter().zip(&wrong[1]).map(trusted)));
+        responses.iter_mut().flatten().for_each(|(_, variance)| *variance *= noise);
         Self { is_spoilt, wrong, responses }
     }
 }
@@ -110,7 +119,7 @@ impl Calibration {
     /// what the band's check needs. If it `may_pool`, one that is too noisy is summed with the next ones first. `rules`
     /// are the [solver's](super::solver::Solver::rules).
     pub fn update(&mut self, integration: &Integration, may_pool: bool, rules: usize) -> Vec<(u8, Check)> {
-        let &Integration { measured, presence, model, applied, seconds } = integration;
+        let &Integration { measured, presence, model, positions, applied, seconds } = integration;
         let gains = Vec::from_iter(applied.iter().map(|solution| solution.gain));
         self.estimates.pass(presence.iter().map(|&own| own.shared_with(own) > 0), seconds);
         let priors = self.estimates.variances();
@@ -124,9 +133,17 @@ impl Calibration {
         let (usual_powers, usual_misfit) = (self.estimates.powers(), self.estimates.usual_misfit());
         let judge =
             |sums: &Sums, fits: &[Option<Fit>]| Verdicts::of(sums, applied, fits, usual_misfit, rules);
+        let taper =
+            |sums: &Sums| (rules >= 2).then(|| sums.tapered(positions, &priors, SPOILT * usual_misfit));
         let mut changed = None;
         let mut verdicts = Sums::of(measured, presence, model, |sums| {
+            let tapered = taper(sums);
+            let sums = tapered.as_ref().map_or(sums, |it| &it.sums);
             let own = fit(sums);
+            let take_in = |estimates: &mut Estimates, fits: Vec<_>, seconds| {
+                let leaks = tapered.as_ref().map(|tapered| leaks(tapered, &fits));
+                estimates.take_in(fits, leaks.as_deref(), seconds)
+            };
             let verdicts = judge(sums, &own);
             if verdicts.is_spoilt && rules >= 1 {
                 changed = refitted(integration, &usual_powers, usual_misfit);
@@ -137,7 +154,7 @@ impl Calibration {
             }
             if !may_pool || verdicts.is_spoilt || sums.is_empty() || self.pool.is_none() && is_ripe(&own) {
                 self.pool.take_if(|pool| pool.seconds >= LONGEST_POOL);
-                if self.estimates.take_in(own, seconds) {
+                if take_in(&mut self.estimates, own, seconds) {
                     self.pool = None;
                 }
                 return verdicts;
@@ -154,7 +171,7 @@ impl Calibration {
                 }
             };
             if is_ripe(&fits) || pool.seconds >= LONGEST_POOL {
-                self.estimates.take_in(fits, pool.seconds);
+                take_in(&mut self.estimates, fits, pool.seconds);
             } else {
                 self.pool = Some(pool);
             }
@@ -162,7 +179,11 @@ impl Calibration {
         });
         if let Some(model) = changed {
             // The other fluxes rest on the applied gains, so they cannot bound those gains' errors.
-            verdicts.wrong = Sums::of(measured, presence, &model, |sums| judge(sums, &fit(sums)).wrong);
+            verdicts.wrong = Sums::of(measured, presence, &model, |sums| {
+                let tapered = taper(sums);
+                let sums = tapered.as_ref().map_or(sums, |it| &it.sums);
+                judge(sums, &fit(sums)).wrong
+            });
         }
         let Verdicts { wrong, responses, .. } = verdicts;
         let checks = responses.into_iter().zip(applied).zip(self.estimates.are_fresh()).map(
@@ -179,6 +200,12 @@ impl Calibration {
         };
         (0..applied.len()).map(verdict).zip(checks).collect()
     }
+}
+
+/// The relative variance that each gain has from the emission that was weighed down. It does not average down.
+fn leaks(tapered: &Tapered, fits: &[Option<Fit>]) -> Vec<f32> {
+    let leak = |(leak, fit): (&f32, &Option<Fit>)| leak * fit.map_or(0.0, |it| it.excess.noise());
+    tapered.leaks.iter().zip(fits).map(leak).collect()
 }
 
 fn is_ripe(fits: &[Option<Fit>]) -> bool {

@@ -187,12 +187,30 @@ pub fn is_usable(fit: &Fit) -> bool {
     fit.variance <= USABLE * power && fit.power <= 0.8 * MOST_POWER * power
 }
 
+/// What is kept of the last fit that was taken in.
+#[derive(Default, Serialize, Deserialize)]
+enum Last {
+    #[default]
+    Nothing,
+    Misfit(f32),
+    /// Also the relative variance that each gain has from emission on baselines that were weighed down.
+    Tapered(f32, Token<f32>),
+}
+
+impl Last {
+    fn misfit(&self) -> Option<f32> {
+        match *self {
+            Self::Nothing => None,
+            Self::Misfit(misfit) | Self::Tapered(misfit, _) => Some(misfit),
+        }
+    }
+}
+
 /// One channel's gains.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Estimates {
     antennas: Token<Estimate>,
-    /// That of the last fit that was taken in.
-    misfit: Option<f32>,
+    last: Last,
     /// Seconds of fits in a row that have been taken for interference.
     doubt: f32,
     /// Those of an integration.
@@ -238,8 +256,8 @@ impl Estimates {
     }
 
     /// Takes in the fits of the last so many seconds, and tells whether they were of use. An antenna that had no block
-    /// has `None`.
-    pub fn take_in(&mut self, mut fits: Vec<Option<Fit>>, seconds: f32) -> bool {
+    /// has `None`. `leaks` are the relative variances that [tapered](super::least_squares::taper) fits have in common.
+    pub fn take_in(&mut self, mut fits: Vec<Option<Fit>>, leaks: Option<&[f32]>, seconds: f32) -> bool {
         let mut misfits: Vec<_> =
             fits.iter().flatten().filter(|fit| is_usable(fit)).map(|fit| fit.misfit).collect();
         let Some(misfit) = median(&mut misfits).filter(|_| misfits.len() >= FEWEST_ANTENNAS) else {
@@ -249,7 +267,14 @@ impl Estimates {
             self.ignore(seconds);
             return false;
         }
-        (self.misfit, self.doubt) = (Some(misfit), 0.0);
+        self.doubt = 0.0;
+        self.last = leaks.map_or(Last::Misfit(misfit), |leaks| {
+            let leak = |at: usize| match fits[at].is_some_and(|fit| fit.variance.is_finite()) {
+                true => leaks[at],
+                false => self.leak(at),
+            };
+            Last::Tapered(misfit, Token::from_slice(&Vec::from_iter((0..fits.len()).map(leak))))
+        });
 
         let turn = self.turn_to_match(&fits, seconds).unwrap_or_else(|| {
             // With no known antenna in common, nothing ties the old phases to the new. They are only kept near.
@@ -267,6 +292,10 @@ impl Estimates {
             }
         }
         true
+    }
+
+    fn leak(&self, antenna: usize) -> f32 {
+        if let Last::Tapered(_, leaks) = &self.last { leaks[antenna] } else { 0.0 }
     }
 
     /// Passes over the fits of the last so many seconds.
@@ -313,7 +342,7 @@ impl Estimates {
 
     /// What fits have lately left unexplained, and at least what noise does.
     pub fn usual_misfit(&self) -> f32 {
-        self.misfit.unwrap_or_default().max(1.0)
+        self.last.misfit().unwrap_or_default().max(1.0)
     }
 
     /// While fits are ignored, or if the gains `are_held`, these solutions know nothing of what has cast doubt on their
@@ -345,7 +374,7 @@ impl Estimates {
             excess
                 / (estimate.variance_now(seconds) / estimate.gain.norm_sqr() + fit.relative_variance()).sqrt()
         };
-        self.misfit.is_some_and(|usual| misfit > 4.0 * usual.max(1.0))
+        self.last.misfit().is_some_and(|usual| misfit > 4.0 * usual.max(1.0))
             || loudness > 1.0 && usual(&amplitude).is_some_and(|errors| errors > 2.0)
     }
 
@@ -370,11 +399,16 @@ impl Estimates {
     pub fn solutions(&self) -> Vec<Solution> {
         let is_calibrated = self.antennas.iter().any(Estimate::was_good);
         let known = self.antennas.iter().filter(|estimate| estimate.is_known() && estimate.power > 0.0);
-        let excess = Excess::shared(&Vec::from_iter(known.clone().map(|estimate| estimate.excess)));
+        let excesses = Vec::from_iter(known.clone().map(|estimate| estimate.excess));
+        let (even, by_noise) = match self.last {
+            Last::Tapered(..) => (0.0, Excess::shared_by_noise(&excesses)),
+            _ => (Excess::shared(&excesses), 0.0),
+        };
         let usual_noise = median(&mut known.map(Estimate::noise).collect::<Vec<_>>()).unwrap_or_default();
-        let solution = |estimate: &Estimate| {
+        let solution = |(antenna, estimate): (usize, &Estimate)| {
             let (gain, of_drift) = self.coming(estimate);
-            let bias = estimate.excess.bias(excess) + of_drift;
+            let shared = even + by_noise * estimate.excess.noise();
+            let bias = estimate.excess.bias(shared) + self.leak(antenna) + of_drift;
             let variance = estimate.variance_now(0.0) + bias * estimate.gain.norm_sqr();
             let distance = (estimate.gain - 1.0).norm_sqr();
             if !estimate.is_known() {
@@ -400,7 +434,7 @@ impl Estimates {
                 }
             }
         };
-        self.antennas.iter().map(solution).collect()
+        self.antennas.iter().enumerate().map(solution).collect()
     }
 }
 
@@ -440,7 +474,7 @@ mod tests {
         let mut estimates = Estimates::default();
         for fits in [fits(|_, fit| Some(fit))].into_iter().chain(later) {
             estimates.pass(fits.iter().map(Option::is_some), 10.0);
-            estimates.take_in(fits, 10.0);
+            estimates.take_in(fits, None, 10.0);
             Estimates::choose_phase(&mut [&mut estimates]);
         }
         estimates.solutions()
@@ -487,7 +521,7 @@ mod tests {
                         .then(|| Fit { gain: fit.gain * Complex32::cis(twist * n as f32), ..fit })
                 });
                 estimates.pass(fits.iter().map(Option::is_some), 10.0);
-                estimates.take_in(fits, 10.0);
+                estimates.take_in(fits, None, 10.0);
             }
             cross.hold(&x, &mut y);
             Estimates::choose_phase(&mut [&mut x, &mut y]);

@@ -53,6 +53,21 @@ impl Excess {
         self.growth = rest * rest * self.growth + share * share * new.growth;
     }
 
+    /// The relative variance that noise gives one fit.
+    pub fn noise(self) -> f32 {
+        if self.growth > 0.0 { 2.0 * self.variance / self.growth } else { 0.0 }
+    }
+
+    /// [`Self::shared`] for each unit of an antenna's [noise](Self::noise). Where baselines have unequal weights, so have the
+    /// antennas, and that is no side lobe.
+    pub fn shared_by_noise(all: &[Self]) -> f32 {
+        let relative = all.iter().filter(|own| own.noise() > 0.0).map(|&own| {
+            let unit = 1.0 / own.noise();
+            Self { size: own.size * unit, variance: own.variance * unit * unit, growth: own.growth * unit }
+        });
+        Self::shared(&Vec::from_iter(relative))
+    }
+
     /// The relative variance that these antennas' excesses show in all of their gains.
     pub fn shared(all: &[Self]) -> f32 {
         let usual =

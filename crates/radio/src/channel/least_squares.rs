@@ -29,6 +29,8 @@
 //! Multiplied by the gain that was applied, `u` is the antenna's fit. It is *usable* if its error is at most
 //! 25%, and if it would leave the antenna with at most 40 times the nominal noise.
 
+pub mod taper;
+
 use std::array::from_fn;
 use std::cell::RefCell;
 
@@ -128,6 +130,13 @@ pub struct Sums {
     /// Those below the diagonal, row by row, each row padded with zeros to whole lanes. None if nothing can be fitted.
     baselines: Vec<Terms>,
     antennas: Vec<Share>,
+}
+
+/// The last round's sums, the square of the relative change that it made, and each antenna's `ratio`.
+struct Settled {
+    sums: Vec<(Complex32, f32)>,
+    change: f32,
+    ratios: Vec<f32>,
 }
 
 thread_local! {
@@ -240,17 +249,7 @@ impl Sums {
         if self.is_empty() {
             return fits;
         }
-        let start = fits.iter().map(|fit| Complex32::from(fit.map_or(0.0, |fit| fit.power.sqrt()))).collect();
-        let (mut sums, mut change) = settle(&self.baselines, start);
-        let Some(Ties { variances, turns }) = self.ties(&sums, priors) else { return fits };
-        let ratios = sums.iter().zip(variances).map(|(sum, variance)| variance as f32 * total_weight(sum));
-        let ratios = Vec::from_iter(ratios);
-        if let Some(turns) = turns {
-            let turned =
-                |(sum, turn): (_, Complex64)| quotient(sum) * Complex32::new(turn.re as f32, turn.im as f32);
-            (sums, change) = settle(&self.baselines, sums.iter().zip(turns).map(turned).collect());
-        }
-
+        let Some(Settled { sums, change, ratios }) = self.settled(priors) else { return fits };
         let present = fits.iter().flatten().count() as f32;
         let keenness = fits
             .iter()
@@ -287,6 +286,20 @@ impl Sums {
             }
         }
         fits
+    }
+
+    fn settled(&self, priors: &[f32]) -> Option<Settled> {
+        let start = |share: &Share| Complex32::from((share.power / share.blocks.max(1.0)).sqrt());
+        let (mut sums, mut change) = settle(&self.baselines, self.antennas.iter().map(start).collect());
+        let Ties { variances, turns } = self.ties(&sums, priors)?;
+        let ratios = sums.iter().zip(variances).map(|(sum, variance)| variance as f32 * total_weight(sum));
+        let ratios = Vec::from_iter(ratios);
+        if let Some(turns) = turns {
+            let turned =
+                |(sum, turn): (_, Complex64)| quotient(sum) * Complex32::new(turn.re as f32, turn.im as f32);
+            (sums, change) = settle(&self.baselines, sums.iter().zip(turns).map(turned).collect());
+        }
+        Some(Settled { sums, change, ratios })
     }
 
     /// Each antenna's response over what the model expects, if the `trusted` others' gains are 1, and its

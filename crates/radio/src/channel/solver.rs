@@ -17,8 +17,8 @@ use super::presence::Presence;
 use super::sky_model::sky_model;
 use super::solution::Solution;
 use crate::band::{Band, is};
-use crate::elements::Cf32;
-use crate::given::Given;
+use crate::elements::{Cf32, Quality};
+use crate::given::{Given, PackedGains};
 use crate::sky::{Field, Layout, Source};
 use crate::units::SOLUTION_DELAY;
 use crate::{check_integration, check_rules};
@@ -46,9 +46,13 @@ pub struct Solver {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub given: Option<Given>,
     /// With 1, a held gain that an integration contradicts is withdrawn, listed sources that change cost no antenna its
-    /// weight, and one whose misfit stands out has none. The nights of earlier releases replay with 0.
+    /// weight, and one whose misfit stands out has none. With 2, baselines that see emission which the model lacks count
+    /// for less. The nights of earlier releases replay with the number that they began with, or 0.
     #[serde(default, skip_serializing_if = "is::<0>")]
     pub rules: usize,
+    /// Gains that an operator has set, which are applied in place of any others. Each input's is over its given one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held: Option<PackedGains>,
 }
 
 /// The error that a given gain is taken to have at the start.
@@ -103,6 +107,17 @@ impl Solver {
         chosen.in_channel(self.band, self.channel)
     }
 
+    /// The same, unless an operator has set the gains.
+    fn overrule(&self, input: usize, chosen: Solution) -> Solution {
+        let Some(PackedGains(held)) = &self.held else { return chosen };
+        let (mut gain, mut quality) = (held[input], Quality { error: GIVEN_ERROR, ..Solution::NONE.quality });
+        if gain == Complex32::ZERO {
+            (gain, quality) = (Solution::NONE.gain, Solution::NONE.quality);
+            quality.beam_weight *= u16::from(held.iter().all(|&other| other == Complex32::ZERO));
+        }
+        Solution { gain, quality, ..chosen }.in_channel(self.band, self.channel)
+    }
+
     /// Each polarisation's solutions.
     fn solve(&self, state: &mut Solving, polarisations: &[Integration]) -> Vec<Vec<Solution>> {
         let own = state.calibrations.iter_mut().zip(polarisations);
@@ -124,6 +139,7 @@ impl Solver {
 impl Kind for Solver {
     const NAME: &str = "gain_solver";
     const KEEPS_TIME: bool = true;
+    const SETTINGS: Settings = Settings::named(&["held"]);
     const VERSION: u32 = 6;
     type State = Solving;
     type Input = (Token<Cf32>, Token<u64>);
@@ -133,6 +149,11 @@ impl Kind for Solver {
         crate::check_channel(self.band, self.channel)?;
         check_integration(self.integration)?;
         check_rules(self.rules)?;
+        let is_usable = |gain: &Complex32| gain.norm_sqr().is_normal() || *gain == Complex32::ZERO;
+        ensure!(
+            self.held.as_ref().is_none_or(|held| held.0.len() == inputs && held.0.iter().all(is_usable)),
+            "`held` needs a finite gain for each input"
+        );
         let (antennas, blocks) = (self.layout.antennas(), self.integration as f64);
         let [solution_bytes, weight_bytes] =
             [size_of::<Solution>(), size_of::<u16>()].map(|size| inputs * size);
@@ -152,9 +173,14 @@ impl Kind for Solver {
         }
         declare.scratch_bytes =
             least_squares::scratch_bytes(antennas) + visibility_bytes * 3 / 4 * (self.band.polarisations - 1);
+        if self.rules >= 2 {
+            declare.state_bytes += inputs * size_of::<f32>();
+            declare.scratch_bytes += least_squares::taper::scratch_bytes(antennas);
+        }
+        let each = if self.rules >= 2 { 0.04 } else { 0.016 };
         declare.cost = self
             .band
-            .cost(self.band.polarisations as f64 * (20.0 + 0.016 * baseline_count(antennas) as f64) / blocks);
+            .cost(self.band.polarisations as f64 * (20.0 + each * baseline_count(antennas) as f64) / blocks);
         Ok(())
     }
 
@@ -171,8 +197,8 @@ impl Kind for Solver {
         let presence: Vec<_> = presence.chunks(Presence::words(self.integration)).map(Presence).collect();
         let (first, span) = (state.count * self.integration, Presence::span(&presence));
         let blocks = first + span.start..first + span.end;
-        let model =
-            sky_model(self.band, self.channel, &self.field.catalogue(), &self.layout.positions(), blocks);
+        let positions = self.layout.positions();
+        let model = sky_model(self.band, self.channel, &self.field.catalogue(), &positions, blocks);
         let applied = match state.count >= SOLUTION_DELAY {
             true => state.latest.pop_front().context("the applied gains are lost")?,
             false => Token::from_slice(&Vec::from_iter(
@@ -198,6 +224,7 @@ impl Kind for Solver {
             measured,
             presence,
             model: &model,
+            positions: &positions,
             applied,
             seconds,
         });
@@ -205,7 +232,9 @@ impl Kind for Solver {
         drop(parts);
         let elapsed = (state.count + 1) as f32 * seconds;
         let chosen = |solved: &[Vec<Solution>]| {
-            let choose = |input| self.choose(input, solved[input % count][input / count], elapsed);
+            let choose = |input| {
+                self.overrule(input, self.choose(input, solved[input % count][input / count], elapsed))
+            };
             Vec::from_iter(
                 (0..count).map(|first| Vec::from_iter((first..applied.len()).step_by(count).map(choose))),
             )
@@ -216,7 +245,8 @@ impl Kind for Solver {
             ))
         };
         state.latest.push_back(by_input(&chosen(&solved)));
-        let are_held = self.rules >= 1 && self.given.as_ref().is_some_and(|given| given.hold);
+        let are_held =
+            self.held.is_some() || self.rules >= 1 && self.given.as_ref().is_some_and(|given| given.hold);
         if are_held {
             solved = chosen(&solved);
         }
@@ -224,6 +254,17 @@ impl Kind for Solver {
             own.estimates.withdraw_doubted(solutions, are_held);
         }
         let mut solutions = by_input(&if are_held { solved } else { chosen(&solved) });
+        if are_held {
+            // What spoke against the last gains says nothing of new ones.
+            let kept = state.latest.back().expect("they were just kept");
+            for ((sent, kept), applied) in
+                solutions.make_mut().iter_mut().zip(kept.iter()).zip(applied.iter())
+            {
+                if kept.gain != applied.gain {
+                    sent.quality = kept.quality;
+                }
+            }
+        }
         // The masks of the weights know of no solution for the first integrations, so they learn it here.
         for &input in
             self.given.iter().filter(|_| state.count < SOLUTION_DELAY).flat_map(|given| &given.lacking)

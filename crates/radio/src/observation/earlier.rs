@@ -13,11 +13,14 @@ use crate::channel::gain_table::GainTable;
 use crate::channel::solver::Solver;
 use crate::search::baseline::{POWERS_IN, STOKES};
 
+/// The key that counts what a kind has learnt.
+const RULES: &str = "rules";
+
 /// The keys that turn on what a kind has learnt since its version was last raised.
 const LATER_KEYS: [(&str, &[&str]); 4] = [
-    (Solver::NAME, &["rules"]),
+    (Solver::NAME, &[RULES]),
     (Solver::NAME, &["given", "prior"]),
-    (GainTable::NAME, &["rules"]),
+    (GainTable::NAME, &[RULES]),
     (Beamformer::NAME, &["lacking"]),
 ];
 
@@ -32,8 +35,11 @@ pub fn as_begun(mut network: Network, stored: &Network) -> Network {
             let new = (tables.iter()).try_fold(&mut process.params, |table, &name| {
                 table.get_mut(name).and_then(Value::as_object_mut)
             });
-            if let Some((_, new)) = old.zip(new).filter(|(old, _)| !old.contains_key(*key)) {
-                new.remove(*key);
+            let Some((old, new)) = old.zip(new) else { continue };
+            match old.get(*key) {
+                None => _ = new.remove(*key),
+                Some(number) if *key == RULES => _ = new.insert(RULES.into(), number.clone()),
+                Some(_) => {}
             }
         }
     }
@@ -80,6 +86,14 @@ mod tests {
         for begun in [&earlier, &today] {
             assert!(stored(&as_begun(today.clone(), &stored(begun))) == stored(begun));
         }
+    }
+
+    #[test]
+    fn a_night_keeps_the_number_of_its_rules() {
+        let (mut today, earlier) = (network(""), network(""));
+        let solvers = today.processes.iter_mut().filter(|process| process.kind == Solver::NAME);
+        solvers.for_each(|solver| solver.params[RULES] = crate::RULES.into());
+        assert!(today != earlier && stored(&as_begun(today, &stored(&earlier))) == stored(&earlier));
     }
 
     #[test]

@@ -6,10 +6,10 @@ use std::path::{Path, PathBuf};
 use kahn_process::prelude::*;
 use num_complex::Complex32;
 
-use super::Instrument;
 use super::antennas::{Antenna, describe};
 use super::fits::Unit;
 use super::geodesy::Place;
+use super::{Instrument, Labels};
 use crate::given::{GivenGains, PackedGains};
 
 /// Outside these amplitudes, an input's samples would be all rounding or all saturation.
@@ -43,6 +43,19 @@ impl GainFile {
             hold: self.hold || instrument.field.catalogue().sources.is_empty(),
         })
     }
+}
+
+/// The same for a night that has begun, whose array file may be gone.
+pub(super) fn read_later(path: &Path, instrument: &Instrument) -> Result<Vec<Complex32>> {
+    let Labels { names, numbers, .. } = &instrument.labels;
+    let antenna = |place: usize| Antenna {
+        // One that is not the place in the list was stated.
+        number: numbers.get(place).copied().filter(|&number| number as usize != place),
+        name: names.get(place).cloned(),
+        ..Antenna::default()
+    };
+    let antennas = Vec::from_iter((0..instrument.layout.antennas()).map(antenna));
+    read(path, instrument, &antennas).with_context(|| format!("the gains in {}", path.display()))
 }
 
 /// A name as the products spell it.

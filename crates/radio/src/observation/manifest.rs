@@ -135,7 +135,7 @@ impl Manifest {
     pub fn describe_gains(&self, table: &[Quality], had_weight: &[bool]) -> String {
         const MOST_NAMED: usize = 10;
         if self.given.as_ref().is_some_and(|given| given.hold) {
-            return "gains: those of the array file were held".into();
+            return "gains: given ones were held".into();
         } else if self.catalogue.sources.is_empty() {
             return "gains: none are solved, as the sky model has no source".into();
         }

@@ -23,7 +23,6 @@ use kahn_network::{Network, Outlet, ProcessHandle};
 use kahn_process::{Element, Result};
 
 use super::{Instrument, Plan, manifest};
-use crate::RULES;
 use crate::antenna::aligner::{self, Aligner};
 use crate::antenna::block_counter::{self, BlockCounter};
 use crate::antenna::calibrator::{self, Calibrator};
@@ -48,6 +47,7 @@ use crate::search::sifter::{self, Sifter};
 use crate::search::subband::{self, SUBBAND_CHANNELS, Subband};
 use crate::search::verifier::{self, Verifier};
 use crate::units::{CHANNELS, STATION_ANTENNAS};
+use crate::{RULES, SEEDED_RULES};
 
 /// The network under construction, and the processes that the whole array shares.
 struct Wiring<'a> {
@@ -77,7 +77,7 @@ pub fn network(name: &str, plan: &Plan) -> Result<Network> {
     network.lockstep = true;
     let mut wiring = Wiring {
         plan,
-        gain_table: network.add("gain_table", GainTable { band, antennas, integration, rules: RULES }),
+        gain_table: network.add("gain_table", GainTable { band, antennas, integration, rules: SEEDED_RULES }),
         block_counter: network.add("block_counter", BlockCounter { band, integration }),
         rfi_merge: network.add("rfi_merge", Merge {}),
         verdict_fork: network.add("verdict_fork", Fork {}),
@@ -159,7 +159,12 @@ impl Wiring<'_> {
         };
         let filter = self.network.add(
             format!("rfi_filter_{number}"),
-            RfiFilter { band, flagging: self.plan.instrument.flagging.clone(), within_blocks: false },
+            RfiFilter {
+                band,
+                flagging: self.plan.instrument.flagging.clone(),
+                within_blocks: false,
+                masks: Default::default(),
+            },
         );
         let reporter =
             self.network.add(format!("rfi_reporter_{number}"), RfiReporter { band, antenna: number as u16 });
@@ -217,7 +222,8 @@ impl Wiring<'_> {
             field: field.clone(),
             integration,
             given,
-            rules: RULES,
+            rules: if field.catalogue().wideband { RULES } else { SEEDED_RULES },
+            held: None,
         };
         let beamformer = Beamformer {
             band,

@@ -18,6 +18,8 @@ use crate::units::BLOCK_FLUX;
 mod nights;
 
 struct Scene {
+    positions: Vec<Position>,
+    rules: usize,
     model: Vec<ModelSource>,
     /// How many of its last sources the solver is not told of.
     unlisted: usize,
@@ -43,6 +45,8 @@ impl Scene {
         let band = Band { sample_rate: 32e6, ..Band::SEEDED };
         let gain = |_| Complex32::from_polar(0.7 + 0.6 * random.f32(), TAU * random.f32());
         Self {
+            positions: positions.into(),
+            rules: RULES,
             model: sky_model(band, 100, &catalogue, positions, 0..blocks.into()),
             gains: positions.iter().map(gain).collect(),
             blocks,
@@ -96,8 +100,9 @@ impl Scene {
         let model = self.told.as_deref().unwrap_or(&self.model[..self.model.len() - self.unlisted]);
         let word = [0, 64].map(|first| (((1_u128 << self.blocks) - 1) >> first) as u64);
         let (measured, presence) = (&measured, &vec![Presence(&word); left.len()]);
-        let integration = Integration { measured, presence, model, applied: &applied, seconds };
-        let verdicts = self.calibration.update(&integration, true, RULES);
+        let integration =
+            Integration { measured, presence, model, positions: &self.positions, applied: &applied, seconds };
+        let verdicts = self.calibration.update(&integration, true, self.rules);
         (self.were_wrong, self.checks) =
             verdicts.into_iter().map(|(wrong, check)| (wrong > 0, check)).unzip();
     }

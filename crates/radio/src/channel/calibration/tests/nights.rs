@@ -346,6 +346,7 @@ fn seeded_share(antennas: usize, seed: u64, seconds: f64, channels: usize) -> f3
     let (blocks, mut random) = (manifest.integration_blocks, Rng::with_seed(seed));
     let scene = |channel| Scene {
         model: sky_model(Band::SEEDED, channel, &manifest.catalogue, &manifest.positions, 0..blocks),
+        rules: crate::SEEDED_RULES,
         ..Scene::new(&manifest.positions, Vec::new(), blocks as u32, random.fork())
     };
     let (mut band, mut doubts, mut kept) =
