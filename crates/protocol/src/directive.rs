@@ -36,6 +36,12 @@ pub enum Directive {
     Keeper(Option<crate::plan::Contact>),
     /// A move waits for fresh floors.
     RaiseFloors,
+    /// The seat has a copy, so say how far its queues have come.
+    ReportReach,
+    /// To a copy: those of the logged life have come so far.
+    Follow(Vec<Reached>),
+    /// To a copy: it is in the log, and so much of its sinks is saved. [`Directive::Lives`] follows.
+    TakeOver(BTreeMap<ProcessId, crate::ledger::SinkPosition>),
     /// Before the start: the job has turned out not to follow the clock, so keep no tokens and raise no floors.
     KeepNothing,
     /// These processes are in a true deadlock, or can reach no sink that is still running. Each was seen so in
@@ -145,6 +151,34 @@ pub enum Notice {
     SinkFailedForNow(ProcessId, String),
     /// Why a sink that is set apart gets nowhere, or that it does get on. It is repeated every second.
     Down(ProcessId, Option<String>),
+    /// The answer to [`Directive::ReportReach`].
+    Reached(Reached),
+    /// The answer to [`Directive::Follow`].
+    Trails(Trail),
+    /// It is a copy, and has a sink that may write outside the store. It has opened nothing.
+    MustNotCopy,
+    /// It is a copy, and a writer will give it no more. It runs on, since it may have taken over by now.
+    Unfed,
+}
+
+/// How far a shard has come.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reached {
+    /// Its thread.
+    pub thread: u32,
+    /// By end: how many tokens have left the queue.
+    pub heads: Vec<u64>,
+}
+
+/// How a copy's shard stands beside the logged life's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Trail {
+    /// Its thread.
+    pub thread: u32,
+    /// How many tokens it has yet to read from other seats, or to write for them or the store.
+    pub left: u64,
+    /// Whether some process has work to do.
+    pub is_busy: bool,
 }
 
 /// Leave for a shard's sinks to write outside the store. Only the job's latest run can get it.

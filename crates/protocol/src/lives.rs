@@ -2,6 +2,9 @@
 //!
 //! A seat is what one worker is given as a run starts, and a life is one worker's time in it. The epoch counts a run's new lives, and
 //! each has the number of the epoch that it begins. So every first life is 0, and no two later ones have one number.
+//!
+//! A *copy* is a life that runs beside the seat's own before the log seats it. It draws its number as it starts, and the
+//! epochs skip that. It begins a later epoch if it takes over.
 
 use std::collections::BTreeMap;
 
@@ -41,10 +44,19 @@ impl Tenure {
 /// One worker's time in a seat that another had before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Life {
-    /// The epoch that it begins.
+    /// The epoch that it begins, unless it was a copy.
     pub number: Epoch,
     /// Its worker.
     pub worker: Contact,
+    /// If it was a copy, the epoch that it began by taking over.
+    #[serde(default)]
+    pub took_over: Option<Epoch>,
+}
+
+impl Life {
+    fn since(&self) -> Epoch {
+        self.took_over.unwrap_or(self.number)
+    }
 }
 
 /// The latest life of each seat that has had more than one.
@@ -59,7 +71,12 @@ impl Lives {
 
     /// The run's epoch.
     pub fn epoch(&self) -> Epoch {
-        self.0.values().map(|life| life.number).max().unwrap_or(0)
+        self.0.values().map(Life::since).max().unwrap_or(0)
+    }
+
+    /// The epoch that a seat's latest life began.
+    pub fn since(&self, seat: Seat) -> Epoch {
+        self.0.get(&seat).map_or(0, Life::since)
     }
 
     /// The number of a seat's latest life.
@@ -84,8 +101,10 @@ impl Lives {
         later.iter().map(|(seat, _)| seat).filter(|&seat| later.of(seat) > before.of(seat)).collect()
     }
 
-    /// Gives a seat to a worker, which begins the next epoch.
-    pub fn begin(&mut self, seat: Seat, worker: Contact) {
-        self.0.insert(seat, Life { number: self.epoch() + 1, worker });
+    /// Gives a seat to a new life on a worker, or to the copy there that has this number. That begins the next epoch
+    /// beyond the last number that a copy has `drawn`.
+    pub fn begin(&mut self, seat: Seat, worker: Contact, copy: Option<Epoch>, drawn: Epoch) {
+        let epoch = self.epoch().max(drawn) + 1;
+        self.0.insert(seat, Life { number: copy.unwrap_or(epoch), worker, took_over: copy.map(|_| epoch) });
     }
 }

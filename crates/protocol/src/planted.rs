@@ -37,6 +37,8 @@ pub enum Planted {
     LastingHold,
     /// A floor is restored although checkpoints have freed input that it would read.
     FreedInput,
+    /// A sink that may write outside the store runs in a copy too.
+    CopyAnySink,
 }
 
 thread_local! {

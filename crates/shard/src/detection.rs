@@ -35,8 +35,8 @@ const GAIN: u64 = 3;
 pub(crate) struct Detection {
     pub detector: Detector,
     is_enabled: bool,
-    /// The epoch with which the shard began.
-    life: Epoch,
+    /// The epoch with which the shard began, or took over.
+    pub life: Epoch,
     /// The ends of channels, in order of channel.
     ends: Vec<(ChannelId, QueueIndex)>,
     pub nanoseconds: Time,

@@ -27,7 +27,14 @@ fn is_let_through(message: &Message) -> bool {
 impl Shard {
     pub(crate) fn open_letter(&mut self, letter: Letter) {
         let known = self.neighbours.lives.of(letter.seat);
-        if letter.life == known
+        let is_heard = match letter.message {
+            Message::Channel(_, ChannelMessage::Fetch(_)) => letter.life > known,
+            Message::Channel(_, ChannelMessage::Fetched(_) | ChannelMessage::Unkept) => {
+                letter.life == known && self.channels.copy.is_some()
+            }
+            _ => letter.life == known && self.channels.copy.is_none(),
+        };
+        if is_heard
             || letter.life < known && is_let_through(&letter.message)
             || letter.seat == self.slot.worker
         {
@@ -35,7 +42,7 @@ impl Shard {
                 Message::Channel(queue, message) => self.receive_on_channel((queue as usize).into(), message),
                 Message::Detector(message) => self.detection.detector.receive(message),
             }
-        } else if letter.life > known {
+        } else if letter.life > known || letter.life == known && self.channels.copy.is_some() {
             self.neighbours.early.push(letter);
         }
     }
@@ -50,7 +57,11 @@ impl Shard {
     pub(crate) fn take_lives(&mut self, lives: Lives, restoring: &[Seat]) {
         let before = std::mem::replace(&mut self.neighbours.lives, lives.clone());
         let own = self.slot.worker;
-        let is_new = |seat| seat != own && lives.of(seat) > before.of(seat);
+        let takes_over = self.channels.copy.take_if(|copy| copy.number == lives.of(own)).is_some();
+        if takes_over {
+            self.detection.life = lives.since(own);
+        }
+        let is_new = |seat| seat != own && (takes_over || lives.of(seat) > before.of(seat));
         self.outbox.follow_lives(self.now, is_new, restoring);
         if lives == before {
             return;

@@ -12,7 +12,7 @@ use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::SinkPosition;
-use kahn_protocol::lives::{Epoch, Seat};
+use kahn_protocol::lives::{Epoch, Life, Seat};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::Usage;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,7 @@ impl Message {
         match self {
             Message::Channel(_, ChannelMessage::Tokens(batch)) => Some(batch),
             Message::Channel(_, ChannelMessage::Packed(packed)) => Some(&mut packed.batch),
+            Message::Channel(_, ChannelMessage::Fetched(fetched)) => Some(&mut fetched.batch),
             _ => None,
         }
     }
@@ -80,6 +81,28 @@ pub struct Attach {
     pub has_ended: bool,
     /// No floor of the reader needs a token. This only has a writer that is behind come as far again.
     pub is_final: bool,
+}
+
+/// A copy's request for the next tokens that a writer has sent to the logged life.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    /// Who asks.
+    pub copy: Life,
+    /// The index of the first.
+    pub from: u64,
+    /// The most that they may weigh, if there are several.
+    pub weight: u64,
+}
+
+/// The answer to a [`Fetch`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fetched {
+    pub(crate) first: u64,
+    pub(crate) batch: Batch,
+    /// The writer's sum before them, if it has nothing to compare the reader's with. See [`ChannelMessage::Rebase`].
+    pub(crate) sum: Option<u64>,
+    /// Set if no more will come.
+    pub(crate) ending: Option<Ending>,
 }
 
 /// Tokens in the code of their writer's kind.
@@ -135,6 +158,12 @@ pub enum ChannelMessage {
     },
     /// To the reader, from any shard: this chase has ended at a source, and began to wait for room here.
     Grow(Box<Chase>),
+    /// To the writer, from a copy of the reader.
+    Fetch(Box<Fetch>),
+    /// To that copy.
+    Fetched(Box<Fetched>),
+    /// To that copy: the writer no longer has those tokens.
+    Unkept,
 }
 
 /// The waits of a process that has something to repeat.
@@ -319,6 +348,26 @@ pub struct Output {
     pub ending: Option<Ending>,
     /// Their charge.
     pub staged: Staged,
+}
+
+impl Output {
+    /// The part that lies beyond what is saved, if any does. An error says that it differs from that.
+    pub fn beyond(mut self, saved: SinkPosition) -> Result<Option<Self>, ProcessId> {
+        if self.to.bytes < saved.bytes {
+            return if self.ending.is_some() { Err(self.sink) } else { Ok(None) };
+        } else if self.from.bytes <= saved.bytes {
+            let mut earlier = (self.batch.payload_bytes() - (self.to.bytes - self.from.bytes)) as usize;
+            for run in self.batch.runs() {
+                let bytes = &run.bytes()[earlier.min(run.bytes().len())..];
+                earlier -= run.bytes().len() - bytes.len();
+                self.from.advance(&bytes[..bytes.len().min((saved.bytes - self.from.bytes) as usize)]);
+            }
+            if self.from != saved {
+                return Err(self.sink);
+            }
+        }
+        Ok((self.from.bytes < self.to.bytes || self.ending.is_some()).then_some(self))
+    }
 }
 
 /// A live source's request for tokens.

@@ -5,16 +5,18 @@ use std::collections::BTreeMap;
 use kahn_network::ProcessId;
 use kahn_network::placement::Slot;
 use kahn_protocol::directive::Notice;
-use kahn_protocol::lives::{Epoch, Seat};
+use kahn_protocol::lives::{Epoch, Life, Seat};
 use kahn_protocol::time::Time;
 
 use crate::flush::Flush;
-use crate::message::{Letter, Report};
+use crate::message::{ChannelMessage, Letter, Message, Report};
 
 /// What a shard has to say, for its driver to deliver in order.
 pub struct Outbox {
     /// To other shards. Those for one worker are together, and should go in one write.
     pub messages: Vec<(Slot, Letter)>,
+    /// To shards of copies, each of which is the answer to a request. They may be lost.
+    pub to_copies: Vec<(Life, Slot, Letter)>,
     /// To its worker.
     pub reports: Vec<Report>,
     /// To its worker's disk.
@@ -28,15 +30,22 @@ pub struct Outbox {
 
 impl Outbox {
     pub(crate) fn new(sender: (Seat, Epoch), held: Flush) -> Self {
-        Self { messages: vec![], reports: vec![], disk: vec![], held, sender, parked: BTreeMap::new() }
+        Self { messages: vec![], to_copies: vec![], reports: vec![], disk: vec![], held, sender, parked: BTreeMap::new() }
     }
 
-    pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool) {
+    pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool, is_copy: bool) {
         let (seat, life) = self.sender;
         self.held.release(now, until, is_idle, |(to, message)| {
-            let letters = self.parked.get_mut(&to.worker).unwrap_or(&mut self.messages);
-            letters.push((to, Letter { seat, life, message }))
+            if !is_copy || to.worker == seat || matches!(message, Message::Channel(_, ChannelMessage::Fetch(_))) {
+                let letters = self.parked.get_mut(&to.worker).unwrap_or(&mut self.messages);
+                letters.push((to, Letter { seat, life, message }))
+            }
         });
+    }
+
+    pub(crate) fn tell_copy(&mut self, copy: Life, to: Slot, message: Message) {
+        let (seat, life) = self.sender;
+        self.to_copies.push((copy, to, Letter { seat, life, message }));
     }
 
     /// Drops the letters for lives that are over, and from now on parks only those for the seats that are `restoring`.

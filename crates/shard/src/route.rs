@@ -36,6 +36,16 @@ impl Shard {
                 Ok(()) => self.note_tokens(queue),
                 Err(error) => self.fail(self.channels[queue].owner(), &error),
             },
+            ChannelMessage::Fetch(_) if matches!(self.phase, Phase::Failed) => {}
+            ChannelMessage::Fetch(fetch) => {
+                self.channels.take_fetch(queue, fetch);
+                self.channels.answer_fetch(queue, &mut self.outbox);
+            }
+            ChannelMessage::Fetched(fetched) => {
+                self.channels.take_fetched(queue, *fetched);
+                self.note_tokens(queue);
+            }
+            ChannelMessage::Unkept => self.outbox.notify(Notice::Unfed),
             ChannelMessage::Window(window) => self.channels.take_window(queue, window),
             ChannelMessage::Rebase(more) => self.channels.rebase(queue, more),
             ChannelMessage::Release(below) => self.channels.take_release(queue, below),
@@ -86,7 +96,7 @@ impl Shard {
         }
     }
 
-    fn note_credit(&mut self, queue: QueueIndex) {
+    pub(crate) fn note_credit(&mut self, queue: QueueIndex) {
         self.note_tokens(queue);
         self.note_room(queue);
         self.spur(self.channels[queue].owner());
@@ -161,6 +171,7 @@ impl Shard {
             Ok(has_sent) => has_sent,
             Err(error) => return self.fail_to_send(queue, &error),
         };
+        self.channels.answer_fetch(queue, &mut self.outbox);
         self.save_tokens(queue);
         if has_sent {
             self.watch_writer(queue);

@@ -345,6 +345,7 @@ impl Planner<'_> {
             windows: 0,
             detect,
             audit,
+            copy: None,
             grows_largest: self.grows_largest,
             is_live: !self.job.submission.live_sources.is_empty(),
             keeps: self.keeps(),

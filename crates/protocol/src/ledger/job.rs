@@ -56,6 +56,9 @@ pub struct Job {
     /// The seats that have changed hands in its latest run.
     #[serde(default, skip_serializing_if = "Lives::is_empty")]
     pub lives: Lives,
+    /// The last number that a copy has drawn in that run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_copy: Option<crate::lives::Epoch>,
     /// The workers that have lost a seat in any of its runs, the latest last. What was wrong with one may not be over.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unseated: Vec<super::WorkerId>,
@@ -286,6 +289,7 @@ impl Job {
             archive: None,
             workers: vec![],
             lives: Lives::default(),
+            last_copy: None,
             unseated: vec![],
             most_workers: 0,
             most_memory: 0,
@@ -438,7 +442,7 @@ impl Job {
                 self.has_missed_checkpoint =
                     self.started_run > self.checkpoint.as_ref().map_or(0, |it| it.run);
                 (self.run, self.begun_run, self.stall) = (*run, *run, None);
-                self.lives = Lives::default();
+                (self.lives, self.last_copy) = Default::default();
                 self.heard.clear();
                 self.taken_in_run.clear();
                 self.stopping.iter_mut().for_each(|it| (it.looping, it.unread) = (None, None));
@@ -499,12 +503,14 @@ impl Job {
                     self.floors.entry(self.run).or_default();
                 }
             }
-            &RunChange::Life(seat, worker) => {
+            &RunChange::Copy(number) => self.last_copy = self.last_copy.max(Some(number)),
+            &RunChange::Life(seat, worker) | &RunChange::Takeover(seat, worker, _) => {
+                let copy = if let &RunChange::Takeover(.., number) = change { Some(number) } else { None };
                 let last = std::mem::replace(&mut self.workers[seat as usize], worker).id;
                 self.unseated.retain(|&id| id != last);
                 self.unseated.push(last);
                 self.unseated.drain(..self.unseated.len().saturating_sub(MOST_UNSEATED));
-                self.lives.begin(seat, worker);
+                self.lives.begin(seat, worker, copy, self.last_copy.unwrap_or(0));
                 self.taken_in_run.clear();
                 self.strays.entry(self.run).or_default().note_life();
             }

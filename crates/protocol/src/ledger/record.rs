@@ -133,6 +133,10 @@ pub enum RunChange {
     },
     /// This worker begins the next life, in this seat. Nothing more is committed for the seat's earlier lives.
     Life(crate::lives::Seat, Contact),
+    /// A copy of some seat has drawn this number, so no other life gets it.
+    Copy(crate::lives::Epoch),
+    /// As [`RunChange::Life`], for the copy that has this number.
+    Takeover(crate::lives::Seat, Contact, crate::lives::Epoch),
     /// It cannot start yet, or cannot go on, for this reason.
     Hold(Cause),
     /// This is its longest stall that lasts, or with `None`, it has none.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::PieceEntry;
 use crate::floors::FloorSource;
 use crate::ledger::{RunId, SinkPosition, WorkerId};
-use crate::lives::{Epoch, Tenure};
+use crate::lives::{Epoch, Life, Tenure};
 use crate::usage::StageId;
 
 /// An end or a process of some shard, by its index there.
@@ -79,6 +79,8 @@ pub struct ShardPlan {
     pub slot: Slot,
     /// The number of its worker's life. [`Directive::Lives`](crate::directive::Directive::Lives) has the others'.
     pub life: Epoch,
+    /// Set if that life is a copy, and so is not yet in the log.
+    pub copy: Option<Life>,
     /// Its processes.
     pub processes: Vec<ProcessPlan>,
     /// Its queues.

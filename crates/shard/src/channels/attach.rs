@@ -59,6 +59,9 @@ impl Channels {
 
     /// Tells a writer that knows nothing of this end where it stands.
     pub fn attach(&mut self, index: QueueIndex, outbox: &mut Outbox) {
+        if self.is_copied(index) {
+            return self.fetch_again(index);
+        }
         let (sum_entered, sum_read) = (self.sum_entered(index), self.reader_checksum(index));
         let (end, queue) = (&mut self.ends[index], &self.queues[index]);
         let Far::Writer(inbound) = &mut end.far else { panic!("a reader's end attaches") };

@@ -22,6 +22,8 @@ pub(crate) struct Inbound {
     pub(super) released: u64,
     /// If it was closed while attached: the tokens and the ending that it had then had.
     pub(super) had_at_close: Option<(u64, Option<Ending>)>,
+    /// It is a copy's that has started, and it awaits no answer.
+    pub(super) may_fetch: bool,
     received_weight: u64,
     /// The latest credit, which may still be held.
     issued: Option<Credit>,
@@ -45,6 +47,7 @@ impl Inbound {
             first_window,
             released: 0,
             had_at_close,
+            may_fetch: false,
             received_weight: 0,
             issued: None,
             sent: None,
@@ -57,6 +60,11 @@ impl Inbound {
         let credit = if takes_more { self.credit(queue, share) } else { Credit::default() };
         (self.issued, self.sent) = (Some(credit), Some(credit));
         credit
+    }
+
+    /// A copy has asked for this weight.
+    pub(super) fn expect(&mut self, weight: u64) {
+        self.issued = Some(Credit { weight_limit: self.received_weight + weight, ..Credit::default() });
     }
 
     pub(super) fn note_closing(&mut self, queue: &Queue) {
@@ -123,12 +131,17 @@ impl Channels {
 
     pub fn issue_credit(&mut self, now: Time, outbox: &mut Outbox) {
         while let Some(index) = self.owed_credit.pop() {
+            let is_copied = self.is_copied(index);
             let (end, queue) = (&mut self.ends[index], &self.queues[index]);
             end.owes_credit = false;
             if end.closed || queue.ending().is_some() {
                 continue;
             }
             let inbound = match &mut end.far {
+                Far::Writer(_) if is_copied => {
+                    self.fetch(index, outbox);
+                    continue;
+                }
                 Far::Writer(inbound) => inbound,
                 &mut Far::Reader(Outbound { window, .. }) => {
                     self.tell(index, ChannelMessage::Window(window), outbox);

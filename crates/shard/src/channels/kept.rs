@@ -199,7 +199,7 @@ impl Channels {
         })
     }
 
-    fn kept(&self, index: QueueIndex) -> &Kept {
+    pub(super) fn kept(&self, index: QueueIndex) -> &Kept {
         let Far::Reader(outbound) = &self.ends[index].far else { panic!("it is not a writer's end") };
         &outbound.kept
     }

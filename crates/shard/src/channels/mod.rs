@@ -2,11 +2,12 @@
 //!
 //! A channel between shards has a queue at each end, and its capacity is the sum of their shares. The
 //! writer's queue holds what the reader has given no credit for. `credit` is the reader's end, and `sending` the
-//! writer's. `attach` joins the two. `outside` has the queues to the store and from the journal.
+//! writer's. `attach` joins the two, and `fetching` feeds a copy. `outside` has the queues to the store and from the journal.
 
 mod attach;
 mod consumed;
 mod credit;
+mod fetching;
 mod kept;
 mod outside;
 mod packing;
@@ -25,6 +26,7 @@ use kahn_process::{Registry, Token};
 use kahn_protocol::budget::Budget;
 use kahn_protocol::directive::Taken;
 use kahn_protocol::finding::Evidence;
+use kahn_protocol::lives::Life;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, Place, ShardPlan};
 use kahn_protocol::time::Time;
 use kahn_protocol::usage::StageId;
@@ -164,6 +166,8 @@ pub(crate) struct Channels {
     codecs: Codecs,
     keeps: bool,
     is_later_life: bool,
+    /// As [`ShardPlan::copy`], until it takes over.
+    pub copy: Option<Life>,
     kept_memory: KeptMemory,
     /// The outputs of the sinks that have an [`InputSum`].
     checked_sinks: Vec<QueueIndex>,
@@ -223,6 +227,7 @@ impl Channels {
             codecs,
             keeps: plan.keeps,
             is_later_life: plan.life > 0,
+            copy: plan.copy,
             kept_memory: KeptMemory::new(budget),
             checked_sinks,
         }

@@ -99,6 +99,13 @@ impl Channels {
         }
     }
 
+    /// More of a sink is saved than its plan had. The worker compares that with what has already left the queue.
+    pub fn raise_saved(&mut self, index: QueueIndex, saved: SinkPosition) {
+        if let Far::Store(sink) = &mut self.ends[index].far {
+            sink.saved = saved;
+        }
+    }
+
     /// Notes that staging has room for an output that waited.
     pub fn admit_output(&mut self, index: QueueIndex) {
         if let Far::Store(sink) = &mut self.ends[index].far {

@@ -159,6 +159,22 @@ impl Channels {
         self.rebase(index, sum.unwrap_or(0));
     }
 
+    /// Whether a writer has a sum of its own, and need not take its reader's.
+    pub(super) fn has_agreed_sum(&self, index: QueueIndex) -> bool {
+        !self.ends[index].replay.is_unknown
+    }
+
+    /// The writer's sum before a kept token, if it has written none of those before that since it was restored.
+    pub(super) fn sum_to_agree_on(&self, index: QueueIndex, first: u64) -> Result<Option<u64>> {
+        let (replay, queue) = (&self.ends[index].replay, &self.queues[index]);
+        if replay.from < first {
+            return Ok(None);
+        }
+        let Sum { below, value } = replay.entered.get();
+        let beyond = sum_queued(queue, queue.head()..below).wrapping_add(self.sum_kept(index, first)?);
+        Ok(Some(value.wrapping_sub(beyond)))
+    }
+
     /// Takes [`ChannelMessage::Rebase`].
     pub fn rebase(&mut self, index: QueueIndex, more: u64) {
         let replay = &mut self.ends[index].replay;

@@ -57,3 +57,15 @@ fn it_is_caught_by_a_reader_that_was_restored_as_ended_too() {
     let parts = outcomes(Trouble::SaltedLater, &[Outcome::Finished, Outcome::NoFloor, Outcome::Diverged]);
     assert!(parts[&Outcome::Diverged] > 0.05, "{parts:?}");
 }
+
+#[test]
+fn copies_that_take_over_or_are_dropped_give_the_same_output() {
+    let parts = outcomes(Trouble::Copies, &[Outcome::Finished, Outcome::Copied, Outcome::NoFloor]);
+    assert!(parts[&Outcome::Copied] > 0.9, "{parts:?}");
+}
+
+#[test]
+fn a_copy_that_writes_other_tokens_than_the_logged_life_is_caught() {
+    let parts = outcomes(Trouble::SaltedCopy, &[Outcome::Finished, Outcome::Copied, Outcome::Diverged]);
+    assert!(parts[&Outcome::Diverged] > 0.05, "{parts:?}");
+}

@@ -10,6 +10,7 @@ use fastrand::Rng;
 use kahn_network::placement::Slot;
 use kahn_process::engine::{TokenSizes, checksum};
 use kahn_process::{Codec, Declaration, In, Kind, Out, Read, Reads, Result, Size, Token, Writes};
+use kahn_protocol::lives::Life;
 use kahn_protocol::plan::{Beyond, EndPlan, Footprint, Place, ProcessPlan, ShardPlan};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ enum Step {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize, JsonSchema)]
-pub struct Script {
+pub struct Script<const RUNS_OTHER_CODE: bool = true> {
     /// Each with the millisecond at which it is due.
     steps: Vec<(u64, Step)>,
     is_sink: bool,
@@ -39,9 +40,9 @@ fn token(state: u64) -> Vec<u8> {
     bytes
 }
 
-impl Kind for Script {
-    const NAME: &str = "script";
-    const RUNS_OTHER_CODE: bool = true;
+impl<const RUNS_OTHER_CODE: bool> Kind for Script<RUNS_OTHER_CODE> {
+    const NAME: &str = if RUNS_OTHER_CODE { "script" } else { "plain-script" };
+    const RUNS_OTHER_CODE: bool = RUNS_OTHER_CODE;
     const CODECS: &[Codec] = &[Codec {
         outputs: 1..3,
         pack: |token, packed| packed.extend(token.strip_prefix(&[0]).unwrap_or(token)),
@@ -112,6 +113,8 @@ pub struct Network {
     pub processes: Vec<Process>,
     channels: Vec<Channel>,
     pub milliseconds: u64,
+    /// The sinks with lower numbers are known to write only to the store.
+    pub first_own_sink: u32,
 }
 
 impl Network {
@@ -121,7 +124,13 @@ impl Network {
         let seat = |index| if index < seats { index } else { random.u32(..seats) };
         let processes =
             (0..(stages + sinks) as u32).map(seat).map(|seat| Process { seat, ..Process::default() });
-        let mut network = Self { seats, processes: processes.collect(), channels: vec![], milliseconds: 0 };
+        let mut network = Self {
+            seats,
+            processes: processes.collect(),
+            channels: vec![],
+            milliseconds: 0,
+            first_own_sink: 0,
+        };
         for sink in stages..stages + sinks {
             (network.processes[sink].output, network.processes[sink].script.is_sink) = (Some(vec![]), true);
             network.connect(random.usize(..stages), sink, random);
@@ -193,7 +202,7 @@ impl Network {
     }
 
     /// `store` says what a sink has saved.
-    pub fn plan(&self, seat: u32, life: u32, store: impl Fn(u32) -> Beyond) -> ShardPlan {
+    pub fn plan(&self, seat: u32, life: u32, copy: Option<Life>, store: impl Fn(u32) -> Beyond) -> ShardPlan {
         let sizes = TokenSizes { largest: LARGEST as u32, uniform: false };
         let end = |channel: usize, share, beyond: Beyond| EndPlan {
             channel: channel as u32,
@@ -233,7 +242,9 @@ impl Network {
                 outputs.push(ends.len() as u32);
                 ends.push(end(self.channels.len(), 1, store(id)));
             }
-            let (kind, params) = (Script::NAME.into(), serde_json::to_string(&process.script).unwrap());
+            let is_plain = process.script.is_sink && id < self.first_own_sink;
+            let kind = if is_plain { Script::<false>::NAME } else { Script::<true>::NAME };
+            let (kind, params) = (kind.into(), serde_json::to_string(&process.script).unwrap());
             processes.push(ProcessPlan {
                 counts_all_inputs: true,
                 is_apart: false,
@@ -253,6 +264,7 @@ impl Network {
             folder: String::new(),
             slot: Slot { worker: seat, thread: 0 },
             life,
+            copy,
             processes,
             ends,
             reserved: 16 << 20,

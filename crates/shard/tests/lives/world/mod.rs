@@ -1,5 +1,7 @@
 //! One shard for each life, and as little as can be of the leader, the keepers and the log.
 
+mod copies;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,11 +14,12 @@ use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::finding::Finding;
 use kahn_protocol::ledger::SinkPosition;
-use kahn_protocol::lives::{Epoch, Lives, Seat};
+use kahn_protocol::lives::{Epoch, Life, Lives, Seat};
 use kahn_protocol::plan::{Beyond, Contact};
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, SECOND, Time};
 use kahn_shard::{ChannelMessage, Letter, Message, Order, Report, Rise, Shard, ShardSeed, Turn};
 
+use self::copies::Copy;
 use crate::network::{Network, Script};
 
 type Name = (Seat, Epoch);
@@ -28,6 +31,9 @@ enum Event {
     Floor(Name, Result<Rise, u64>),
     Replace(Seat),
     Start(Name),
+    Copy(Seat),
+    /// The leader looks at a copy.
+    Tend(Name),
     Checkpoint,
     /// Floors pass an ending only after a checkpoint, so the leader orders one now and then.
     Routine,
@@ -36,6 +42,8 @@ enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
     Finished,
+    /// The same, after a copy has taken over.
+    Copied,
     /// A seat that had no floor was lost.
     NoFloor,
     TokensGone,
@@ -51,14 +59,18 @@ pub enum Trouble {
     Salted,
     /// The same, for the first seat, after a sound life of the second. Its keeper takes no floor after the first second.
     SaltedLater,
+    /// Seats are copied all the time, amid new lives.
+    Copies,
+    /// As [`Trouble::Salted`], for a copy.
+    SaltedCopy,
 }
 
 impl Trouble {
     /// It is the last.
     fn salted_life(self) -> Option<Epoch> {
         match self {
-            Self::None | Self::Dropping => None,
-            Self::Salted => Some(1),
+            Self::None | Self::Dropping | Self::Copies => None,
+            Self::Salted | Self::SaltedCopy => Some(1),
             Self::SaltedLater => Some(2),
         }
     }
@@ -92,6 +104,11 @@ pub struct World {
     links: BTreeMap<[Option<Name>; 2], Time>,
     shards: BTreeMap<Name, Shard>,
     lives: Lives,
+    copies: BTreeMap<Seat, Copy>,
+    last_copy: Epoch,
+    /// By each copy that has taken over, and sink.
+    saved_at_takeover: BTreeMap<(Name, u32), SinkPosition>,
+    has_taken_over: bool,
     /// What each life has been told of the others.
     known: BTreeMap<Name, Lives>,
     /// The lives that have not been told to go.
@@ -112,7 +129,10 @@ pub struct World {
 impl World {
     pub fn new(seed: u64, trouble: Trouble) -> Self {
         let mut random = Rng::with_seed(seed);
-        let network = Network::draw(&mut random);
+        let mut network = Network::draw(&mut random);
+        if matches!(trouble, Trouble::Copies | Trouble::SaltedCopy) {
+            network.first_own_sink = 9;
+        }
         let (clock, events, serial, links, shards, lives, known) = Default::default();
         let (waiting, checkpoint, floors, saved, salted, must_diverge) = Default::default();
         Self {
@@ -125,6 +145,10 @@ impl World {
             links,
             shards,
             lives,
+            copies: BTreeMap::new(),
+            last_copy: 0,
+            saved_at_takeover: BTreeMap::new(),
+            has_taken_over: false,
             known,
             waiting,
             checkpoint,
@@ -141,6 +165,7 @@ impl World {
         let (seats, length) = (self.network.seats, self.network.milliseconds * MILLISECOND + SECOND);
         (0..seats).for_each(|seat| self.schedule(0, Event::Start((seat, 0))));
         self.schedule(SECOND, Event::Routine);
+        let trouble = self.trouble;
         let mut last_fault = if self.trouble == Trouble::SaltedLater { length } else { 2 * SECOND };
         for fault in 0..self.trouble.salted_life().unwrap_or_else(|| self.random.u32(1..=8)) {
             let longest = [50 * MILLISECOND, SECOND, length / 2][self.random.usize(..3)];
@@ -148,18 +173,23 @@ impl World {
             let (seat, other, before) =
                 (self.random.u32(..seats), self.random.u32(..seats), self.random.u64(..SECOND));
             let seat = if self.trouble == Trouble::SaltedLater { 1 - fault } else { seat };
-            self.schedule(last_fault, Event::Replace(seat));
+            let is_copy = self.trouble == Trouble::SaltedCopy;
+            self.schedule(last_fault, if is_copy { Event::Copy(seat) } else { Event::Replace(seat) });
             self.schedule(last_fault - before, Event::Checkpoint);
             if self.trouble == Trouble::Dropping {
                 self.schedule(last_fault - before, Event::Order((other, 0), Order::DropFloor));
             }
+        }
+        for _ in (0..40).filter(|_| trouble == Trouble::Copies) {
+            let (time, seat) = (self.random.u64(..length), self.random.u32(..seats));
+            self.schedule(time, Event::Copy(seat));
         }
         loop {
             if let Err(outcome) = self.step() {
                 return outcome;
             } else if self.clock.0.get() > last_fault + 5 * SECOND && self.is_finished() && !self.must_diverge
             {
-                return Outcome::Finished;
+                return if self.has_taken_over { Outcome::Copied } else { Outcome::Finished };
             }
             assert!(self.clock.0.get() < last_fault + length + 600 * SECOND, "it hangs");
         }
@@ -216,6 +246,14 @@ impl World {
                 self.serve(name, |shard, now| shard.obey(now, order))?
             }
             Event::Floor((0, 0), _) if self.trouble == Trouble::SaltedLater && next > SECOND => {}
+            Event::Floor(name, rise)
+                if self.current().contains(&name)
+                    && let Some(copy) = self.copies.get_mut(&name.0) =>
+            {
+                copy.unkept.push(rise)
+            }
+            Event::Copy(seat) => self.begin_copy(seat)?,
+            Event::Tend(name) => self.tend(name)?,
             Event::Floor(name, rise) if self.current().contains(&name) => self.keep(name, rise),
             Event::Start(name) if self.current().contains(&name) => self.start(name)?,
             Event::Routine => {
@@ -236,8 +274,19 @@ impl World {
         Ok(())
     }
 
-    /// The old life dies with some of its last messages, or goes on as one that is cut off from the leader would.
     fn replace(&mut self, seat: Seat) {
+        self.drop_copy(seat);
+        self.unseat(seat, None);
+        let delay = [MILLISECOND, 100 * MILLISECOND, 2 * SECOND][self.random.usize(..3)];
+        self.schedule(self.clock.0.get() + delay, Event::Start((seat, self.lives.of(seat))));
+    }
+
+    fn contact(&self) -> Contact {
+        Contact { id: self.serial, address: ([127, 0, 0, 1], 0).into() }
+    }
+
+    /// The old life dies with some of its last messages, or goes on as one that is cut off from the leader would.
+    fn unseat(&mut self, seat: Seat, copy: Option<Epoch>) {
         let (old, now) = ((seat, self.lives.of(seat)), self.clock.now());
         if self.random.bool() {
             self.shards.remove(&old);
@@ -245,27 +294,25 @@ impl World {
             let is_own = |event: &Event| matches!(event, Event::Letter(_, letter) if (letter.seat, letter.life) == old);
             self.events.retain(|&(time, _), event| time < cut || !is_own(event));
         }
-        self.lives.begin(seat, Contact { id: self.serial, address: ([127, 0, 0, 1], 0).into() });
+        self.lives.begin(seat, self.contact(), copy, self.last_copy);
         self.abandon();
         self.waiting.remove(&old);
         self.waiting.insert((seat, self.lives.of(seat)));
-        let delay = [MILLISECOND, 100 * MILLISECOND, 2 * SECOND][self.random.usize(..3)];
-        self.schedule(now + delay, Event::Start((seat, self.lives.of(seat))));
     }
 
-    fn start(&mut self, name @ (seat, life): Name) -> Result<(), Outcome> {
+    fn build(&mut self, name @ (seat, life): Name, copy: Option<Life>) -> Result<(), Outcome> {
         let is_salted = self.trouble.salted_life() == Some(life);
         for stage in self.network.processes.iter_mut().filter(|process| process.output.is_none()) {
             stage.script.salt = is_salted.into();
         }
-        let plan = self.network.plan(seat, life, |sink| {
+        let plan = self.network.plan(seat, life, copy, |sink| {
             let Saved { position, ending, .. } = self.saved.get(&sink).cloned().unwrap_or_default();
             Beyond::Store { saved: position, is_tail: false, ending, consumed: None }
         });
         let (budget, mut registry) = (Arc::new(Budget::new(256 << 20, 64 << 20)), Registry::default());
         let mut seed = ShardSeed { plan: plan.clone(), account: Account::new(&budget) };
         assert!(seed.account.try_reserve(plan.reserved));
-        let mut shard = Shard::new(seed, registry.add::<Script>().trust_all(), |_| {});
+        let mut shard = Shard::new(seed, registry.add::<Script>().add::<Script<false>>().trust_all(), |_| {});
         for (index, process) in (0..).zip(&plan.processes).filter(|_| life > 0) {
             for bytes in &self.floors.get(&seat).ok_or(Outcome::NoFloor)?[&process.id] {
                 let piece = Piece::decode(bytes).unwrap();
@@ -278,16 +325,26 @@ impl World {
             }
         }
         self.shards.insert(name, shard);
+        self.serve(name, |shard, now| shard.obey(now, Order::Arm))
+    }
+
+    fn start(&mut self, name: Name) -> Result<(), Outcome> {
         self.waiting.insert(name);
-        self.serve(name, |shard, now| shard.obey(now, Order::Arm))?;
+        self.build(name, None).map(|()| self.announce())
+    }
+
+    fn announce(&mut self) {
         if self.current().iter().all(|name| self.shards.contains_key(name)) {
-            if life > 0 {
-                self.direct(self.current(), &Directive::Lives(self.lives.clone(), vec![]));
+            if !self.lives.is_empty() {
+                let copies = self.copies.values().map(|copy| copy.name);
+                self.direct(
+                    [self.current(), copies.collect()].concat(),
+                    &Directive::Lives(self.lives.clone(), vec![]),
+                );
             }
             let waiting = std::mem::take(&mut self.waiting);
             self.direct(waiting, &Directive::Go(self.clock.now()));
         }
-        Ok(())
     }
 
     fn abandon(&mut self) {
@@ -331,10 +388,18 @@ impl World {
         }
         let (messages, reports) =
             (std::mem::take(&mut shard.outbox().messages), std::mem::take(&mut shard.outbox().reports));
+        for (copy, slot, letter) in std::mem::take(&mut shard.outbox().to_copies) {
+            let to = (slot.worker, copy.number);
+            self.send([Some(name), Some(to)], Event::Letter(to, letter));
+        }
         let known = self.known.get(&name).cloned().unwrap_or_default();
         for (slot, letter) in messages {
             let to = (slot.worker, known.of(slot.worker));
             self.send([Some(name), Some(to)], Event::Letter(to, letter));
+        }
+        if let Some(copy) = self.copies.get_mut(&name.0).filter(|copy| copy.name == name) {
+            copy.reports.extend(reports);
+            return Ok(());
         }
         let is_current = self.current().contains(&name);
         reports.into_iter().filter(|_| is_current).try_for_each(|report| self.take_report(name, report))
@@ -344,7 +409,14 @@ impl World {
         match report {
             Report::Floor(rise) => self.send([Some(name), None], Event::Floor(name, Ok(rise))),
             Report::NoFloor(number) => self.send([Some(name), None], Event::Floor(name, Err(number))),
+            Report::Notice(Notice::Reached(reached)) => {
+                self.copies.get_mut(&name.0).into_iter().for_each(|copy| copy.reached = vec![reached.clone()])
+            }
             Report::Output(output) => {
+                let floor = self.saved_at_takeover.get(&(name, output.sink)).copied().unwrap_or_default();
+                let Some(output) = output.beyond(floor).map_err(|_| Outcome::Diverged)? else {
+                    return Ok(());
+                };
                 let (saved, bytes) = (
                     self.saved.entry(output.sink).or_default(),
                     Vec::from_iter(output.batch.tokens()).concat(),
