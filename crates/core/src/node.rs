@@ -66,6 +66,7 @@ pub struct Node {
     has_new_listening: bool,
     is_leaving: bool,
     most_at_once: usize,
+    makes_copies: bool,
     actions: VecDeque<Action>,
 }
 
@@ -106,6 +107,7 @@ impl Node {
             has_new_listening: false,
             is_leaving: false,
             most_at_once: MOST_AT_ONCE,
+            makes_copies: true,
             actions: Default::default(),
         }
     }
@@ -113,6 +115,11 @@ impl Node {
     /// Has it treat every network as a large one, which is planned in a [`Task`](crate::io::Task).
     pub fn plan_all_beside(&mut self) {
         self.most_at_once = 0;
+    }
+
+    /// Has it stop a seat before its next life replays, whenever it leads, and start no copies.
+    pub fn move_plainly(&mut self) {
+        self.makes_copies = false;
     }
 
     /// Whether it believes that it leads.
@@ -271,8 +278,14 @@ impl Node {
     fn take_the_lead(&mut self, victory: Victory) {
         tracing::info!("this worker leads");
         let (registry, budget) = (self.registry.clone(), self.budget.clone());
-        let mut leader =
-            Leader::new(self.profile.contact, victory, registry, budget, self.most_at_once, &mut self.io);
+        let mut leader = Leader::new(
+            self.profile.contact,
+            victory,
+            registry,
+            budget,
+            (self.most_at_once, self.makes_copies),
+            &mut self.io,
+        );
         for link in std::mem::take(&mut self.standby_links) {
             leader.receive(&mut self.io, link, Control::Standby);
         }

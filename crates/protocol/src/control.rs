@@ -66,6 +66,12 @@ pub enum Control {
     Stop(Tenure),
     /// To a worker: let these floors rise no more, and say what they hold.
     Seal(Vec<FloorId>),
+    /// To a keeper: a copy is to start from these floors, so let them rise no more for now, and say what they hold.
+    Pin(Vec<FloorId>),
+    /// From a keeper: its answer to that, as in [`Control::Sealed`]. It tells each new leader again.
+    Pinned(#[serde(with = "packed")] Vec<(FloorId, Option<Outline>)>),
+    /// To a keeper: they may rise again.
+    Unpin(Vec<FloorId>),
     /// To a worker: no job needs these floors.
     DropFloors(Vec<FloorId>),
     /// Between two workers, on a link of their own.

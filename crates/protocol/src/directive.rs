@@ -157,7 +157,7 @@ pub enum Notice {
     Trails(Trail),
     /// It is a copy, and has a sink that may write outside the store. It has opened nothing.
     MustNotCopy,
-    /// It is a copy, and a writer will give it no more. It runs on, since it may have taken over by now.
+    /// It is a copy, and it or a writer has dropped tokens that it needs. It runs on, since it may have taken over by now.
     Unfed,
 }
 

@@ -133,6 +133,8 @@ pub enum Refusal {
     Missing,
     /// One of the two workers is short of memory. If that is the keeper, it has no copy now.
     NoMemory,
+    /// A copy is starting from the floor, so it does not rise for now.
+    Pinned,
     /// The floor's run or life is over, so it rises no more.
     Sealed,
     /// The other worker cannot be reached.

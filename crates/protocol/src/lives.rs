@@ -94,10 +94,14 @@ impl Lives {
         Tenure { run, life: self.of(seat) }
     }
 
-    /// Takes later lives, and puts their workers in a list of the run's. Returns the seats that have new ones.
-    pub fn follow(&mut self, later: &Self, workers: &mut [Contact]) -> Vec<Seat> {
+    /// Takes later lives, and puts their workers in a list of the run's. Returns the seats that have new ones. The
+    /// follower's `own` seat keeps its worker, since that may run a copy.
+    pub fn follow(&mut self, later: &Self, own: Seat, workers: &mut [Contact]) -> Vec<Seat> {
         let before = std::mem::replace(self, later.clone());
-        later.iter().for_each(|(seat, life)| workers[seat as usize] = life.worker);
+        later
+            .iter()
+            .filter(|&(seat, _)| seat != own)
+            .for_each(|(seat, life)| workers[seat as usize] = life.worker);
         later.iter().map(|(seat, _)| seat).filter(|&seat| later.of(seat) > before.of(seat)).collect()
     }
 

@@ -39,6 +39,12 @@ pub enum Planted {
     FreedInput,
     /// A sink that may write outside the store runs in a copy too.
     CopyAnySink,
+    /// A copy runs on through a change of settings, and takes over after it.
+    CopyOutlastsSet,
+    /// A copy sends all that a logged life would.
+    CopySpeaks,
+    /// A keeper goes on taking floors while a copy runs from an earlier one.
+    NoPin,
 }
 
 thread_local! {

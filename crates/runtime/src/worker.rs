@@ -298,6 +298,12 @@ async fn serve(config: WorkerConfig, registry: Arc<Registry>, bulk: &Handle) -> 
         },
         clock.moment(),
     );
+    // A plain move sends no input twice, and holds a seat's memory on one worker at a time. It is off since the seat then
+    // stands still for its whole replay. Use it where links are too narrow for that input. See
+    // `journal/decisions/a-copy-of-a-late-seat.md`.
+    if std::env::var_os("KAHN_MOVES").is_some_and(|moves| moves == "plain") {
+        node.move_plainly();
+    }
     let storage = Storage::new(store.clone(), journal, puts, config.memory);
     let mut driver = Driver::new(store.clone(), storage, bulk.clone(), inputs, lanes, runs);
     let (mut arrived, mut superseded) = (vec![], std::pin::pin!(store.superseded()));

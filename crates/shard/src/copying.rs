@@ -57,6 +57,9 @@ impl Shard {
                 self.note_credit(queue);
             }
         }
+        if self.channels.has_dropped_kept() {
+            self.outbox.notify(Notice::Unfed);
+        }
         let is_busy = self.processes.iter().any(|process| matches!(process.wait, Wait::Ready | Wait::Firing));
         self.outbox.notify(Notice::Trails(Trail { thread: self.slot.thread, left, is_busy }));
     }

@@ -15,7 +15,7 @@ use kahn_protocol::ledger::GrowthReason;
 use kahn_protocol::lives::Epoch;
 use kahn_protocol::plan::ShardPlan;
 use kahn_protocol::planted::Planted;
-use kahn_protocol::time::{Clock, MILLISECOND, Time};
+use kahn_protocol::time::{Clock, MILLISECOND, NEVER, Time};
 
 use crate::capacity::{Capacity, Raise};
 use crate::channels::Channels;
@@ -90,10 +90,16 @@ impl Shard {
         self.end_processes(stuck.collect());
     }
 
+    /// A copy sees only its own side of each wait, so it leaves them all until it has taken over.
+    #[inline]
+    pub(crate) fn next_detection(&self) -> Time {
+        if self.channels.copy.is_some() { NEVER } else { self.detection.detector.next_alarm() }
+    }
+
     /// Lets the detector do all that is due.
     #[inline]
     pub(crate) fn detect(&mut self, clock: &impl Clock) {
-        if self.detection.detector.next_alarm() > self.now {
+        if self.next_detection() > self.now {
             return;
         }
         let began = self.now;

@@ -60,6 +60,8 @@ impl Shard {
         let takes_over = self.channels.copy.take_if(|copy| copy.number == lives.of(own)).is_some();
         if takes_over {
             self.detection.life = lives.since(own);
+            // A queue that stood still in the copy may not have in the job.
+            self.channels.indexes().for_each(|queue| self.channels.note_moved(queue, self.now));
         }
         let is_new = |seat| seat != own && (takes_over || lives.of(seat) > before.of(seat));
         self.outbox.follow_lives(self.now, is_new, restoring);

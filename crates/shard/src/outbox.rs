@@ -30,13 +30,24 @@ pub struct Outbox {
 
 impl Outbox {
     pub(crate) fn new(sender: (Seat, Epoch), held: Flush) -> Self {
-        Self { messages: vec![], to_copies: vec![], reports: vec![], disk: vec![], held, sender, parked: BTreeMap::new() }
+        Self {
+            messages: vec![],
+            to_copies: vec![],
+            reports: vec![],
+            disk: vec![],
+            held,
+            sender,
+            parked: BTreeMap::new(),
+        }
     }
 
     pub(crate) fn release(&mut self, now: Time, until: Time, is_idle: bool, is_copy: bool) {
         let (seat, life) = self.sender;
         self.held.release(now, until, is_idle, |(to, message)| {
-            if !is_copy || to.worker == seat || matches!(message, Message::Channel(_, ChannelMessage::Fetch(_))) {
+            if !is_copy
+                || to.worker == seat
+                || matches!(message, Message::Channel(_, ChannelMessage::Fetch(_)))
+            {
                 let letters = self.parked.get_mut(&to.worker).unwrap_or(&mut self.messages);
                 letters.push((to, Letter { seat, life, message }))
             }

@@ -25,7 +25,8 @@
 //! - Cluster: 1 to 6 machines of 1 to 3 threads. One seed in 100 has 48, and one in 1,000 has 400. A quarter of
 //!   clusters are short of memory, and the limit on bytes going to the store is as low as 1.
 //! - Planning: in one seed in three it is done beside the leader's thread, as for large networks, and takes up to 0.2 s.
-//! - Moves: from [`FIRST_SEED_WITH_MOVES`] on, seats move all the time, to spares and to busy workers.
+//! - Moves: from [`FIRST_SEED_WITH_MOVES`] on, seats move all the time, to spares and to busy workers. In three
+//!   seeds of four they do so by copies.
 //! - Faults: up to 8, of 0.1 to 12 s each, which may overlap.
 //!
 //! A fault strikes just after some occasion: a probe, a growth, a piece of a checkpoint, a commit, the start of a run,
@@ -110,6 +111,7 @@ pub fn simulate(seed: u64, trace: bool) -> anyhow::Result<Summary> {
         world.weather.planning = seed.is_multiple_of(3).then_some(0..200 * MILLISECOND);
         if has_moves {
             world.weather.moves = (20 * SECOND, (100 * MILLISECOND) << (seed % 5));
+            world.weather.moves_plainly = seed.is_multiple_of(4);
         }
         Ok(world.run())
     })

@@ -77,7 +77,7 @@ impl Leader {
         Victory { ledger, predecessor }: Victory,
         registry: Arc<Registry>,
         budget: Arc<Budget>,
-        most_at_once: usize,
+        (most_at_once, makes_copies): (usize, bool),
         io: &mut Io,
     ) -> Self {
         let mut leader = Self {
@@ -87,6 +87,7 @@ impl Leader {
                 registry,
                 budget,
                 most_at_once,
+                makes_copies,
                 launches: Default::default(),
                 needs_memory: false,
             },
@@ -172,6 +173,15 @@ impl Leader {
             }
             Control::Holds(gained, lost) if is_member => self.members.note_floors(link, gained, &lost),
             Control::Sealed(outlines) if is_member => self.members.note_sealed(link, outlines),
+            Control::Pinned(outlines) if is_member => {
+                for (id, outline) in outlines {
+                    self.with_run(io, id.run, |job, scope| {
+                        if !job.take_pinned(scope, link, id, outline) {
+                            scope.io.send(link, Control::Unpin(vec![id]));
+                        }
+                    });
+                }
+            }
             Control::Standby => io.send(link, Control::Elected(self.contact, self.log.ledger().index)),
             Control::Ask(question) => self.answer(io, link, question),
             Control::Listening(listening) if is_member => self.members.note_listening(link, listening),

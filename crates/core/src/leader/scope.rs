@@ -19,6 +19,8 @@ pub(super) struct OwnWorker {
     pub budget: Arc<Budget>,
     /// As [`MOST_AT_ONCE`](super::beside::MOST_AT_ONCE).
     pub most_at_once: usize,
+    /// Whether a seat that only moves may do so by a copy.
+    pub makes_copies: bool,
     /// The runs of larger networks that wait to be placed.
     pub launches: Queue,
     /// A job's graph waits for memory that the worker's queues hold.

@@ -25,7 +25,7 @@ use kahn_protocol::control::{Control, Gatherers, News, RunReport, Status, StoreW
 use kahn_protocol::delay::Hop;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::glance::Glance;
-use kahn_protocol::ledger::WorkerId;
+use kahn_protocol::ledger::{SinkPosition, WorkerId};
 use kahn_protocol::limits::{ORPHAN_TIMEOUT, SHORTEST_OUTPUT_GAP, STORE_OVERDUE};
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::plan::{Contact, ShardPlan, WorkerPlan};
@@ -89,8 +89,12 @@ struct Run {
     uploads: Uploads,
     floors: Raising,
     is_from_floors: bool,
-    /// The unsaved output of floors. A run puts nothing in the store before it starts.
+    /// It runs beside its seat's logged life, so its output waits and its floors are held nowhere.
+    is_copy: bool,
+    /// The unsaved output of floors, and a copy's. A run puts nothing in the store before it starts.
     restored_output: Vec<Output>,
+    /// If it was a copy: how much of each sink was saved when it took over.
+    saved: BTreeMap<ProcessId, SinkPosition>,
     /// Set while the leader believes that it waits for the store.
     complained_at: Option<Time>,
     /// What a new leader is told, but for the job's age.
@@ -167,7 +171,8 @@ impl Worker {
             run.outbox.rewind(now);
             run.complained_at = None;
             run.surveys.values_mut().for_each(|open| open.stale += std::mem::take(&mut open.current));
-            RunReport { age: run.started.map(|(age, at)| age + (now - at)), ..run.report.clone() }
+            let age = run.started.filter(|_| !run.is_copy).map(|(age, at)| age + (now - at));
+            RunReport { age, ..run.report.clone() }
         };
         self.runs.values_mut().map(report).collect()
     }
@@ -224,7 +229,7 @@ impl Worker {
                 let id = Tenure::of_news(run, number);
                 if let Some(run) = self.runs.get_mut(&id) {
                     for segment in run.outbox.output_until(number) {
-                        run.floors.note_saved(segment);
+                        run.floors.note_saved(segment.sink, segment.to);
                         run.uploads.delays.note_passed(io.now, Hop::Committed, segment);
                     }
                     for permit in run.outbox.permits_until(number) {
@@ -237,6 +242,8 @@ impl Worker {
             Control::TryRead(number, read) => self.access.try_read(io, number, read),
             Control::Stop(id) => self.stop(io, id),
             Control::Seal(ids) => self.keeper.seal(ids),
+            Control::Pin(ids) => self.keeper.pin(ids),
+            Control::Unpin(ids) => self.keeper.unpin(&ids),
             Control::DropFloors(ids) => self.keeper.drop_floors(&ids),
             _ => {}
         }
@@ -261,6 +268,14 @@ impl Worker {
                     }
                 }
             }
+            // Staging is for what the store will soon take.
+            Report::Output(output) if run.is_copy => match self.budget.stage_floor(output.staged.bytes()) {
+                Some(staged) => run.restored_output.push(Output { staged, ..output }),
+                None => {
+                    run.restored_output.push(output);
+                    run.outbox.push(News::NoRoom);
+                }
+            },
             Report::Output(output) => run.add_output(io.now, &self.keeper, output),
             Report::Piece { number, process, tokens, piece, staged, .. } => {
                 run.uploads.add_piece(io, number, process, tokens, piece, staged)
@@ -321,7 +336,12 @@ impl Worker {
     pub fn drop_floors(&mut self, io: &mut Io) {
         if self.budget.floors() > 0 {
             self.keeper.drop_all(io);
-            self.runs.values_mut().for_each(|run| run.floors.drop_all(io, &mut self.keeper));
+            for run in self.runs.values_mut() {
+                run.floors.drop_all(io, &mut self.keeper);
+                if run.is_copy {
+                    run.outbox.push(News::NoRoom);
+                }
+            }
         }
     }
 
@@ -417,8 +437,10 @@ impl Worker {
             if let Phase::Reserving { since, reclaim_at, .. } = &mut run.phase {
                 is_short |= *reclaim_at <= io.now && *since < io.now;
                 *reclaim_at = if is_short { io.now + 20 * POLL } else { *reclaim_at };
-                needs_memory |= io.now >= since.saturating_add(FLOORS_GRACE);
-                if io.now >= since.saturating_add(RESERVING_TIMEOUT) {
+                // A copy is not worth any floor.
+                needs_memory |= io.now >= since.saturating_add(FLOORS_GRACE) && !run.is_copy;
+                if io.now >= since.saturating_add(if run.is_copy { FLOORS_GRACE } else { RESERVING_TIMEOUT })
+                {
                     *since = NEVER;
                     run.outbox.push(News::NoRoom);
                 }
@@ -427,7 +449,9 @@ impl Worker {
         }
         self.fetch_in_turn(io);
         for (&id, run) in &mut self.runs {
-            next = next.min(run.floors.advance(io, &mut self.keeper));
+            if !run.is_copy {
+                next = next.min(run.floors.advance(io, &mut self.keeper));
+            }
             if run.floors.take_raised() {
                 run.outbox.push(News::Raised);
             }
@@ -492,7 +516,9 @@ impl Run {
             uploads: Uploads::new(&plan, budget.staging_limit()),
             floors: Raising::new(&plan),
             is_from_floors: !plan.floors.is_empty(),
+            is_copy: plan.shards.iter().any(|shard| shard.copy.is_some()),
             restored_output: vec![],
+            saved: BTreeMap::new(),
             complained_at: None,
             report,
             started: None,
@@ -515,9 +541,12 @@ impl Run {
         match directive {
             Directive::Go(age) => {
                 self.started = Some((age, io.now));
-                for output in std::mem::take(&mut self.restored_output) {
-                    self.add_output(io.now, keeper, output);
-                }
+                self.resume_output(io.now, keeper);
+            }
+            Directive::TakeOver(ref saved) => {
+                saved.iter().for_each(|(&sink, &position)| self.floors.note_saved(sink, position));
+                (self.is_copy, self.saved) = (false, saved.clone());
+                self.resume_output(io.now, keeper);
             }
             Directive::KeepNothing => self.floors = Raising::default(),
             Directive::Keeper(keeper) => return self.floors.set_keeper(keeper),
@@ -539,7 +568,25 @@ impl Run {
         self.order(io, id, || Order::Directive(directive.clone()));
     }
 
+    fn resume_output(&mut self, now: Time, keeper: &Keeper) {
+        if !self.is_copy {
+            std::mem::take(&mut self.restored_output)
+                .into_iter()
+                .for_each(|it| self.add_output(now, keeper, it));
+        }
+    }
+
     fn add_output(&mut self, now: Time, keeper: &Keeper, output: Output) {
+        let saved = self.saved.get(&output.sink).copied().unwrap_or_default();
+        let output = match output.beyond(saved) {
+            Ok(Some(output)) => output,
+            Ok(None) => return,
+            Err(sink) => {
+                // All that follows is then short of what is saved.
+                self.saved.insert(sink, SinkPosition { bytes: u64::MAX, ..saved });
+                return self.outbox.push(News::Notice(Notice::Diverged(sink)));
+            }
+        };
         self.floors.note_written(now, keeper, &output);
         self.uploads.add_output(now, output);
     }

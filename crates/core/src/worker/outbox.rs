@@ -34,6 +34,7 @@ fn keep(news: &News) -> Keep {
         News::StillStalled(..) => Keep::Not,
         News::StoreWait(_) | News::Raised => Keep::Not,
         News::Notice(Notice::Consumed(_) | Notice::Down(..)) => Keep::Not,
+        News::Notice(Notice::Reached(_) | Notice::Trails(_) | Notice::Unfed) => Keep::Not,
         News::Notice(Notice::Spoiled(checkpoint)) => Keep::ForCheckpoint(*checkpoint),
         News::Notice(Notice::Load(_) | Notice::Setting(..) | Notice::Surveyed(_) | Notice::Replaying(..)) => {
             Keep::Not

@@ -37,6 +37,8 @@ pub enum Reason {
     Backlog,
     /// Some thread had far more to do than the others.
     UnevenLoad,
+    /// A second copy of a worker's processes did not take over.
+    CopyDropped,
     /// A sink waits on something that is not moving.
     SinkWaits(Box<SinkWait>),
     /// Workers wait for the store, which has failed none of their requests.

@@ -68,6 +68,12 @@ impl WorkerPlan {
     pub fn tenure(&self) -> Tenure {
         Tenure { run: self.run, life: self.life }
     }
+
+    /// Makes it the plan of this copy of its seat.
+    pub fn make_copy(&mut self, copy: Life) {
+        self.life = copy.number;
+        self.shards.iter_mut().for_each(|shard| (shard.life, shard.copy) = (copy.number, Some(copy)));
+    }
 }
 
 /// One thread's part of a run.

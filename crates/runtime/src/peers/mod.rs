@@ -96,10 +96,10 @@ impl Peers {
         Arc::new(Self { own, connections, sockets, sharing, streams, runtime, inputs, lanes })
     }
 
-    /// The way to the worker with this index in a run. A run keeps the one that it first got: once that
-    /// has ended it must not carry on over a new one, since messages may have been lost in between.
-    pub fn connection(self: &Arc<Self>, run: Tenure, workers: &[Contact], index: u32) -> Arc<Connection> {
-        let (mut connections, to) = (lock(&self.connections), workers[index as usize]);
+    /// The way to a worker. A run keeps the one that it first got: once that has ended it must not carry on over
+    /// a new one, since messages may have been lost in between. With no run, nobody is told of that.
+    pub fn connection(self: &Arc<Self>, run: Option<Tenure>, to: Contact) -> Arc<Connection> {
+        let mut connections = lock(&self.connections);
         if let Some(open) = connections.by_peer.get(&to.id).filter(|open| open.enrol(run)) {
             return open.clone();
         }

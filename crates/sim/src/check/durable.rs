@@ -119,6 +119,9 @@ impl Checker<'_> {
                 EventKind::Move { cause, .. } if cause.reason == Reason::UnevenLoad => {
                     self.tally.add("moves to even the load", 1)
                 }
+                EventKind::Move { cause, .. } if cause.reason == Reason::CopyDropped => {
+                    self.tally.add("copies dropped", 1)
+                }
                 EventKind::Move { .. } => self.tally.add("moves for workers that come or go", 1),
                 EventKind::Recovery { .. } => self.tally.add("recoveries", 1),
                 _ => {}
@@ -177,7 +180,9 @@ impl Checker<'_> {
                 );
                 self.tally.add("waits after five deaths", (runs == 5).into())
             }
-            RunChange::Life(seat, host) => self.note_life(*seat, *host),
+            RunChange::Life(seat, host) => self.note_life(*seat, *host, None),
+            RunChange::Takeover(seat, host, copy) => self.note_life(*seat, *host, Some(*copy)),
+            RunChange::Copy(_) => self.tally.add("copies", 1),
             RunChange::Unsurveyed => self.note_unsurveyed(now),
             RunChange::Hold(_)
             | RunChange::Dropped(_)

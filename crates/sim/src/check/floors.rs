@@ -227,6 +227,7 @@ impl Checker<'_> {
 
     /// A worker holds another's floor with this number.
     pub fn note_copy(&mut self, id: FloorId, number: u64) {
+        assert!(!self.is_unlogged(id), "a keeper has a floor of {id:?}, which is not in the log");
         let copied = &mut self.floors.of(id).copied;
         *copied = number.max(*copied);
     }

@@ -15,8 +15,9 @@ use super::picture::Picture;
 pub(super) struct Pasts<'a>(Vec<(RunId, Lives, Picture<'a>)>);
 
 impl<'a> Pasts<'a> {
-    pub fn of_run(&self, run: RunId) -> impl Iterator<Item = &Picture<'a>> {
-        self.0.iter().filter(move |(own, ..)| *own == run).map(|(.., picture)| picture)
+    /// Those of this run and of earlier ones.
+    pub fn until(&self, run: RunId) -> impl Iterator<Item = &Picture<'a>> {
+        self.0.iter().filter(move |(own, ..)| *own <= run).map(|(.., picture)| picture)
     }
 
     /// Those that a shard is part of, if it has been told of this epoch.
@@ -97,11 +98,15 @@ impl Checker<'_> {
     }
 
     /// The log is about to give a seat a new life.
-    pub(super) fn note_life(&mut self, seat: Seat, host: Contact) {
+    pub(super) fn note_life(&mut self, seat: Seat, host: Contact, copy: Option<Epoch>) {
         self.tally.add("lives as guests", self.job().workers.contains(&host).into());
         // The request that the store ignores may be one of the life that ends.
         self.note_fault();
-        let (run, life) = (self.job().run, self.job().lives.epoch() + 1);
+        let mut lives = self.job().lives.clone();
+        lives.begin(seat, host, copy, self.job().last_copy.unwrap_or(0));
+        let (run, life) = (self.job().run, lives.of(seat));
+        assert!(life > self.job().lives.of(seat), "a seat's lives have rising numbers");
+        self.tally.add("copies that took over", copy.is_some().into());
         self.pasts.0.push((run, self.job().lives.clone(), self.runs[&run].clone()));
         self.floors.note_sources((run, life), self.job().floors.clone());
         let seats = &mut self.picture(run).seats;

@@ -15,6 +15,7 @@
 //! - `restores`: a run restores just what a checkpoint had.
 //! - `floors`: the floors are always a checkpoint, and nothing that one needs is released.
 //! - `lives`: which life of each seat counts.
+//! - `copies`: a life that is not in the log only reads.
 //! - `tokens`: which tokens a checkpoint must hold.
 //!
 //! # The checks and their limits
@@ -28,6 +29,8 @@
 //!   ample memory, no life finds kept tokens gone. Kept tokens are paid for, and a restored floor reads no freed input.
 //! - Stops and changes: no floor has read a token that a `stop` or a `set` alters.
 //! - Lives: each restores a floor of its seat, and no position goes back within one.
+//! - Copies: a life that the log has not seated sends other seats nothing but requests, no worker holds its floors, and it
+//!   runs no sink that writes outside the store. Whatever it does after taking over is judged as any life's.
 //! - Fencing: a deposed leader appends nothing, and a run that is over changes nothing.
 //! - True deadlocks: each one that a sink waits on is reported, and none that is false.
 //! - Growth: each `deadlock` growth has a real deadlock of its own on that cycle, among the lives that its finder knows
@@ -63,6 +66,7 @@
 
 mod availability;
 mod causes;
+mod copies;
 mod costs;
 mod course;
 mod durable;
@@ -206,14 +210,20 @@ impl<'a> Checker<'a> {
 
     pub fn start(&mut self, run: RunId, plan: &ShardPlan, budget: Arc<Budget>) -> FloorId {
         let id = FloorId { run, slot: plan.slot, life: plan.life };
+        if plan.copy.is_none() {
+            self.place(id, plan, budget);
+        }
+        self.floors.start(id, plan);
+        id
+    }
+
+    pub fn place(&mut self, id @ FloorId { run, .. }: FloorId, plan: &ShardPlan, budget: Arc<Budget>) {
         let picture = self.runs.entry(run).or_insert_with(|| Picture::new(self.graphs[&run]));
         self.pasts.of(id, id.life).for_each(|past| past.place(plan, budget.clone()));
         // A worker that was paused may start a life that is long over.
         if !self.floors.has_successor(id) {
             picture.place(plan, budget);
         }
-        self.floors.start(id, plan);
-        id
     }
 
     pub fn go(&mut self, now: Time, id: FloorId, worker: WorkerId, shard: &Shard) {
@@ -255,6 +265,7 @@ impl<'a> Checker<'a> {
         to: Slot,
         message: &Message,
     ) {
+        self.check_letter(id, to, message);
         match *message {
             Message::Channel(end, ChannelMessage::Release(below)) => self.note_release(id, (to, end), below),
             Message::Channel(end, ChannelMessage::Attach(..)) => drop(self.credited.insert((id, to, end))),

@@ -36,7 +36,7 @@ impl Checker<'_> {
     fn earlier_channels(&self, run: RunId, id: ChannelId) -> impl Iterator<Item = (&Channel, bool)> {
         let graph = self.graphs[&run];
         let GraphChannel { writer, writer_port, .. } = *graph.channel(id);
-        let earlier = self.runs.range(..run).map(|(_, it)| it).chain(self.pasts.of_run(run));
+        let earlier = self.runs.range(..run).map(|(_, it)| it).chain(self.pasts.until(run));
         earlier.filter_map(move |it| {
             let writer = it.graph.find(&graph.process(writer).name)?;
             let id = *it.graph.process(writer).outputs.get(writer_port as usize)?;

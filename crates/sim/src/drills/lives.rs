@@ -39,7 +39,7 @@ pub(super) fn source(draft: &mut Draft, random: &mut Rng, seconds: u64) -> Strin
 }
 
 /// Ten seconds through two stages with settings and a loop. One branch ends after two seconds.
-fn stream(random: &mut Rng) -> Workload {
+pub(super) fn stream(random: &mut Rng) -> Workload {
     let mut draft = draft(pick(random, &[None, Some(24)]));
     let source = source(&mut draft, random, 10);
     let added = (0..2).fold(source, |stream, _| draft.add("add", json!({}), &[stream]));
@@ -78,12 +78,12 @@ fn uneven(random: &mut Rng) -> Workload {
     draft.finish(&[late, format!("{fork}.1")], 1, 20 * MICROSECOND, 3)
 }
 
-fn beside_spares(workload: Workload, traps: &[Trap]) -> Scenario {
+pub(super) fn beside_spares(workload: Workload, traps: &[Trap]) -> Scenario {
     scenario(6, (AMPLE_MEMORY, 0), vec![workload], traps)
 }
 
 /// A fault of six seconds, between the second second and the fourth.
-fn midway(random: &mut Rng, fault: Fault) -> Trap {
+pub(super) fn midway(random: &mut Rng, fault: Fault) -> Trap {
     Trap { delay: random.u64(..2 * SECOND), ..after(2, fault, 6) }
 }
 

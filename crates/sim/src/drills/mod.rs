@@ -6,6 +6,7 @@
 //! eight faults in a row beside one spare, and watches which sinks pause. `planted.rs` turns on each wrong rule of
 //! `protocol/src/planted.rs`, and expects a drill to fail. It needs debug assertions.
 
+mod copies;
 mod delays;
 mod detection;
 mod domains;

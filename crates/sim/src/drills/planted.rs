@@ -2,28 +2,31 @@
 
 use kahn_protocol::planted::Planted;
 
+use super::copies::*;
 use super::lives::*;
+use crate::Tally;
 
 /// `signs` are the broken promises that show the rule's own fault.
-fn assert_caught(rule: Planted, drill: Drill, signs: &[&str]) {
+fn assert_caught(rule: Planted, attempt: impl Fn(u64) -> anyhow::Result<Tally>, signs: &[&str]) {
     let is_caught = |&seed: &u64| {
-        let outcome = rule.during(|| attempt(drill, seed));
+        let outcome = rule.during(|| attempt(seed));
         outcome.is_err_and(|error| signs.iter().any(|sign| format!("{error:#}").contains(sign)))
     };
     let seed = (0..1000).find(is_caught);
-    attempt(drill, seed.unwrap_or_else(|| panic!("{rule:?} goes unnoticed"))).unwrap();
+    attempt(seed.unwrap_or_else(|| panic!("{rule:?} goes unnoticed"))).unwrap();
 }
 
 macro_rules! caught {
-    ($($test:ident: $rule:ident, $drill:ident, $signs:expr;)*) => {$(
+    ($attempt:ident; $($test:ident: $rule:ident, $drill:ident, $signs:expr;)*) => {$(
         #[test]
         fn $test() {
-            assert_caught(Planted::$rule, $drill, &$signs);
+            assert_caught(Planted::$rule, |seed| $attempt($drill, seed), &$signs);
         }
     )*};
 }
 
 caught! {
+    attempt;
     a_release_before_the_keeper_has_the_floor: EarlyRelease, one_death, ["that no keeper has"];
     a_floor_without_its_tokens: NewestSnapshot, one_death, ["floors lack tokens"];
     a_close_that_releases: CloseReleases, death_after_an_end, ["floors lack tokens"];
@@ -39,4 +42,12 @@ caught! {
     a_floor_whose_input_is_freed: FreedInput, death_far_ahead_of_the_copy, ["input is freed to"];
     a_hold_that_outlasts_a_life: LastingHold, death_in_a_slow_change, ["saves wrong bytes", "wrote other tokens"];
     a_hold_that_is_never_let_go: LastingHold, death_in_a_change, ["never stops"];
+}
+
+caught! {
+    amid_moves;
+    a_copy_of_a_users_sink: CopyAnySink, users_sinks, ["runs as two copies"];
+    a_copy_that_outlasts_a_set: CopyOutlastsSet, changes, ["saves wrong bytes", "wrote other tokens", "did not get the bytes"];
+    a_copy_that_speaks_to_its_neighbours: CopySpeaks, changes, ["is not in the log"];
+    a_copy_whose_floor_is_not_pinned: NoPin, changes, ["floors lack tokens", "gone for nothing"];
 }

@@ -11,7 +11,7 @@ use kahn_protocol::finding::Finding;
 use kahn_protocol::floors::FloorId;
 use kahn_protocol::ledger::RunId;
 use kahn_protocol::lives::{Lives, Tenure};
-use kahn_protocol::plan::Contact;
+use kahn_protocol::plan::{Contact, ShardPlan};
 use kahn_protocol::time::{Clock, MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 use kahn_shard::{ChannelMessage, Firing, Letter, Message, Order, Report, Shard, ShardSeed, Turn};
 
@@ -41,6 +41,8 @@ struct Hosted {
     workers: Arc<[Contact]>,
     /// By the peer's index in the run. A run never takes a second connection to a peer.
     connections: BTreeMap<u32, usize>,
+    /// Until a copy takes over, it is in none of the checker's pictures.
+    copy: Option<Box<ShardPlan>>,
 }
 
 pub(super) struct Lane {
@@ -151,7 +153,7 @@ impl World<'_> {
         turns.sort_by_key(|(tenure, _)| **tenure <= last_firing);
         let mut next = NEVER;
         for (&tenure @ Tenure { run, .. }, hosted) in turns {
-            if has_changed {
+            if has_changed && hosted.copy.is_none() {
                 self.checker(run).observe(now, hosted.id, &hosted.lives, &hosted.shard);
             }
             let mut is_busy = false;
@@ -171,7 +173,9 @@ impl World<'_> {
                     }
                 }
             }
-            self.checker(run).observe(now, hosted.id, &hosted.lives, &hosted.shard);
+            if hosted.copy.is_none() {
+                self.checker(run).observe(now, hosted.id, &hosted.lives, &hosted.shard);
+            }
             // The checker runs kinds of its own, to know the right tokens.
             on_own_thread(|| self.empty_outbox(index, run, hosted));
             let alarm = if is_busy { now } else { hosted.shard.next_alarm().saturating_add(born) };
@@ -222,32 +226,46 @@ impl World<'_> {
             Mail::Start(tenure @ Tenure { run, .. }, seed, workers) => {
                 let budget = self.worker(index).budget.clone();
                 let id = self.checker(run).start(run, &seed.plan, budget);
+                let copy = seed.plan.copy.map(|_| Box::new(seed.plan.clone()));
                 let shard = Box::new(on_own_thread(|| Shard::new(*seed, &REGISTRY, |_| {})));
                 let (lives, connections) = Default::default();
-                shards.insert(tenure, Hosted { id, shard, firing: None, lives, workers, connections });
+                shards.insert(tenure, Hosted { id, shard, firing: None, lives, workers, connections, copy });
             }
             Mail::Stop(tenure) => {
                 // A seat that has moved is no loss to the others of its worker.
-                if shards.remove(&tenure).is_some_and(|it| !self.checker(tenure.run).is_replaced(it.id)) {
+                if shards
+                    .remove(&tenure)
+                    .is_some_and(|it| it.copy.is_none() && !self.checker(tenure.run).is_replaced(it.id))
+                {
                     self.halt(tenure.run, index)
                 }
             }
             Mail::Order(tenure @ Tenure { run, .. }, order) => {
-                let Some(Hosted { id, shard, lives, workers, connections, .. }) = shards.get_mut(&tenure)
+                let Some(Hosted { id, shard, lives, workers, connections, copy, .. }) =
+                    shards.get_mut(&tenure)
                 else {
                     return;
                 };
                 let id = *id;
                 if let Order::Directive(Directive::Lives(later, _)) = &order {
                     lives
-                        .follow(later, Arc::make_mut(workers))
+                        .follow(later, id.slot.worker, Arc::make_mut(workers))
                         .iter()
                         .for_each(|seat| _ = connections.remove(seat));
+                    if let Some(plan) = copy.take_if(|_| later.of(id.slot.worker) == id.life) {
+                        let (now, worker, budget) =
+                            (self.now, self.worker_ids[index], self.worker(index).budget.clone());
+                        self.checker(run).place(id, &plan, budget);
+                        self.checker(run).go(now, id, worker, shard);
+                    }
                 }
                 if matches!(order, Order::Directive(Directive::Go(_))) {
                     let (now, job) = (self.now, self.job_of(run));
                     let worker = self.worker_ids[index];
-                    self.checker(run).go(now, id, worker, shard);
+                    match copy {
+                        Some(plan) => self.checker(run).start_copy(plan),
+                        None => self.checker(run).go(now, id, worker, shard),
+                    }
                     METER.with_borrow_mut(|meter| {
                         shard
                             .processes()
@@ -293,7 +311,7 @@ impl World<'_> {
         &mut self,
         index: usize,
         run: RunId,
-        Hosted { id, shard, lives, workers, connections, .. }: &mut Hosted,
+        Hosted { id, shard, lives, workers, connections, copy, .. }: &mut Hosted,
     ) {
         let own = shard.slot();
         for (slot, message) in shard.outbox().messages.drain(..) {
@@ -313,7 +331,16 @@ impl World<'_> {
             } else {
                 let connect = || self.connection_to(index, workers[slot.worker as usize]);
                 let connection = *connections.entry(slot.worker).or_insert_with(connect);
-                self.send_message(connection, [id.tenure(), receiver], slot, message);
+                self.send_message(connection, (Some(id.tenure()), receiver), slot, message);
+            }
+        }
+        for (to, slot, message) in shard.outbox().to_copies.drain(..) {
+            let receiver = Tenure { run, life: to.number };
+            if to.worker == workers[own.worker as usize] {
+                self.post(index, slot.thread, Mail::Message(receiver, message));
+            } else {
+                let connection = self.connection_to(index, to.worker);
+                self.send_message(connection, (None, receiver), slot, message);
             }
         }
         for request in shard.outbox().disk.drain(..) {
@@ -350,6 +377,7 @@ impl World<'_> {
                     self.tally.add("reports of sinks that are down", 1)
                 }
                 Report::Notice(Notice::Finding(finding)) => {
+                    assert!(copy.is_none(), "a copy has found {finding:?}");
                     let now = self.now;
                     self.checker(run).judge(now, *id, lives, finding);
                     if matches!(finding, Finding::Grew(_)) {

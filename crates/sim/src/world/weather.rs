@@ -13,6 +13,8 @@ pub struct Weather {
     pub cold_start: Time,
     /// Until when the leader is asked to move random seats to random workers, and the longest gap between two.
     pub moves: (Time, Time),
+    /// Leaders start no copies.
+    pub moves_plainly: bool,
     /// If networks are planned beside the leader's thread, as large ones are: how long a task may take.
     pub planning: Option<Range<Time>>,
     /// When a worker that wins the lead stands still over the work of that, and for how long.

@@ -110,16 +110,16 @@ impl World<'_> {
     pub(super) fn send_message(
         &mut self,
         index: usize,
-        [run, receiver]: [Tenure; 2],
+        (run, receiver): (Option<Tenure>, Tenure),
         slot: Slot,
         message: Letter,
     ) {
         let connection = &mut self.connections[index];
-        if let (true, Some(sender)) = (connection.is_known_broken, connection.workers[0]) {
+        if let (true, Some(sender), Some(run)) = (connection.is_known_broken, connection.workers[0], run) {
             let peer = connection.to.id;
             return self.give(sender, Input::PeerLost(run, peer));
         }
-        connection.users.insert(run);
+        connection.users.extend(run);
         self.transmit(index, 0, Packet::Message(receiver, slot.thread, message));
     }
 

@@ -99,6 +99,9 @@ impl World<'_> {
             },
         };
         let mut node = Node::new(config, self.moment(machine, self.now));
+        if self.weather.moves_plainly {
+            node.move_plainly();
+        }
         if self.weather.planning.is_some() {
             node.plan_all_beside();
         }

@@ -22,6 +22,7 @@ mod branches;
 mod candidates;
 mod checkpoints;
 mod cleanup;
+mod copies;
 mod costs;
 mod deaths;
 mod dooms;

@@ -27,6 +27,7 @@ const AUDIT_TIME: Time = 20 * SECOND;
 
 impl Job {
     pub fn take_news(&mut self, scope: &mut Scope, link: Link, number: u64, news: News) {
+        let Some(news) = self.take_copys_news(scope, link, number, news) else { return };
         let is_awaited = awaits_commit(&news);
         match (&mut self.state, &self.placement) {
             (State::Adopting(adoption), _) => {
@@ -69,6 +70,7 @@ impl Job {
             Vec::from_iter(run.roster.leavers(scope)).into_iter().for_each(|it| self.hurry_for(scope, it));
         }
         self.hand_over(scope);
+        self.advance_copies(scope);
         if self.placed().is_some() {
             self.manifests.advance(scope.io);
         }
@@ -88,7 +90,7 @@ impl Job {
         self.take_outcome(scope, outcome);
     }
 
-    fn take_outcome(&mut self, scope: &mut Scope, outcome: Option<Outcome>) {
+    pub(super) fn take_outcome(&mut self, scope: &mut Scope, outcome: Option<Outcome>) {
         let (Some(outcome), State::Placed(run), Some(placement)) =
             (outcome, &mut self.state, &mut self.placement)
         else {

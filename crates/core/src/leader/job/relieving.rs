@@ -70,7 +70,7 @@ impl Job {
         self.placed().is_some_and(|run| !run.is_moving(seat)) && self.is_free_to_go(scope, seat)
     }
 
-    fn is_free_to_go(&self, scope: &Scope, seat: Seat) -> bool {
+    pub(super) fn is_free_to_go(&self, scope: &Scope, seat: Seat) -> bool {
         self.placed().is_some_and(|run| {
             run.roster.posts.get(&seat).is_some_and(|post| has_floors(scope, &run.roster, seat, post.life))
                 && self.may_have_lives(scope)
@@ -90,10 +90,13 @@ impl Job {
         })
     }
 
-    /// Begins to move a seat, and returns whether it could. The seat stays if that has changed once its floors are fresh.
+    /// Begins to move a seat, by a [copy](super::copies) if it may have one, and returns whether it could. The seat stays if that has changed once its floors are fresh.
     pub fn move_seat(&mut self, scope: &mut Scope, seat: Seat, host: Contact, cause: Cause) -> bool {
         let may_move = self.may_move(scope, seat) && self.may_host(scope, seat, host);
-        if let (State::Placed(run), true) = (&mut self.state, may_move) {
+        if may_move
+            && !self.begin_copy(scope, seat, host, &cause)
+            && let State::Placed(run) = &mut self.state
+        {
             run.begin_handover(scope, seat, Some(host), cause);
         }
         may_move
@@ -131,7 +134,11 @@ impl Job {
             handover.deadline = NEVER;
             let Handover { host, cause, .. } = handover.clone();
             match host {
-                Some(host) => self.try_plan(scope, seat, host, cause),
+                Some(host) => {
+                    if !self.begin_copy(scope, seat, host, &cause) {
+                        self.try_plan(scope, seat, host, cause)
+                    }
+                }
                 None => {
                     run.handovers.remove(&seat);
                     if self.successor(scope, seat).is_some() {
@@ -161,7 +168,7 @@ impl Job {
                 && job.is_free_to_go(scope, seat)
                 && job.may_host(scope, seat, host)
             {
-                job.give_seat(scope, seat, host, Some(cause));
+                job.give_seat(scope, seat, (host, None), Some(cause));
             }
         });
     }

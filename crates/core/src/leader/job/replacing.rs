@@ -7,6 +7,7 @@ use kahn_protocol::plan::Contact;
 use super::attendance;
 use super::lifecycle::Interruption;
 use super::purpose::Purpose;
+use super::seats::Heir;
 use super::state::{Job, State};
 use crate::leader::scope::Scope;
 
@@ -37,7 +38,11 @@ impl Job {
     pub(super) fn replace_seats(&mut self, scope: &mut Scope, seats: &[Seat], interruption: Interruption) {
         let is_hit = self.hit_by(&interruption);
         let has_given = |&seat: &Seat| {
-            self.successor(scope, seat).map(|host| self.give_seat(scope, seat, host, None)).is_some()
+            self.take_over(scope, seat, false)
+                || self
+                    .successor(scope, seat)
+                    .map(|host| self.give_seat(scope, seat, (host, None), None))
+                    .is_some()
         };
         if seats.is_empty() || !seats.iter().all(has_given) {
             self.restart_run(scope);
@@ -54,7 +59,7 @@ impl Job {
         &mut self,
         scope: &mut Scope,
         seat: Seat,
-        host: Contact,
+        heir @ (host, _): Heir,
         moved_for: Option<Cause>,
     ) {
         let State::Placed(run) = &mut self.state else { return };
@@ -63,6 +68,6 @@ impl Job {
         if moved_for.is_none() {
             self.lifecycle.note_life(seat, last, host);
         }
-        run.unseat(scope, seat, host, moved_for);
+        run.unseat(scope, seat, heir, moved_for);
     }
 }

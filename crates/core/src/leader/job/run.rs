@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kahn_network::ProcessId;
 use kahn_process::engine::Ending;
 use kahn_protocol::assignment::Assignment;
-use kahn_protocol::control::News;
+use kahn_protocol::control::{Control, News};
 use kahn_protocol::directive::Directive;
 use kahn_protocol::ledger::{Cause, Reason, RunChange, RunId, SinkPosition};
 use kahn_protocol::limits::START_OVERDUE;
@@ -18,6 +18,7 @@ use kahn_protocol::usage::Usage;
 use super::balance::{Balance, History, Idea};
 use super::candidates::{Promised, candidates};
 use super::checkpoints::{Checkpoints, Complete};
+use super::copies::Copies;
 use super::endings::Endings;
 use super::findings::{Describer, Findings};
 use super::floors::Keepers;
@@ -29,7 +30,7 @@ use super::paths::BrokenPaths;
 use super::placement::Placement;
 use super::room;
 use super::roster::{Post, Roster};
-use super::seats::{Seats, spares};
+use super::seats::{Heir, Seats, spares};
 use super::settings::Settings;
 use super::stand::Stand;
 use super::stop::Stop;
@@ -133,6 +134,7 @@ pub(super) struct Run {
     pub balance: Option<Balance>,
     pub stragglers: Stragglers,
     pub handovers: BTreeMap<Seat, Handover>,
+    pub copies: Copies,
     pub headway: Headway,
     pub usage: BTreeMap<Seat, Usage>,
     pub glances: Glances,
@@ -175,6 +177,7 @@ impl Run {
             balance: None,
             stragglers: Stragglers::default(),
             handovers: BTreeMap::new(),
+            copies: Copies::default(),
             headway: Headway::new(now, scope.job),
             usage: BTreeMap::new(),
             glances: Glances::default(),
@@ -214,13 +217,14 @@ impl Run {
     }
 
     pub fn is_moving(&self, seat: Seat) -> bool {
-        self.handovers.contains_key(&seat) || self.seats.is_vacant(seat)
+        self.handovers.contains_key(&seat) || self.copies.has(seat) || self.seats.is_vacant(seat)
     }
 
     /// The seats that are on their way to a worker, with that.
     pub fn moving(&self) -> impl Iterator<Item = (Seat, Contact)> {
         let handed = self.handovers.iter().filter_map(|(&seat, handover)| Some((seat, handover.host?)));
-        handed.chain(self.seats.vacant().map(|seat| (seat, self.roster.worker(seat))))
+        let copied = self.copies.hosts().filter(|&(seat, _)| !self.seats.is_vacant(seat));
+        handed.chain(copied).chain(self.seats.vacant().map(|seat| (seat, self.roster.worker(seat))))
     }
 
     /// The seat of the life whose news has this number, unless that has been replaced.
@@ -268,8 +272,9 @@ impl Run {
     fn brief(&mut self, scope: &mut Scope, placement: &Placement) {
         let Phase::Started { age, at, .. } = self.phase else { panic!("a run is taken up before it goes") };
         if !scope.job.lives.is_empty() {
-            let restoring = self.seats.vacant().collect();
-            self.roster.direct(scope.io, &Directive::Lives(scope.job.lives.clone(), restoring));
+            let lives = self.lives(scope);
+            self.roster.direct(scope.io, &lives);
+            self.copies.tell_lives(scope, &lives);
         }
         match &mut self.keepers {
             Some(keepers) => keepers.advance(scope, &self.roster),
@@ -285,6 +290,22 @@ impl Run {
         self.stop.tell(scope, &self.roster, placement.graph());
         self.settings.advance(scope, &self.roster, placement.graph());
         self.roster.direct(scope.io, &Directive::Go(age + (scope.io.now - at)));
+    }
+
+    fn lives(&self, scope: &Scope) -> Directive {
+        Directive::Lives(scope.job.lives.clone(), self.seats.vacant().collect())
+    }
+
+    /// The same for a copy. Its plan has the job's changes, and it is dropped for any more.
+    pub fn brief_copy(&self, scope: &mut Scope, seat: Seat, Post { link, life, .. }: Post) {
+        let Phase::Started { age, at, .. } = self.phase else {
+            panic!("only a run that has started has copies")
+        };
+        let guarded = self.branches.iter().copied().filter(|&id| self.roster.index_of(id) as Seat == seat);
+        let go = Directive::Go(age + (scope.io.now - at));
+        for directive in [self.lives(scope), Directive::GuardEndings(guarded.collect()), go] {
+            scope.io.send(link, Control::Direct(Tenure { run: scope.run, life }, directive));
+        }
     }
 
     /// Carries on with what an earlier leader has started.
@@ -328,7 +349,14 @@ impl Run {
 
     /// Gives a seat to another worker. Whatever rested on the last one's answers begins again, as under a new leader.
     /// With a cause it only moves, and the job does not pause for it.
-    pub fn unseat(&mut self, scope: &mut Scope, seat: Seat, next: Contact, moved_for: Option<Cause>) {
+    pub fn unseat(
+        &mut self,
+        scope: &mut Scope,
+        seat: Seat,
+        heir @ (next, _): Heir,
+        moved_for: Option<Cause>,
+    ) {
+        self.copies.drop(scope, &self.roster, seat, "its seat needed a new life at once");
         let (now, processes, last) = (scope.io.now, self.roster.processes_of(seat), self.roster.worker(seat));
         if self.roster.seats_of(last) == [seat] {
             self.broken_paths.forget(last);
@@ -341,7 +369,7 @@ impl Run {
         self.frontier.forget(seat);
         self.stragglers.note_life(seat);
         self.glances.forget(seat);
-        self.seats.vacate(scope, &mut self.roster, seat, next, moved_for);
+        self.seats.vacate(scope, &mut self.roster, seat, heir, moved_for);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
         if !Planted::LastingHold.is_on() {
             (self.stop, self.settings) = Default::default();
@@ -360,6 +388,12 @@ impl Run {
     /// A seat's new life is ready. Returns whether the job has paused for it.
     pub fn go_on(&mut self, scope: &mut Scope, placement: &Placement, seat: Seat) -> bool {
         let is_awaited = self.seats.note_ready(scope, &mut self.roster, seat);
+        if scope.job.lives.since(seat) > scope.job.lives.of(seat) {
+            let sinks =
+                scope.job.sinks.iter().filter(|(sink, _)| self.roster.index_of(**sink) as Seat == seat);
+            let saved = sinks.map(|(&sink, saved)| (sink, saved.position)).collect();
+            self.roster.tell(scope.io, seat, Directive::TakeOver(saved));
+        }
         if !Planted::LastingHold.is_on() {
             (self.stop, self.settings) = Default::default();
         }

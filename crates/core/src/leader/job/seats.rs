@@ -33,7 +33,10 @@ use crate::leader::scope::Scope;
 /// A seat that loses more workers than this between two checkpoints is no better off for them.
 const MOST_LIVES: u32 = 2;
 
-type Parts = Vec<(Link, u64, WorkerPlan)>;
+pub(super) type Parts = Vec<(Link, u64, WorkerPlan)>;
+
+/// A seat's next worker, and the post of the copy there that takes over, if one does.
+pub(super) type Heir = (Contact, Option<Post>);
 
 #[derive(Default)]
 struct Vacancy {
@@ -81,6 +84,11 @@ impl Seats {
 
     pub fn is_vacant(&self, seat: Seat) -> bool {
         self.vacant.contains_key(&seat)
+    }
+
+    /// How many lives are on their way into the log.
+    pub fn unlogged(&self) -> usize {
+        self.vacant.values().map(|vacancy| vacancy.unlogged).sum()
     }
 
     /// Whether any is vacant for more than a move.
@@ -145,16 +153,19 @@ impl Seats {
         scope: &mut Scope,
         roster: &mut Roster,
         seat: Seat,
-        next: Contact,
+        (next, copy): Heir,
         moved_for: Option<Cause>,
     ) {
         let last = std::mem::replace(&mut roster.layout.workers[seat as usize], next);
         self.former.extend(roster.posts.remove_entry(&seat));
         let vacancy = self.vacant.entry(seat).or_default();
         let moved = moved_for.map(|cause| (last, cause, scope.io.now));
-        *vacancy = Vacancy { unlogged: vacancy.unlogged + 1, is_planned: false, moved };
+        *vacancy = Vacancy { unlogged: vacancy.unlogged + 1, is_planned: copy.is_some(), moved };
+        roster.posts.extend(copy.map(|post| (seat, post)));
         self.attempt.take_if(|_| self.attempted.contains(&seat));
-        scope.commit(RunChange::Life(seat, next));
+        scope.commit(
+            copy.map_or(RunChange::Life(seat, next), |copy| RunChange::Takeover(seat, next, copy.life)),
+        );
         scope.then(OnCommit::Seat(seat));
     }
 
@@ -289,7 +300,8 @@ pub(super) fn plan_lives(
     seats: &[Seat],
     pieces: &[PieceEntry],
 ) -> Pending<Result<Parts, String>> {
-    let (roster, workers, seats) = (roster.clone(), workers.to_vec(), seats.to_vec());
+    let (mut roster, workers, seats) = (roster.clone(), workers.to_vec(), seats.to_vec());
+    roster.layout.workers.clone_from(&workers);
     placement.ask(scope, pieces, move |scope, placement, pieces| {
         let find = |worker: &Contact| scope.members.find(worker.id);
         let any = find(&workers[seats[0] as usize]).ok_or("its worker has gone")?;

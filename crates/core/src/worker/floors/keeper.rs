@@ -33,6 +33,10 @@ pub(crate) struct Keeper {
     /// The least height that it still takes for each copy, whether or not it has one. A call on a link that was given up
     /// may come after a later one. And a life may run on after its floor is sealed and dropped, and must still release nothing.
     least: BTreeMap<FloorId, Height>,
+    /// As if sealed, until the leader takes that back. They need not be here any more.
+    pinned: BTreeSet<FloorId>,
+    /// Those of which the leader has yet to hear.
+    untold_pins: Vec<FloorId>,
     pub(super) calls: Calls,
     /// The floors that the leader takes to be here, and whether that may be out of date.
     told: BTreeSet<FloorId>,
@@ -48,6 +52,8 @@ impl Keeper {
             budget,
             held,
             least: BTreeMap::new(),
+            pinned: BTreeSet::new(),
+            untold_pins: vec![],
             calls,
             told,
             must_tell: false,
@@ -99,6 +105,8 @@ impl Keeper {
             self.least.get(&id) == Some(&SEALED) || self.held.get(&id).is_some_and(|held| held.is_sealed);
         if is_sealed && !Planted::OpenKeeper.is_on() {
             return Err(Refusal::Sealed);
+        } else if self.pinned.contains(&id) && !Planted::NoPin.is_on() {
+            return Err(Refusal::Pinned);
         }
         self.must_tell = true;
         Ok(self.held.remove(&id).map(|held| held.floor))
@@ -116,6 +124,15 @@ impl Keeper {
             }
             self.outlines.push((id, outline));
         }
+    }
+
+    pub fn pin(&mut self, ids: Vec<FloorId>) {
+        self.pinned.extend(&ids);
+        self.untold_pins.extend(ids);
+    }
+
+    pub fn unpin(&mut self, ids: &[FloorId]) {
+        self.pinned.retain(|id| !ids.contains(id));
     }
 
     /// Lets floors go at the leader's word.
@@ -150,6 +167,7 @@ impl Keeper {
     /// All the floors, for a new leader.
     pub fn rejoin(&mut self) -> Vec<Holding> {
         (self.told, self.outlines) = Default::default();
+        self.untold_pins = self.pinned.iter().copied().collect();
         self.take_untold()
     }
 
@@ -158,6 +176,10 @@ impl Keeper {
         let mut news = vec![];
         if !self.outlines.is_empty() {
             news.push(Control::Sealed(std::mem::take(&mut self.outlines)));
+        }
+        if !self.untold_pins.is_empty() {
+            let outline = |id| (id, self.held.get(&id).map(|held| held.floor.outline()));
+            news.push(Control::Pinned(self.untold_pins.drain(..).map(outline).collect()));
         }
         if std::mem::take(&mut self.must_tell) {
             let lost = Vec::from_iter(self.told.extract_if(.., |id| !self.held.contains_key(id)));

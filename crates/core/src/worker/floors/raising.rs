@@ -10,7 +10,8 @@ use std::sync::Arc;
 use kahn_network::ProcessId;
 use kahn_protocol::checkpoint::Piece;
 use kahn_protocol::floors::{FloorId, Height, Item, Label, Refusal, Stand, Transfer};
-use kahn_protocol::ledger::Segment;
+use kahn_protocol::ledger::SinkPosition;
+use kahn_protocol::limits::FLOOR_PERIOD;
 use kahn_protocol::plan::{Contact, WorkerPlan};
 use kahn_protocol::planted::Planted;
 use kahn_protocol::time::{NEVER, Time};
@@ -101,8 +102,8 @@ impl Raising {
         self.unsaved.note_written(own.budget_to_keep(now), output);
     }
 
-    pub fn note_saved(&mut self, segment: &Segment) {
-        self.unsaved.note_saved(segment.sink, segment.to);
+    pub fn note_saved(&mut self, sink: ProcessId, saved: SinkPosition) {
+        self.unsaved.note_saved(sink, saved);
     }
 
     /// Has a durable checkpoint free no input that these floors would read.
@@ -251,7 +252,7 @@ impl Shard {
         let Some(answer) = own.calls.poll(io, *call) else { return };
         let (_, copy) = self.sending.take().expect("it was just there");
         self.kept.take_if(|kept| {
-            kept.keeper == copy.keeper && answer.as_ref().err() != Some(&Refusal::Unreachable)
+            kept.keeper == copy.keeper && !matches!(answer, Err(Refusal::Unreachable | Refusal::Pinned))
         });
         match answer {
             Ok(_) => {
@@ -267,6 +268,7 @@ impl Shard {
                 self.release(io, copy.number);
                 self.send_at = if copy.number == self.height { NEVER } else { 0 };
             }
+            Err(Refusal::Pinned) => self.send_at = io.now + FLOOR_PERIOD,
             Err(Refusal::Sealed) => self.send_at = NEVER,
             Err(Refusal::Missing | Refusal::Unreachable) => self.send_at = io.now + self.backoff.pause(),
         }

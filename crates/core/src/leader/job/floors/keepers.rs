@@ -42,6 +42,10 @@ impl Keepers {
         }
     }
 
+    pub fn keeper_of(&self, seat: Seat, life: Epoch) -> Option<Contact> {
+        *self.told.get(&(seat, life))?
+    }
+
     fn appoint(&mut self, scope: &mut Scope, roster: &Roster) {
         let (workers, members) = (&roster.layout.workers, || scope.members.iter().map(|(_, member)| member));
         let own = BTreeSet::from_iter(workers);
