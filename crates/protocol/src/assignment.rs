@@ -60,6 +60,11 @@ impl Assignment {
         self.checkpoint.as_ref().map_or(0, |(number, _)| *number).max(self.abandoned)
     }
 
+    /// The latest order for a checkpoint.
+    pub fn checkpoint_order(&self) -> Option<Directive> {
+        self.checkpoint.as_ref().map(|(_, order)| order.clone())
+    }
+
     /// Whether the latest durable checkpoint has been given up.
     pub fn is_abandoned(&self) -> bool {
         self.abandoned >= self.last_checkpoint()
@@ -75,7 +80,7 @@ impl Assignment {
     /// The directives that bring any worker up to date, but for the start, the lives and the sources' ends, which
     /// follow from the log.
     pub fn directives(&self) -> Vec<Directive> {
-        let mut directives = Vec::from_iter(self.checkpoint.iter().map(|(_, order)| order.clone()));
+        let mut directives = Vec::from_iter(self.checkpoint_order());
         directives.extend((self.urged > 0).then_some(Directive::Urge(self.urged)));
         directives.extend((self.abandoned > 0).then_some(Directive::Abandon(self.abandoned)));
         if !self.stuck.is_empty() {

@@ -327,7 +327,7 @@ pub enum Read {
     Journal(String, String, std::ops::Range<u64>),
 }
 
-/// One worker's part of a checkpoint.
+/// One life's part of a checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Part {
     /// The checkpoint.
@@ -342,6 +342,8 @@ pub struct Part {
     pub bytes: u64,
     /// Where its live sources were at their snapshots.
     pub fed: Vec<(ProcessId, u64)>,
+    /// Whether it leaves nothing to a later life.
+    pub is_last: bool,
 }
 
 /// What a client may ask the leader.

@@ -6,6 +6,7 @@ use kahn_network::{ChannelId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use crate::finding::Finding;
+use crate::legacy::{Farewell, Saved};
 use crate::load::Load;
 use crate::time::Time;
 
@@ -30,6 +31,10 @@ pub enum Directive {
     },
     /// A move waits for this checkpoint, so spend no time on a backlog that is cheap to save.
     Urge(u64),
+    /// The seat's next life is in the log. Stop for good, say where, and hand in what there is of the checkpoint.
+    Retire,
+    /// For the [`Directive::Checkpoint`] that follows: earlier lives of the seat have saved these.
+    Inherit(Vec<Saved>),
     /// Give up this checkpoint.
     Abandon(u64),
     /// This worker keeps the seat's floors from now on, unless no other is up.
@@ -129,6 +134,8 @@ pub enum Notice {
     Spoiled(u64),
     /// The same, for a light checkpoint.
     LightSpoiled(u64),
+    /// The answer to [`Directive::Retire`], with `None` if it must count as lost.
+    Retired(Option<Box<Farewell>>),
     /// One of its sources follows the clock.
     Paced,
     /// The answer to [`Directive::ReportLoad`].

@@ -16,6 +16,7 @@ pub mod glance;
 pub mod graph;
 pub mod holdup;
 pub mod ledger;
+pub mod legacy;
 pub mod limits;
 pub mod lives;
 pub mod load;

@@ -2,6 +2,8 @@
 //!
 //! Only the leader tells of a new life, and of when that can take messages. Its own may come sooner, and wait for the news.
 
+use kahn_protocol::directive::Notice;
+use kahn_protocol::legacy::Farewell;
 use kahn_protocol::lives::{Lives, Seat};
 use kahn_protocol::planted::Planted;
 
@@ -47,6 +49,16 @@ impl Shard {
         }
     }
 
+    /// See [`Directive::Retire`](kahn_protocol::directive::Directive::Retire). The next life might not come to an ending
+    /// that is in no floor, so that one is lost with this.
+    pub(crate) fn retire(&mut self) {
+        let is_sound = matches!(self.phase, Phase::Running { .. })
+            && self.floors.have_all_endings(&self.processes, &self.channels);
+        let saved = is_sound.then(|| self.with_snapshots(|snapshots, cx| snapshots.bequeath(cx))).flatten();
+        let farewell = saved.map(|saved| Farewell { survey: self.survey(false, true, &[]), saved }.into());
+        self.halt(Notice::Retired(farewell));
+    }
+
     /// A later life sends nothing until it knows the others, since a worker may have another seat's first life.
     pub(crate) fn await_lives(&mut self) {
         let seats = self.channels.iter().filter_map(|(end, _)| Some(end.far_place()?.slot.worker));
@@ -69,8 +81,7 @@ impl Shard {
             return;
         }
         self.detection.detector.enter(lives.epoch());
-        // Its markers may have been lost with the old life.
-        self.with_snapshots(|snapshots, cx| snapshots.spoil_any(cx));
+        self.snapshots.has_lives = true;
         for queue in self.channels.indexes() {
             if !self.channels[queue].far_place().is_some_and(|far| is_new(far.slot.worker)) {
                 continue;
@@ -81,6 +92,7 @@ impl Shard {
                 self.channels.attach(queue, &mut self.outbox);
             }
             self.older.meet_again(queue, &self.channels, &mut self.outbox);
+            self.with_snapshots(|snapshots, cx| snapshots.meet_again(cx, queue));
         }
         std::mem::take(&mut self.neighbours.early).into_iter().for_each(|letter| self.open_letter(letter));
     }

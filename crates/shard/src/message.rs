@@ -77,6 +77,8 @@ pub struct Attach {
     pub received: u64,
     /// The reader's sum over them, unless it had ended before the run began.
     pub checksum: Option<u64>,
+    /// Its snapshot had no sum, so the two only agree on one.
+    pub is_unknown: bool,
     /// Whether they were all.
     pub has_ended: bool,
     /// No floor of the reader needs a token. This only has a writer that is behind come as far again.
@@ -285,6 +287,8 @@ pub enum Report {
         number: u64,
         /// The byte offset at which each of its live sources was at its snapshot.
         fed: Vec<(ProcessId, u64)>,
+        /// Whether it leaves nothing to a later life.
+        is_last: bool,
     },
     /// Its floor has risen.
     Floor(Rise),

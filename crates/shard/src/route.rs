@@ -59,6 +59,7 @@ impl Shard {
                     Ok(()) => self.note_credit(queue),
                     Err(gone) => self.fail_to_send(queue, &gone.into()),
                 }
+                self.snapshots.consider(self.channels[queue].owner());
             }
             ChannelMessage::End(ending) => {
                 self.channels.end(queue, ending);
@@ -173,6 +174,9 @@ impl Shard {
         };
         self.channels.answer_fetch(queue, &mut self.outbox);
         self.save_tokens(queue);
+        if self.snapshots.owes_marker(queue) {
+            self.with_snapshots(|snapshots, cx| snapshots.send_marker(cx, queue, false));
+        }
         if has_sent {
             self.watch_writer(queue);
         }

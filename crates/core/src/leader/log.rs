@@ -41,6 +41,8 @@ pub(super) enum OnCommit {
     Prepare,
     /// A seat has its next life.
     Seat(kahn_protocol::lives::Seat),
+    /// The positions at which this life of a seat has stopped are logged.
+    Farewell(kahn_protocol::lives::Seat, kahn_protocol::lives::Epoch),
     /// A true deadlock is reported, so its members may stop.
     Stick(BTreeMap<ProcessId, kahn_protocol::lives::Epoch>),
     /// A checkpoint is committed, which needs these objects.

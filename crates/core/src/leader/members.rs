@@ -31,6 +31,8 @@ pub(super) struct Share {
     pub queued: u64,
     /// Its job has waited for its turn, and is known to need most of the memory.
     pub has_turn: bool,
+    /// It outlasts its life in the log, to hand in what it has.
+    pub is_retiring: bool,
 }
 
 /// A floor that a worker holds.
@@ -385,6 +387,21 @@ impl Members {
 
     pub fn add_run(&mut self, link: Link, run: Tenure, share: Share) {
         self.by_link.get_mut(&link).expect("runs are placed on members").runs.insert(run, share);
+    }
+
+    pub fn let_retire(&mut self, link: Link, life: Tenure) {
+        let member = self.by_link.get_mut(&link).expect("only members retire");
+        member.runs.entry(life).and_modify(|share| share.is_retiring = true);
+    }
+
+    /// One whose end is not yet in the log is stopped once it is.
+    pub fn end_retirement(&mut self, io: &mut Io, link: Link, life: Tenure, is_logged: bool) {
+        let Some(share) = self.by_link.get_mut(&link).and_then(|member| member.runs.get_mut(&life)) else {
+            return;
+        };
+        share.is_retiring = false;
+        let seat = share.seat;
+        self.stop_runs(io, |other, share| is_logged && (other, share.seat) == (life, seat));
     }
 
     pub fn stop_runs(&mut self, io: &mut Io, has_ended: impl Fn(Tenure, &Share) -> bool) {

@@ -316,8 +316,9 @@ impl Leader {
         let ledger = self.log.ledger();
         let live = ledger.jobs.values().filter(|job| !job.state.has_stopped());
         let current = BTreeMap::from_iter(live.map(|job| (job.run, &job.lives)));
-        self.members.stop_runs(io, |Tenure { run, life }, &Share { seat, .. }| {
-            run <= ledger.last_run && current.get(&run).is_none_or(|lives| life < lives.of(seat))
+        self.members.stop_runs(io, |Tenure { run, life }, &Share { seat, is_retiring, .. }| {
+            run <= ledger.last_run
+                && current.get(&run).is_none_or(|lives| life < lives.of(seat) && !is_retiring)
         });
     }
 

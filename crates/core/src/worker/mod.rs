@@ -104,6 +104,8 @@ struct Run {
     outbox: Outbox,
     /// By thread. The answers to a former leader's surveys are too old for the next one.
     surveys: BTreeMap<u32, OpenSurveys>,
+    /// How many of its shards have.
+    retired: usize,
 }
 
 #[derive(Default)]
@@ -284,7 +286,7 @@ impl Worker {
             Report::Keep { number, process, channel, tokens } => {
                 run.uploads.keep(number, process, channel, tokens)
             }
-            Report::CheckpointDone { number, fed, .. } => run.uploads.finish_shard(number, fed),
+            Report::CheckpointDone { number, fed, is_last } => run.uploads.finish_shard(number, fed, is_last),
             Report::ReadJournal(read) => run.read_journal(io, id, thread, read, &mut self.requests),
             Report::ShortOfMemory { squeeze, needs_floors } => {
                 if needs_floors {
@@ -302,6 +304,11 @@ impl Worker {
                     self.requests.cancel(io, |(run, purpose)| {
                         *run == id && purpose.source().is_some_and(|source| over.contains(&source))
                     });
+                }
+                // Its part of a checkpoint needs no shards, and the next life may need what their processes hold.
+                run.retired += usize::from(matches!(notice, Notice::Retired(_)));
+                if matches!(notice, Notice::Retired(_)) && run.retired == run.usage.len() {
+                    io.act(Action::StopRun(id));
                 }
                 if let Notice::Surveyed(_) = notice {
                     let open = run.surveys.entry(thread).or_default();
@@ -524,6 +531,7 @@ impl Run {
             started: None,
             outbox: Outbox::new(plan.tenure()),
             surveys: BTreeMap::new(),
+            retired: 0,
             phase: Phase::Reserving { since: now, reclaim_at: now, plan },
         }
     }

@@ -96,6 +96,8 @@ struct OpenPart {
     objects: u64,
     bytes: u64,
     fed: Vec<(ProcessId, u64)>,
+    /// Some shard has left work to the seat's next life.
+    is_cut_short: bool,
 }
 
 pub(super) struct Uploads {
@@ -269,10 +271,11 @@ impl Uploads {
         }
     }
 
-    pub fn finish_shard(&mut self, number: u64, fed: Vec<(ProcessId, u64)>) {
+    pub fn finish_shard(&mut self, number: u64, fed: Vec<(ProcessId, u64)>, is_last: bool) {
         if let Some(open) = self.open_part(number) {
             open.unfinished_shards -= 1;
             open.fed.extend(fed);
+            open.is_cut_short |= !is_last;
         }
     }
 
@@ -493,6 +496,7 @@ impl Uploads {
             objects: vec![],
             bytes: open.bytes + list.len() as u64,
             fed: open.fed,
+            is_last: !open.is_cut_short,
         };
         pack.push(list);
         pack.append(pieces);

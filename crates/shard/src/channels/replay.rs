@@ -41,6 +41,8 @@ pub(super) struct Replay {
     is_unknown: bool,
     /// The reader has no sum that its writer's could be compared with. This matters only once it is closed.
     pub is_unsummed: bool,
+    /// The reader's snapshot had no sum, as when two lives took the snapshots of a channel with no running one.
+    pub lacks_readers_sum: bool,
     /// Where the writer was restored.
     from: u64,
     /// What the reader has had, until the writer has written all that.
@@ -88,7 +90,13 @@ impl Channels {
             replay.entered.set(replay.began);
         } else if is_local && (queue.pushed() + 1..u64::MAX).contains(&queue.head()) {
             let (received, checksum) = (queue.head(), Some(replay.began.value));
-            replay.until = Some(Attach { received, checksum, has_ended: false, is_final: false });
+            replay.until = Some(Attach {
+                received,
+                checksum,
+                is_unknown: replay.lacks_readers_sum,
+                has_ended: false,
+                is_final: false,
+            });
         } else if is_local {
             (replay.began.value, replay.is_unknown) = (replay.entered.get().value, false);
         }
@@ -156,6 +164,7 @@ impl Channels {
 
     pub fn restore_reader_checksum(&mut self, index: QueueIndex, sum: Option<u64>) {
         self.ends[index].replay.is_unsummed = sum.is_none() && self.queues[index].head() == u64::MAX;
+        self.ends[index].replay.lacks_readers_sum = sum.is_none();
         self.rebase(index, sum.unwrap_or(0));
     }
 
@@ -251,7 +260,7 @@ impl Channels {
             self.ends[index].replay.until = None;
             return Ok(false);
         };
-        let is_checked = replay.from < until.received && !replay.is_unknown;
+        let is_checked = replay.from < until.received && !replay.is_unknown && !until.is_unknown;
         // Floors may have the writer's running sum, so it is the reader's that changes.
         let stands = !is_local && replay.is_running && !replay.is_unknown;
         let beyond = match (is_local, replay.is_running) {

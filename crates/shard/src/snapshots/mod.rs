@@ -5,8 +5,8 @@
 //! therefore waits to read up to its markers, and then nothing need be saved. It never holds an input back: a
 //! reader that is ahead just drops some tokens after a restore.
 //!
-//! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, and `older`
-//! the way around large backlogs.
+//! This file has one checkpoint's progress, `process` each snapshot, `tokens` what lies between them, `older`
+//! the way around large backlogs, and `lives` what happens when a seat moves.
 //!
 //! - A shard waits for its markers until 1 s after the sources that feed it have taken theirs, plus the time that saving its backlog
 //!   would take, and 120 s at most. That time is reckoned at 10 MiB/s, or at its measured share of 100 MiB/s for the
@@ -17,6 +17,7 @@
 //!
 //! The design is explained in `journal/decisions/checkpoints.md`.
 
+mod lives;
 mod older;
 mod process;
 mod rewindable;
@@ -30,6 +31,7 @@ use kahn_process::engine::Queue;
 use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, TokenSpan};
 use kahn_protocol::directive::Notice;
+use kahn_protocol::legacy::Saved;
 use kahn_protocol::time::{MILLISECOND, SECOND, Time};
 
 pub(crate) use self::older::Older;
@@ -88,6 +90,9 @@ pub(crate) enum Effect {
 struct Checkpoint {
     number: u64,
     is_active: bool,
+    is_abandoned: bool,
+    /// Some reader may have yet to be sent its marker, even though the shard has done its part.
+    may_owe_markers: bool,
     /// The last one that was committed, once the order for this one has come.
     committed: Option<u64>,
     began: Time,
@@ -128,6 +133,10 @@ pub(crate) struct Snapshots {
     effects: VecDeque<Effect>,
     /// No process fires any more, so no queue drains and no state becomes cheaper.
     is_frozen: bool,
+    /// Some seat of the run has had more than one.
+    pub has_lives: bool,
+    /// For the next order.
+    pub legacy: Vec<Saved>,
 }
 
 impl Snapshots {
@@ -139,6 +148,8 @@ impl Snapshots {
             candidates: vec![],
             effects: VecDeque::new(),
             is_frozen: false,
+            has_lives: false,
+            legacy: vec![],
         }
     }
 
@@ -164,7 +175,9 @@ impl Snapshots {
                 DRAIN_BYTES_PER_SECOND.min(JOB_DRAIN_BYTES_PER_SECOND / u64::from(spread));
             cx.alarms.set(cx.now + REVIEW_PERIOD, Alarm::Checkpoint);
             self.consider_all();
+            self.inherit(cx);
         }
+        self.legacy.clear();
     }
 
     /// A marker can overtake the order, so either begins a checkpoint. Returns whether it is under way.
@@ -198,7 +211,7 @@ impl Snapshots {
 
     pub fn abandon(&mut self, now: Time, number: u64) {
         if self.join(now, number) {
-            self.checkpoint.is_active = false;
+            (self.checkpoint.is_active, self.checkpoint.is_abandoned) = (false, true);
             self.clear(false);
         }
     }
@@ -259,9 +272,14 @@ impl Snapshots {
 
     /// Takes a message from the other end of a channel.
     pub fn receive(&mut self, cx: &mut Context, queue: QueueIndex, number: u64, message: CheckpointMessage) {
+        if number == self.checkpoint.number && matches!(message, CheckpointMessage::Hurry) {
+            self.send_marker(cx, queue, true);
+        }
         if !self.join(cx.now, number) {
             return;
         }
+        // A writer's new life has not been asked.
+        self.queues[queue].has_asked &= matches!(message, CheckpointMessage::Handoff(_));
         match message {
             CheckpointMessage::Marker(position, age) => {
                 self.checkpoint.drain_from(cx.now, cx.now.saturating_sub(age));
@@ -273,8 +291,15 @@ impl Snapshots {
                 self.take_marker(cx, queue, position)
             }
             CheckpointMessage::Hurry => self.hurry(cx, queue),
+            // It answers its reader's next request, once it has written the tokens again.
+            CheckpointMessage::SaveRest
+                if self.queues[queue].until > Some(cx.channels.queue(queue).pushed()) =>
+            {
+                self.owe_marker(queue)
+            }
             CheckpointMessage::SaveRest if self.queues[queue].pending == Pending::Sending => {
-                self.tell(cx, queue, CheckpointMessage::Handoff(cx.channels.queue(queue).head()));
+                let head = *self.queues[queue].handed_off.insert(cx.channels.queue(queue).head());
+                self.tell(cx, queue, CheckpointMessage::Handoff(head));
                 self.begin_saving(cx, queue);
             }
             CheckpointMessage::SaveRest => {}
@@ -287,7 +312,10 @@ impl Snapshots {
         self.save_tokens(cx, queue);
         let reader = cx.channels[queue].reader.expect("markers go to readers");
         // An older snapshot has no checksum to compare the sum with.
-        if self.processes[reader].is_pending && !self.queues[queue].is_rewound {
+        if self.processes[reader].is_pending
+            && !self.queues[queue].is_rewound
+            && !self.queues[queue].is_inherited
+        {
             self.effects.push_back(Effect::SumReadsFrom(queue, position));
         }
         self.effects.push_back(Effect::ReleaseProcess(reader));
@@ -330,12 +358,6 @@ impl Snapshots {
         cx.outbox.reports.push(Report::Piece { number, process, tokens, piece, staged });
     }
 
-    pub fn spoil_any(&mut self, cx: &mut Context) {
-        if self.is_active() {
-            self.spoil(cx);
-        }
-    }
-
     fn spoil(&mut self, cx: &mut Context) {
         cx.outbox.notify(Notice::Spoiled(self.checkpoint.number));
         self.abandon(cx.now, self.checkpoint.number);
@@ -346,10 +368,13 @@ impl Snapshots {
         assert!(checkpoint.is_active && checkpoint.unfinished > 0, "each task is counted once");
         checkpoint.unfinished -= 1;
         if checkpoint.unfinished == 0 {
-            checkpoint.is_active = false;
-            let fed = std::mem::take(&mut checkpoint.fed);
-
-            cx.outbox.reports.push(Report::CheckpointDone { number: checkpoint.number, fed });
+            self.finish(cx, true);
         }
+    }
+
+    fn finish(&mut self, cx: &mut Context, is_last: bool) {
+        let (number, fed) = (self.checkpoint.number, std::mem::take(&mut self.checkpoint.fed));
+        self.checkpoint.is_active = false;
+        cx.outbox.reports.push(Report::CheckpointDone { number, fed, is_last });
     }
 }

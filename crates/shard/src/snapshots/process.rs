@@ -5,14 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kahn_protocol::budget::Staged;
 use kahn_protocol::checkpoint::{Piece, PortSnapshot, Snapshot};
+use kahn_protocol::legacy::Marker;
 
 use super::older::{Backlog, OlderSnapshot};
-use super::tokens::Pending;
 use super::{Context, Effect, Snapshots};
 use crate::capacity::Capacity;
-use crate::channels::{Channels, Far};
+use crate::channels::Channels;
 use crate::index::{ProcessIndex, QueueIndex};
-use crate::message::CheckpointMessage;
 use crate::processes::Process;
 use crate::staging::Waiter;
 
@@ -36,6 +35,8 @@ pub(super) struct ProcessState {
     next_input: usize,
     /// How many of its inputs have tokens still to save.
     pub saving: usize,
+    /// For a sink: the bytes that it had written at its snapshot.
+    pub written: u64,
 }
 
 impl ProcessState {
@@ -116,7 +117,7 @@ impl Snapshots {
             if state.is_hurried || state.older.is_some() || !cx.processes[index].is_open() {
                 return Some((index, false));
             }
-            if self.has_reached_markers(cx, index) {
+            if self.has_reached_markers(cx, index) && !self.is_behind(cx, index) {
                 return Some((index, !self.checkpoint.is_overdue));
             }
         }
@@ -305,30 +306,20 @@ impl Snapshots {
             // Its readers had passed these positions before they could know to sum what they read.
             snapshot.inputs.iter_mut().chain(&mut snapshot.outputs).for_each(|port| port.checksum = None);
         }
+        let ports = snapshot.inputs.iter_mut().chain(&mut snapshot.outputs);
+        for (port, queue) in ports.zip(process.inputs().chain(process.outputs())) {
+            // Two lives have nothing to compare, unless the sum is a running one.
+            port.checksum.take_if(|_| self.queues[queue].is_inherited && !channels.has_running_sum(queue));
+        }
+        self.processes[index].written = snapshot.written.bytes;
         let [read, written] = [&snapshot.inputs, &snapshot.outputs]
             .map(|ports| ports.iter().map(|port| port.position).collect::<Vec<_>>());
         let bytes = snapshot.state.len()
             + size_of::<PortSnapshot>() * (snapshot.inputs.len() + snapshot.outputs.len());
         self.report_piece(cx, index, None, Piece::Snapshot(snapshot), (bytes as u64, copy));
 
-        for (queue, marker) in process.outputs().zip(written) {
-            match channels[queue].far {
-                Far::Nothing => {
-                    self.queues[queue].is_rewound = older.is_some();
-                    self.take_marker(cx, queue, marker)
-                }
-                Far::Reader(_) => {
-                    let message = match older {
-                        Some(_) => CheckpointMessage::OlderMarker(marker),
-                        None => CheckpointMessage::Marker(marker, cx.now - self.checkpoint.draining_since),
-                    };
-                    self.tell(cx, queue, message);
-                    (self.queues[queue].until, self.queues[queue].pending) = (Some(marker), Pending::Sending);
-                    self.checkpoint.unfinished += 1;
-                    self.save_tokens(cx, queue);
-                }
-                _ => {}
-            }
+        for (queue, position) in process.outputs().zip(written) {
+            self.mark(cx, queue, Marker { position, is_older: older.is_some(), is_open: true });
         }
         for (queue, position) in process.inputs().zip(read) {
             let end = &channels[queue];

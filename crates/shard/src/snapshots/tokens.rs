@@ -31,7 +31,13 @@ pub(super) struct QueueState {
     /// Its ending came before its marker.
     pub had_ended: bool,
     pub pending: Pending,
-    has_asked: bool,
+    pub has_asked: bool,
+    /// For a writer's end: it saves the tokens from here on itself, which makes this its reader's marker.
+    pub handed_off: Option<u64>,
+    /// For a writer's end: the present life of its reader lacks that marker.
+    pub owes_marker: bool,
+    /// An earlier life took the snapshot at one of its ends.
+    pub is_inherited: bool,
     awaits_staging: bool,
     /// A checkpoint in which it saved tokens, and up to where the next may keep them.
     saved: (u64, u64),
@@ -157,7 +163,7 @@ impl Snapshots {
         let Some(until) = state.until else { return };
         let done_up_to = if let Pending::Saving { next, .. } = state.pending { next } else { queue.head() };
         if done_up_to >= until {
-            if state.pending != Pending::Sending {
+            if state.pending != Pending::Sending && !state.is_inherited {
                 state.saved = (self.checkpoint.number, done_up_to);
             }
             state.pending = Pending::None;

@@ -104,7 +104,14 @@ impl Checker<'_> {
             RunChange::Checkpoint(_) if self.has_ended() => {}
             RunChange::Light(_) => panic!("only old logs have this record"),
             RunChange::DropFloors(_) | RunChange::DropEarlierLives(_) => {}
-            RunChange::Checkpoint(checkpoint) => self.check_checkpoint(checkpoint, objects, false),
+            RunChange::Checkpoint(checkpoint) => {
+                let last = self.job().checkpoint.as_ref().filter(|last| last.run == checkpoint.run);
+                let skipped = checkpoint.number.saturating_sub(last.map_or(0, |last| last.number) + 1);
+                let is_shared = checkpoint.manifests.len() > self.job().workers.len();
+                self.tally.add("checkpoints given up", skipped);
+                self.tally.add("checkpoints of several lives of a seat", is_shared.into());
+                self.check_checkpoint(checkpoint, objects, false)
+            }
             RunChange::Event(event) => match &event.kind {
                 EventKind::Deadlock { cycle, .. } => {
                     self.reported.insert(from_least(without_stages(cycle.clone())));

@@ -12,6 +12,7 @@ mod detection;
 mod domains;
 mod endings;
 mod growth;
+mod guests;
 mod holdups;
 mod input;
 mod known;

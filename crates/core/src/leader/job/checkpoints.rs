@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kahn_network::ProcessId;
 use kahn_protocol::assignment::Assignment;
 use kahn_protocol::checkpoint::PieceEntry;
 use kahn_protocol::control::Part;
 use kahn_protocol::directive::Directive;
-use kahn_protocol::ledger::{Checkpoint, Job, RunId};
-use kahn_protocol::lives::Seat;
+use kahn_protocol::ledger::{Checkpoint, Job};
+use kahn_protocol::legacy::Saved;
+use kahn_protocol::limits::STALL;
+use kahn_protocol::lives::{Epoch, Seat};
 use kahn_protocol::time::{MICROSECOND, MILLISECOND, NEVER, SECOND, Time};
 
 use crate::leader::scope::Scope;
@@ -35,6 +38,10 @@ const LONG_WITHOUT: Time = 10 * SECOND;
 /// Lives that could wait may abandon one checkpoint after another, until this long after the last was committed.
 const LONGEST_PUT_OFF: Time = 20 * SECOND;
 
+/// A new life may never come to a position of the last one's that nobody had seen. So a checkpoint is given up this long after
+/// its last move, by when it has saved any state however dear, or after [`STALL`] if something waits for it.
+const LONGEST_AFTER_MOVE: Time = 150 * SECOND;
+
 /// The last checkpoint held more tokens than the workers could restore.
 struct Refusal {
     at: Time,
@@ -46,9 +53,25 @@ struct Refusal {
 enum State {
     /// The next is ordered at this time.
     Resting(Time),
-    Gathering(BTreeMap<Seat, Part>),
+    Gathering(Box<Gathering>),
     /// It is on its way into the log. No worker wrote more than this for it.
     Committing(u64),
+}
+
+#[derive(Default)]
+struct Gathering {
+    /// `None` if an earlier leader may have given it, and no worker has said so. It is then given up.
+    order: Option<Directive>,
+    parts: BTreeMap<(Seat, Epoch), Part>,
+    /// The seats whose last parts have come.
+    done: BTreeSet<Seat>,
+    /// The lives that had the order and have moved, each with whether its part is still needed.
+    moved: BTreeMap<(Seat, Epoch), bool>,
+    moved_at: Option<Time>,
+    /// The seats whose lives have yet to get the order, with what earlier ones have saved.
+    heirs: BTreeMap<Seat, Vec<Saved>>,
+    /// What those had written to each sink. None of it was committed after their moves.
+    written: Vec<(ProcessId, u64)>,
 }
 
 /// A checkpoint of which every part is durable.
@@ -86,6 +109,8 @@ pub(super) struct Checkpoints {
     /// Since then, a shard has given one up, as for a backlog on disk or in kept tokens.
     was_spoiled: bool,
     is_behind: bool,
+    /// Since then, some seat has had a new life, whose markers wait behind kept tokens.
+    has_new_life: bool,
     refusal: Option<Refusal>,
 }
 
@@ -121,6 +146,7 @@ impl Checkpoints {
             is_overdue: false,
             was_spoiled: false,
             is_behind: false,
+            has_new_life: false,
             refusal: None,
         }
     }
@@ -155,7 +181,9 @@ impl Checkpoints {
             (if has_all { ordered } else { ordered.max(committed) + 1 }, committed);
         assert!(self.committed <= self.number, "a checkpoint is ordered before it is committed");
         if self.committed < self.number && !assignment.is_abandoned() {
-            self.state = State::Gathering(BTreeMap::new());
+            self.state = State::Gathering(
+                Gathering { order: assignment.checkpoint_order(), ..Gathering::default() }.into(),
+            );
         }
     }
 
@@ -185,7 +213,7 @@ impl Checkpoints {
 
     /// Whether a replay is what keeps it from committing one.
     pub fn awaits_replay(&self) -> bool {
-        self.is_behind || self.was_spoiled
+        self.is_behind || self.was_spoiled || self.has_new_life
     }
 
     pub fn note_output(&mut self) {
@@ -198,6 +226,7 @@ impl Checkpoints {
         jobs: usize,
         job: &Job,
         backlogs: impl Iterator<Item = u64> + Clone,
+        vacant: impl Iterator<Item = Seat>,
     ) -> Option<Directive> {
         (self.seen_at, self.is_behind) = (now, false);
         if let (State::Resting(_), Some(refusal)) = (&self.state, &mut self.refusal) {
@@ -211,6 +240,14 @@ impl Checkpoints {
             }
         }
         match self.state {
+            State::Gathering(ref open)
+                if open.moved_at.is_some_and(|at| {
+                    now >= self.urged_at.map_or(at + LONGEST_AFTER_MOVE, |urged_at| at.max(urged_at) + STALL)
+                }) =>
+            {
+                self.lose_seat(now, false);
+                Some(Directive::Abandon(self.number))
+            }
             State::Gathering(_) if self.urged_at.is_some() && self.urged < self.number => {
                 self.urged = self.number;
                 Some(Directive::Urge(self.number))
@@ -218,30 +255,93 @@ impl Checkpoints {
             State::Resting(due)
                 if now >= due && (self.urged_at.is_some() || now >= self.began + least_period(jobs)) =>
             {
-                (self.number, self.began, self.state) =
-                    (self.number + 1, now, State::Gathering(BTreeMap::new()));
-                Some(Directive::Checkpoint {
+                (self.number, self.began) = (self.number + 1, now);
+                let order = Some(Directive::Checkpoint {
                     number: self.number,
                     committed: self.committed,
                     spread: spread(backlogs),
                     // Runs or lives that are shorter than the wait for cheap states would never free their input.
                     is_overdue: (job.has_missed_checkpoint || self.is_overdue)
                         && !job.submission.live_sources.is_empty(),
-                })
+                });
+                let heirs = vacant.map(|seat| (seat, vec![])).collect();
+                self.state = State::Gathering(
+                    Gathering { order: order.clone(), heirs, ..Gathering::default() }.into(),
+                );
+                order
             }
             _ => None,
         }
     }
 
-    pub fn take_part(&mut self, run: RunId, seat: Seat, part: Part) -> Option<Complete> {
-        let State::Gathering(parts) = &mut self.state else { return None };
-        if part.number == self.number {
-            parts.insert(seat, part);
+    pub fn is_gathering(&self, number: u64) -> bool {
+        number == self.number && matches!(self.state, State::Gathering(_))
+    }
+
+    /// Whether the last was committed so long ago that moves must give way to the next.
+    pub fn is_long_ago(&self, now: Time) -> bool {
+        now >= self.committed_at.saturating_add(LONGEST_PUT_OFF)
+    }
+
+    /// A life leaves its seat, and will hand in what it has.
+    pub fn retire(&mut self, now: Time, life @ (seat, _): (Seat, Epoch)) {
+        self.has_new_life = true;
+        let State::Gathering(open) = &mut self.state else { return };
+        open.moved_at = Some(now);
+        if let std::collections::btree_map::Entry::Vacant(heir) = open.heirs.entry(seat) {
+            heir.insert(vec![]);
+            open.moved.insert(life, !open.done.contains(&seat));
         }
-        if parts.len() < self.workers {
+    }
+
+    pub fn take_legacy(&mut self, life @ (seat, _): (Seat, Epoch), saved: Vec<Saved>) {
+        if let State::Gathering(open) = &mut self.state
+            && open.moved.contains_key(&life)
+        {
+            open.written.extend(saved.iter().filter(|it| it.written > 0).map(|it| (it.process, it.written)));
+            open.heirs.entry(seat).or_default().extend(saved);
+        }
+    }
+
+    /// Whether it needs the part of a life that has moved.
+    pub fn awaits(&self, life: (Seat, Epoch)) -> bool {
+        matches!(&self.state, State::Gathering(open) if open.moved.get(&life) == Some(&true))
+    }
+
+    /// What to tell the new lives that have not had the order, as far as they may now.
+    pub fn take_heirs(&mut self, may_have: impl Fn(Seat) -> bool) -> Vec<(Seat, Directive)> {
+        let State::Gathering(open) = &mut self.state else { return vec![] };
+        let urge = (self.urged == self.number).then_some(Directive::Urge(self.number));
+        let directives = |(seat, saved)| {
+            let directives = [Some(Directive::Inherit(saved)), open.order.clone(), urge.clone()];
+            directives.into_iter().flatten().map(move |directive| (seat, directive))
+        };
+        open.heirs.extract_if(.., |&seat, _| may_have(seat)).flat_map(directives).collect()
+    }
+
+    pub fn take_part(&mut self, life @ (seat, _): (Seat, Epoch), part: Part) {
+        let State::Gathering(open) = &mut self.state else { return };
+        if part.number == self.number {
+            let is_awaited = open.moved.get_mut(&life).is_some_and(std::mem::take);
+            if is_awaited || !open.done.contains(&seat) {
+                open.done.extend(part.is_last.then_some(seat));
+                open.parts.insert(life, part);
+            }
+        }
+    }
+
+    /// Gives it once, as soon as every part has come.
+    pub fn take_complete(&mut self, scope: &Scope) -> Option<Complete> {
+        let State::Gathering(open) = &mut self.state else { return None };
+        let is_saved = |&(sink, bytes): &(ProcessId, u64)| scope.job.sink(sink).position.bytes >= bytes;
+        if open.done.len() < self.workers
+            || open.parts.is_empty()
+            || open.moved.values().any(|&is_awaited| is_awaited)
+            || !open.written.iter().all(is_saved)
+        {
             return None;
         }
-        let parts = std::mem::take(parts);
+        let (run, parts) = (scope.run, std::mem::take(&mut open.parts));
         let most_bytes = parts.values().map(|part| part.bytes).max().unwrap_or(0);
         let checkpoint = Checkpoint { run, number: self.number, manifests: vec![], fed: vec![] };
         let mut complete = Complete { checkpoint, objects: BTreeSet::new(), pieces: vec![], most_bytes };
@@ -256,8 +356,7 @@ impl Checkpoints {
 
     /// Returns whether it is still the one under way, which it is until this call.
     pub fn note_complete(&mut self, complete: &Complete) -> bool {
-        let is_awaited =
-            complete.checkpoint.number == self.number && matches!(self.state, State::Gathering(_));
+        let is_awaited = self.is_gathering(complete.checkpoint.number);
         if is_awaited {
             self.state = State::Committing(complete.most_bytes);
         }
@@ -271,6 +370,7 @@ impl Checkpoints {
         };
         let idle_rest = if std::mem::take(&mut self.has_output) { 0 } else { (2 * self.rest).min(IDLE_REST) };
         (self.committed_at, self.is_overdue, self.was_spoiled) = (now, false, false);
+        self.has_new_life = false;
         // A store is slow if it was so twice running. Once may be an outage, which leaves this checkpoint stale.
         let store_time = std::mem::replace(&mut self.store_time, store_time).min(store_time);
         let for_bytes = most_bytes * 1000 / BYTES_PER_SECOND * MILLISECOND;
@@ -291,12 +391,13 @@ impl Checkpoints {
 
     /// Gives up the one under way, or one that is complete and `is_dropped`. The next then follows with no rest.
     pub fn lose_seat(&mut self, now: Time, is_dropped: bool) {
+        self.has_new_life = true;
         if is_dropped || matches!(self.state, State::Gathering(_)) {
             (self.state, self.is_overdue) = (State::Resting(now), true);
         }
     }
 
-    /// Each life abandons a checkpoint, and only those free live input.
+    /// A life that is lost abandons a checkpoint, and only those free live input.
     pub fn may_lose_another(&self, scope: &Scope) -> bool {
         scope.job.submission.live_sources.is_empty()
             || !self.is_overdue
@@ -305,7 +406,7 @@ impl Checkpoints {
 
     /// Returns whether that checkpoint was the one under way.
     pub fn abandon(&mut self, now: Time, number: u64) -> bool {
-        let was_under_way = number == self.number && matches!(self.state, State::Gathering(_));
+        let was_under_way = self.is_gathering(number);
         if was_under_way {
             (self.state, self.was_spoiled) = (State::Resting(now + self.least_rest), true);
         }

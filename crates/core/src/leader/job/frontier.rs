@@ -8,6 +8,9 @@
 //! Floors rise with no survey. So a run that has gone back to some, in one seat or in all, may have readers that are
 //! ahead of anything that a survey finds. It commits nothing here until a survey has found no writer behind its reader.
 //!
+//! A life that only moves says where it has stopped, and that is logged. So while no other has been lost, the log's positions
+//! and a survey cover all that any life has done, and a checkpoint need not wait for the replay.
+//!
 //! No floor holds an ending that a survey has not covered: see `History` in the shard's `floors`. So whatever has been seen
 //! is either in the log, or known to a reader that is ahead. A stop, a `set` and a mend all wait for [`Frontier::is_behind`].
 //!
@@ -16,7 +19,7 @@
 //!
 //! The design is explained in `journal/decisions/stop.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::{ChannelId, Graph, ProcessId};
 use kahn_process::Role;
@@ -54,6 +57,16 @@ pub(super) struct Frontier {
     proofs: Vec<Proof>,
     /// Unless it is nothing, some reader may be beyond the positions in the log.
     behind: Behind,
+    /// They may have come from a life that never said where it stopped.
+    has_lost: bool,
+    /// The lives that have moved, until the log has where they stopped.
+    unsettled: BTreeSet<(Seat, Epoch)>,
+    /// What their readers had taken that will take no more. A vacant seat cannot say so.
+    last_taken: BTreeMap<ChannelId, Taken>,
+    /// The offsets from which new lives read their input, which an earlier life's part of a checkpoint may have passed.
+    needed_input: BTreeMap<ProcessId, u64>,
+    /// A checkpoint is on its way into the log, and can no longer keep any.
+    pub is_freeing: bool,
     /// A replay may last minutes, and each survey costs every shard a message.
     backoff: Backoff<Time>,
     ask_again_at: Time,
@@ -62,10 +75,24 @@ pub(super) struct Frontier {
 struct Open {
     /// How many shards of each seat have yet to answer.
     unanswered: BTreeMap<Seat, usize>,
-    /// The answers so far, unless it was asked in an earlier epoch.
+    /// The lives whose farewells stand for their answers.
+    unsettled: BTreeSet<(Seat, Epoch)>,
+    /// Whether every seat has had one life throughout. Only then does it show who is behind.
+    is_exact: bool,
+    /// The answers so far, unless a life has been lost since it was asked.
     found: Option<Survey>,
     covered: Pending,
     proofs: Vec<Proof>,
+}
+
+impl Open {
+    fn is_answered(&self) -> bool {
+        self.unanswered.is_empty() && self.unsettled.is_empty()
+    }
+}
+
+fn is_checkpoint((change, _): &(RunChange, Option<OnCommit>)) -> bool {
+    matches!(change, RunChange::Checkpoint(_))
 }
 
 impl Frontier {
@@ -84,10 +111,65 @@ impl Frontier {
 
     /// Some processes start again from floors. Any change that waits here may be beyond them, so it is dropped.
     pub fn go_back(&mut self) -> Vec<RunChange> {
+        (self.behind, self.has_lost) = (Behind::Writing, true);
+        (self.backoff, self.ask_again_at, self.last_taken, self.unsettled) = Default::default();
+        self.survey.iter_mut().for_each(|open| (open.found, open.unsettled) = Default::default());
+        self.take_changes()
+    }
+
+    /// The same for a life that will say where it has stopped. A checkpoint stays.
+    pub fn retire(&mut self, life @ (seat, _): (Seat, Epoch)) {
         self.behind = Behind::Writing;
         (self.backoff, self.ask_again_at) = Default::default();
-        self.survey.iter_mut().for_each(|open| open.found = None);
-        self.take_changes()
+        self.unsettled.insert(life);
+        self.uncovered.retain(is_checkpoint);
+        if let Some(open) = &mut self.survey {
+            (open.is_exact, open.proofs) = (false, vec![]);
+            open.covered.retain(is_checkpoint);
+            open.unsettled.extend(open.unanswered.remove(&seat).map(|_| life));
+        }
+    }
+
+    /// Logs where one of that life's shards has stopped.
+    pub fn take_farewell(
+        &mut self,
+        scope: &mut Scope,
+        (seat, life): (Seat, Epoch),
+        found: Survey,
+        is_last: bool,
+    ) {
+        log_positions(scope, &found, vec![]);
+        self.last_taken.extend(found.taken.iter().filter(|it| it.is_all).map(|&it| (it.channel, it)));
+        if is_last {
+            scope.then(OnCommit::Farewell(seat, life));
+        }
+    }
+
+    /// The log has that for all of them.
+    pub fn settle(&mut self, scope: &mut Scope, graph: &Graph, life: (Seat, Epoch)) {
+        self.unsettled.remove(&life);
+        if self.survey.as_mut().is_some_and(|open| open.unsettled.remove(&life)) {
+            self.finish(scope, graph, false);
+        }
+    }
+
+    /// A new life reads from these offsets, so no checkpoint may free more.
+    pub fn keep_input(&mut self, fed: &[(ProcessId, u64)]) {
+        self.needed_input.extend(fed.iter().copied());
+    }
+
+    /// The present life has given these for a checkpoint.
+    pub fn trust_offsets(&mut self, fed: &[(ProcessId, u64)]) {
+        fed.iter().for_each(|(source, _)| _ = self.needed_input.remove(source));
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        self.survey.iter().flat_map(|open| &open.covered).chain(&self.uncovered).any(is_checkpoint)
+    }
+
+    /// Whether checkpoints must wait for a replay.
+    pub fn has_lost(&self) -> bool {
+        self.has_lost
     }
 
     /// Takes back the changes that wait, uncommitted.
@@ -112,12 +194,16 @@ impl Frontier {
 
     /// Whether to ask now. With `is_polled`, something else waits for the run to get further.
     pub fn is_due(&self, now: Time, is_polled: bool) -> bool {
-        let is_wanted = !self.is_behind() && !self.uncovered.is_empty() || !self.proofs.is_empty();
+        let is_wanted = self.uncovered.iter().any(|it| self.may_commit(it)) || !self.proofs.is_empty();
         self.is_free() && (is_wanted || (is_polled || self.is_behind()) && now >= self.ask_again_at)
     }
 
+    fn may_commit(&self, change: &(RunChange, Option<OnCommit>)) -> bool {
+        !self.is_behind() || !self.has_lost && is_checkpoint(change)
+    }
+
     pub fn is_free(&self) -> bool {
-        self.survey.as_ref().is_none_or(|open| open.unanswered.is_empty())
+        self.survey.as_ref().is_none_or(Open::is_answered)
     }
 
     /// The last survey came too soon.
@@ -129,12 +215,20 @@ impl Frontier {
     pub fn ask(&mut self, scope: &mut Scope, roster: &Roster, holds: bool, watched: Vec<ProcessId>) {
         assert!(self.is_free(), "there is one survey at a time");
         assert!(!holds || !self.is_behind(), "no cut is chosen behind a reader");
-        let covered = if self.is_behind() { vec![] } else { std::mem::take(&mut self.uncovered) };
+        let waiting = std::mem::take(&mut self.uncovered);
+        let covered;
+        (covered, self.uncovered) = waiting.into_iter().partition::<Pending, _>(|it| self.may_commit(it));
+        let unanswered = roster.shards_by_seat();
+        let is_exact = self.unsettled.is_empty() && unanswered.values().sum::<usize>() == roster.shards.len();
         // One of an earlier epoch may rest on a life that is gone, and is proven again.
-        let proofs = Vec::from_iter(self.proofs.drain(..).filter(|it| it.epoch == scope.job.lives.epoch()));
+        let proofs = Vec::from_iter(
+            self.proofs.drain(..).filter(|it| is_exact && it.epoch == scope.job.lives.epoch()),
+        );
         let with_settings = !covered.is_empty() || !proofs.is_empty();
         self.survey = Some(Open {
-            unanswered: roster.shards_by_seat(),
+            unanswered,
+            unsettled: self.unsettled.clone(),
+            is_exact,
             found: Some(Survey::default()),
             covered,
             proofs,
@@ -158,22 +252,36 @@ impl Frontier {
         if let Some(found) = &mut open.found {
             found.add(part);
         }
-        let Open { found, covered, proofs, .. } = self.survey.take_if(|open| open.unanswered.is_empty())?;
-        let found = found?;
-        self.behind = self.behind.min(found.behind);
+        self.finish(scope, graph, is_end)
+    }
+
+    fn finish(&mut self, scope: &mut Scope, graph: &Graph, is_end: bool) -> Option<Survey> {
+        let Open { found, covered, proofs, is_exact, .. } = self.survey.take_if(|open| open.is_answered())?;
+        let mut found = found?;
+        found.taken.extend(self.last_taken.values());
+        if is_exact {
+            self.behind = self.behind.min(found.behind);
+            self.has_lost &= self.is_behind();
+        }
         if !covered.is_empty() || !proofs.is_empty() {
             let taken =
                 if covered.is_empty() { vec![] } else { newly_taken(scope.job, graph, &found.taken, is_end) };
             log_positions(scope, &found, taken);
         }
         proofs.into_iter().for_each(|proof| proof.stop_members(scope));
+        for (mut change, action) in covered {
+            if let RunChange::Checkpoint(checkpoint) = &mut change {
+                self.is_freeing = true;
+                for (source, offset) in &mut checkpoint.fed {
+                    *offset = self.needed_input.get(source).map_or(*offset, |&needed| needed.min(*offset));
+                }
+            }
+            scope.commit(change);
+            action.into_iter().for_each(|action| scope.then(action));
+        }
         if self.is_behind() {
             self.ask_again_later(scope.io.now);
             return None;
-        }
-        for (change, action) in covered {
-            scope.commit(change);
-            action.into_iter().for_each(|action| scope.then(action));
         }
         Some(found)
     }

@@ -132,7 +132,7 @@ fn send(scope: &mut Scope, placement: &mut Placement, plans: Plans, floors: Opti
             scope.members.add_run(
                 link,
                 plan.tenure(),
-                Share { seat: plan.index, reserved, queued: 0, has_turn },
+                Share { seat: plan.index, reserved, has_turn, ..Share::default() },
             );
             scope.io.send(link, Control::Prepare(Box::new(plan)));
             roster.posts.insert(index as Seat, Post { link, life: 0, is_briefed: true });

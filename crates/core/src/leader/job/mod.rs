@@ -8,7 +8,7 @@
 //! | `routing`, `preparing`, `outcomes`, `weighing`, `relieving`, `replacing`, `pausing`, `fallback`, `finishing`, `questions` | a job's steps |
 //! | `state`, `purpose`, `lifecycle` | where it stands, what its runs are for, and what the log says of that |
 //! | `news`, `run` | a run that is on its workers |
-//! | `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
+//! | `retiring`, `stop`, `settings`, `stand`, `endings`, `frontier` | changes to it, and how far it must have come for one |
 //! | `seats`, `floors`, `findings`, `checkpoints`, `balance`, `stragglers`, `spreading`, `moves` | its other parts |
 //! | `launch`, `attempt`, `improving`, `fitting`, `planning`, `room`, `placement` | where its processes go |
 //!
@@ -62,6 +62,7 @@ mod queued;
 mod reads;
 mod relieving;
 mod replacing;
+mod retiring;
 mod retries;
 mod room;
 mod roster;

@@ -5,6 +5,7 @@ use kahn_network::ProcessId;
 use kahn_protocol::control::News;
 use kahn_protocol::directive::{Directive, Notice};
 use kahn_protocol::ledger::{JobState, Reason, RunChange};
+use kahn_protocol::lives::Tenure;
 use kahn_protocol::time::{SECOND, Time};
 
 use super::candidates::{has_had_more, memory_of};
@@ -55,6 +56,10 @@ impl Job {
                     scope.then(OnCommit::Acknowledge(link, number));
                 }
                 self.take_outcome(scope, outcome);
+            }
+            (State::Placed(run), _) => {
+                let sender = (link, Tenure::of_news(scope.run, number).life);
+                run.retirees.take_news(scope, (&mut run.checkpoints, &mut run.frontier), sender, news);
             }
             _ => {}
         }

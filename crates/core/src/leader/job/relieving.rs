@@ -72,7 +72,10 @@ impl Job {
 
     pub(super) fn is_free_to_go(&self, scope: &Scope, seat: Seat) -> bool {
         self.placed().is_some_and(|run| {
-            run.roster.posts.get(&seat).is_some_and(|post| has_floors(scope, &run.roster, seat, post.life))
+            run.roster
+                .posts
+                .get(&seat)
+                .is_some_and(|post| has_floors(scope, &run.roster, seat, Some(post.life)))
                 && self.may_have_lives(scope)
                 && !run.awaits_calm(scope)
                 && run.seats.is_safe_to_move(seat)

@@ -86,7 +86,13 @@ impl Job {
                 self.manifests.gather(scope);
                 self.enter(State::Preparing(scope.io.now));
             }
-            (OnCommit::Seat(seat), State::Placed(run), _) => run.seats.note_logged(seat),
+            (OnCommit::Seat(seat), State::Placed(run), _) => {
+                run.seats.note_logged(seat);
+                run.retirees.note_logged(scope);
+            }
+            (OnCommit::Farewell(seat, life), State::Placed(run), Some(placement)) => {
+                run.frontier.settle(scope, placement.graph(), (seat, life))
+            }
             (OnCommit::Acknowledge(link, number), ..) => {
                 scope.io.send(link, Control::Committed(self.run, number))
             }
@@ -108,6 +114,7 @@ impl Job {
                 // A restart loses least now.
                 run.checkpoints.urged_at = None;
                 run.seats.note_checkpoint();
+                run.frontier.is_freeing = false;
                 if run.keepers.is_some() && run.findings.has_endings() {
                     run.roster.direct(scope.io, &Directive::Committed(run.checkpoints.last()));
                 }

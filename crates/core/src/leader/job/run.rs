@@ -28,6 +28,7 @@ use super::holdups::{Glances, Inquiry};
 use super::moves::{self, Handover};
 use super::paths::BrokenPaths;
 use super::placement::Placement;
+use super::retiring::Retirees;
 use super::room;
 use super::roster::{Post, Roster};
 use super::seats::{Heir, Seats, spares};
@@ -106,6 +107,7 @@ pub(super) struct Run {
     pub roster: Roster,
     phase: Phase,
     pub seats: Seats,
+    pub retirees: Retirees,
     /// When it was placed, or a seat was last given to another worker.
     placed_at: Time,
     pub checkpoints: Checkpoints,
@@ -154,6 +156,7 @@ impl Run {
                 overdue_at: now + START_OVERDUE,
             },
             seats: Seats::default(),
+            retirees: Retirees::default(),
             placed_at: now,
             checkpoints: Checkpoints::new(
                 BTreeSet::from_iter(roster.shards.iter().map(|slot| slot.worker)).len(),
@@ -214,6 +217,7 @@ impl Run {
             || !self.findings.proofs.is_empty()
             || self.frontier.has_proofs()
             || !self.checkpoints.may_lose_another(scope)
+            || self.frontier.has_lost() && self.checkpoints.is_long_ago(scope.io.now)
     }
 
     pub fn is_moving(&self, seat: Seat) -> bool {
@@ -324,7 +328,8 @@ impl Run {
         if self.keepers.is_some() {
             self.frontier.go_back();
         }
-        if !self.seats.are_full() {
+        // Only the last leader knew what lives had left to their heirs.
+        if !self.seats.are_full() || !scope.job.lives.is_empty() {
             self.checkpoints.lose_seat(scope.io.now, false);
         }
     }
@@ -333,6 +338,7 @@ impl Run {
     pub fn catch_up(&mut self, scope: &mut Scope, placement: &Placement, assignment: &Assignment) {
         if self.seats.are_full() {
             self.brief(scope, placement);
+            self.end_checkpoint(scope);
             assignment.directives().iter().for_each(|directive| self.roster.direct(scope.io, directive));
         }
     }
@@ -366,20 +372,48 @@ impl Run {
         }
         self.usage.remove(&seat);
         self.handovers.remove(&seat);
-        self.frontier.forget(seat);
+        let is_heard = |post: &&Post| {
+            let member = scope.members.get(post.link).filter(|member| !member.is_quiet(now));
+            post.is_briefed && member.is_some_and(|member| moved_for.is_some() || member.status.is_leaving)
+        };
+        let retiring = self.roster.posts.get(&seat).filter(is_heard).copied();
         self.stragglers.note_life(seat);
         self.glances.forget(seat);
         self.seats.vacate(scope, &mut self.roster, seat, heir, moved_for);
         (self.placed_at, self.floors_of) = (now, Some(scope.run));
+        self.hangs.retain(|process, _| !processes.contains(process));
+        self.findings.forget(now, &processes);
+        if let Some(post) = retiring {
+            self.retirees.add(scope, seat, post, self.roster.shards_of(seat).count());
+            self.frontier.retire((seat, post.life));
+            self.checkpoints.retire(now, (seat, post.life));
+        } else {
+            self.frontier.forget(seat);
+            self.lose_life(scope);
+        }
+        self.ask_again(scope, &processes);
+    }
+
+    /// Nobody knows how far it had come, or what it had saved.
+    fn lose_life(&mut self, scope: &mut Scope) {
+        let is_dropped =
+            self.frontier.go_back().iter().any(|change| matches!(change, RunChange::Checkpoint(_)));
+        self.checkpoints.lose_seat(scope.io.now, is_dropped);
+        self.end_checkpoint(scope);
+    }
+
+    /// Tells any life that has had a marker of the last checkpoint, unless that is still under way.
+    fn end_checkpoint(&self, scope: &mut Scope) {
+        if !self.checkpoints.is_gathering(self.checkpoints.last()) {
+            self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
+        }
+    }
+
+    /// The frontier has gone back, and these processes with it.
+    fn ask_again(&mut self, scope: &mut Scope, processes: &[ProcessId]) {
         if !Planted::LastingHold.is_on() {
             (self.stop, self.settings) = Default::default();
         }
-        self.hangs.retain(|process, _| !processes.contains(process));
-        self.findings.forget(now, &processes);
-        let is_dropped =
-            self.frontier.go_back().iter().any(|change| matches!(change, RunChange::Checkpoint(_)));
-        self.checkpoints.lose_seat(now, is_dropped);
-        self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
         let mut ended = std::mem::take(&mut self.endings).into_ended();
         ended.retain(|(sink, ..)| !processes.contains(sink));
         self.end_sinks(scope, ended);
@@ -397,7 +431,7 @@ impl Run {
         if !Planted::LastingHold.is_on() {
             (self.stop, self.settings) = Default::default();
         }
-        self.roster.direct(scope.io, &Directive::Abandon(self.checkpoints.last()));
+        self.end_checkpoint(scope);
         self.brief(scope, placement);
         let (now, history) =
             (scope.io.now, self.balance.take().expect("the run has started").into_history(false));
@@ -445,9 +479,25 @@ impl Run {
             unfit.or_else(|| self.cut_off_worker(scope, placement)).or_else(|| self.stranded_leaver(scope))
         {
             return Some(Outcome::Unfit(worker, cause));
-        } else if !self.seats.are_full() {
-            let why = self.seats.fill(scope, placement, &mut self.roster).err()?;
+        }
+        if self.retirees.review(scope, &self.checkpoints) {
+            self.lose_life(scope);
+            self.ask_again(scope, &[]);
+        }
+        // Floors are checked against the log, which must first have a checkpoint that frees input.
+        if !self.frontier.is_freeing
+            && let Err(why) = self.seats.fill(scope, placement, &mut self.roster, &mut self.frontier)
+        {
             return Some(Outcome::for_lack_of_life(&why));
+        } else if self.seats.awaits_any() {
+            return None;
+        }
+        let may_have = |seat| !self.seats.is_vacant(seat) && !self.retirees.owe_farewell(seat);
+        for (seat, directive) in self.checkpoints.take_heirs(may_have) {
+            self.roster.tell(scope.io, seat, directive);
+        }
+        if let Some(complete) = self.checkpoints.take_complete(scope) {
+            return Some(Outcome::Checkpoint(complete));
         }
         if let Phase::Starting { unready, overdue_at } = &mut self.phase {
             if let Some(late) =
@@ -473,13 +523,20 @@ impl Run {
                     .get(seat)
                     .map_or(0, |usage| usage.kinds.values().map(|kind| kind.queued_bytes).sum())
             };
-            if self.frontier.is_behind() {
+            if self.frontier.has_lost() {
                 self.checkpoints.note_replay(now);
+            }
+            if self.frontier.is_behind() {
                 self.findings.note_replay(now);
             }
-            while !self.frontier.is_behind()
-                && let Some(directive) =
-                    self.checkpoints.due(now, scope.jobs, scope.job, self.roster.posts.keys().map(backlog))
+            while !self.frontier.has_lost()
+                && let Some(directive) = self.checkpoints.due(
+                    now,
+                    scope.jobs,
+                    scope.job,
+                    self.roster.posts.keys().map(backlog),
+                    self.seats.vacant(),
+                )
             {
                 self.roster.direct(scope.io, &directive);
             }
@@ -496,11 +553,13 @@ impl Run {
                 keepers.urge(scope, &self.roster);
             }
             self.stop.tell(scope, &self.roster, graph);
-            if !self.endings.advance(scope, &mut self.frontier) {
+            let has_anyone = self.roster.briefed().next().is_some();
+            let may_survey = self.seats.are_full() || has_anyone && self.frontier.has_checkpoint();
+            if !self.endings.advance(scope, &mut self.frontier) && may_survey {
                 self.stop.survey(scope, &self.roster, graph, &mut self.frontier);
             }
             self.settings.advance(scope, &self.roster, graph);
-            if let Some(balance) = &mut self.balance {
+            if let Some(balance) = self.balance.as_mut().filter(|_| self.seats.are_full()) {
                 balance.advance(scope, &self.roster, graph);
             }
         }

@@ -20,6 +20,7 @@ use kahn_protocol::time::{Time, milliseconds};
 use super::attempt::{Attempt, Basis};
 use super::candidates::{Chosen, candidates, last_unseating};
 use super::floors::{Search, Whole};
+use super::frontier::Frontier;
 use super::placement::Placement;
 use super::planning::{Shortage, Terms, plan};
 use super::room;
@@ -132,7 +133,7 @@ impl Seats {
         roster: &Roster,
         seat: Seat,
     ) -> Option<Contact> {
-        if self.recent_lives.get(&seat) >= Some(&MOST_LIVES) || !has_floors(scope, roster, seat, 0) {
+        if self.recent_lives.get(&seat) >= Some(&MOST_LIVES) || !has_floors(scope, roster, seat, None) {
             return None;
         }
         let mut hosts = spares(scope, roster);
@@ -175,6 +176,7 @@ impl Seats {
         scope: &mut Scope,
         placement: &Placement,
         roster: &mut Roster,
+        frontier: &mut Frontier,
     ) -> Result<(), String> {
         if self.attempt.as_ref().is_some_and(|attempt| !attempt.answer.is_ready()) {
             return Ok(());
@@ -223,6 +225,7 @@ impl Seats {
             let (link, reserved, mut plan) = parts.swap_remove(seat as usize);
             assert!(plan.life > 0 && !plan.shards.is_empty(), "a life is planned after it is logged");
             floors.restore_in(&mut plan);
+            frontier.keep_input(&floors.fed);
             scope.members.add_run(link, plan.tenure(), Share { seat, reserved, ..Share::default() });
             roster.posts.insert(seat, Post { link, life: plan.life, is_briefed: false });
             scope.io.send(link, Control::Prepare(Box::new(plan)));
@@ -268,11 +271,14 @@ pub(super) fn spares<'a>(scope: &'a Scope, roster: &Roster) -> Chosen<'a> {
     spares
 }
 
-/// Whether some worker holds a floor for each of a seat's shards, of this life or a later one.
-pub(super) fn has_floors(scope: &Scope, roster: &Roster, seat: Seat, life: Epoch) -> bool {
+/// Whether some worker holds a floor for each of a seat's shards, or else whether this life itself does. A keeper's
+/// copy may have been emptied since it was reported.
+pub(super) fn has_floors(scope: &Scope, roster: &Roster, seat: Seat, life: Option<Epoch>) -> bool {
     let floors = scope.members.iter().flat_map(|(_, member)| &member.floors);
     let floors = floors.filter(|(id, held)| {
-        (id.run, id.slot.worker) == (scope.run, seat) && id.life >= life && !held.processes.is_empty()
+        (id.run, id.slot.worker) == (scope.run, seat)
+            && life.is_none_or(|life| id.life == life && !held.is_copy)
+            && !held.processes.is_empty()
     });
     let held = BTreeSet::from_iter(floors.map(|(id, _)| id.slot));
     roster.shards_of(seat).all(|shard| held.contains(shard))
