@@ -636,6 +636,10 @@ impl Run {
         }
         account.overdraw(plan.overdraft);
         account.note_transient(plan.transient);
+        // It would otherwise first dial its readers as it takes over, while they wait for it.
+        if self.is_copy {
+            io.act(Action::Warm(plan.neighbours()));
+        }
         io.act(Action::StartRun(id, std::mem::take(&mut plan.workers)));
         let phase = if plan.floors.is_empty() {
             Phase::Restoring(Restore::new(plan, budget.staging_limit()))

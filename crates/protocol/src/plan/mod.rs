@@ -2,6 +2,7 @@
 
 mod footprint;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 pub use footprint::{Footprint, largest_where};
@@ -67,6 +68,17 @@ impl WorkerPlan {
     /// What its worker knows it by.
     pub fn tenure(&self) -> Tenure {
         Tenure { run: self.run, life: self.life }
+    }
+
+    /// The workers at the far ends of its channels.
+    pub fn neighbours(&self) -> Vec<Contact> {
+        let far = |end: &EndPlan| match end.beyond {
+            Beyond::Writer { end, .. } | Beyond::Reader(end) => Some(self.workers[end.slot.worker as usize]),
+            _ => None,
+        };
+        BTreeSet::from_iter(self.shards.iter().flat_map(|shard| &shard.ends).filter_map(far))
+            .into_iter()
+            .collect()
     }
 
     /// Makes it the plan of this copy of its seat.

@@ -1,6 +1,6 @@
 //! The floors that a worker holds: its own, and the copies that it keeps for others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use kahn_protocol::budget::Budget;
@@ -18,6 +18,8 @@ use crate::io::{Io, Link};
 const ABSTENTION: Time = 10 * SECOND;
 /// Beyond so many copies, it forgets what it knew of the oldest runs'.
 const MOST_REMEMBERED: usize = 4096;
+/// The pins of lives that are over are never taken back.
+const MOST_PINNED: usize = 256;
 const SEALED: Height = Height::MAX;
 
 struct Held {
@@ -33,8 +35,8 @@ pub(crate) struct Keeper {
     /// The least height that it still takes for each copy, whether or not it has one. A call on a link that was given up
     /// may come after a later one. And a life may run on after its floor is sealed and dropped, and must still release nothing.
     least: BTreeMap<FloorId, Height>,
-    /// As if sealed, until the leader takes that back. They need not be here any more.
-    pinned: BTreeSet<FloorId>,
+    /// As if sealed, until the leader takes that back. They need not be here any more. The latest are last.
+    pinned: VecDeque<FloorId>,
     /// Those of which the leader has yet to hear.
     untold_pins: Vec<FloorId>,
     pub(super) calls: Calls,
@@ -52,7 +54,7 @@ impl Keeper {
             budget,
             held,
             least: BTreeMap::new(),
-            pinned: BTreeSet::new(),
+            pinned: VecDeque::new(),
             untold_pins: vec![],
             calls,
             told,
@@ -128,6 +130,7 @@ impl Keeper {
 
     pub fn pin(&mut self, ids: Vec<FloorId>) {
         self.pinned.extend(&ids);
+        self.pinned.drain(..self.pinned.len().saturating_sub(MOST_PINNED));
         self.untold_pins.extend(ids);
     }
 

@@ -10,19 +10,22 @@
 //!
 //! The design is explained in `journal/decisions/a-copy-of-a-late-seat.md`.
 
+mod race;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use kahn_network::Graph;
 use kahn_protocol::control::{Control, News};
-use kahn_protocol::directive::{Directive, Notice, Reached, Trail};
+use kahn_protocol::directive::{Directive, Notice, Reached};
 use kahn_protocol::floors::{FloorId, Outline};
 use kahn_protocol::ledger::{self, Cause, EventKind, Reason, RunChange};
 use kahn_protocol::limits::OLDEST_FLOOR;
 use kahn_protocol::lives::{Epoch, Life, Seat, Tenure};
 use kahn_protocol::plan::Contact;
 use kahn_protocol::planted::Planted;
-use kahn_protocol::time::{MILLISECOND, SECOND, Time};
+use kahn_protocol::time::{MILLISECOND, Time};
 
+use self::race::{Race, Verdict};
 use super::floors::Whole;
 use super::placement::Placement;
 use super::roster::{Post, Roster};
@@ -36,10 +39,9 @@ use crate::leader::scope::Scope;
 
 /// How often the two are compared.
 const FOLLOW_GAP: Time = 50 * MILLISECOND;
-/// A copy that has gained nothing for this long will not become level.
-const PATIENCE: Time = SECOND;
 /// Its writers' floors wait for the pinned one, and must not get so old that they are given up.
 const LONGEST_COPY: Time = OLDEST_FLOOR / 2;
+const UNKEPT: &str = "its floors were no longer kept";
 
 #[derive(Default)]
 pub(super) struct Copies {
@@ -65,6 +67,7 @@ struct Copy {
     /// Each has its outline once it is pinned.
     floors: BTreeMap<FloorId, Option<Outline>>,
     stage: Stage,
+    race: Race,
     news: Vec<(u64, News)>,
     due_at: Time,
 }
@@ -73,29 +76,9 @@ enum Stage {
     Pinning,
     Planning(Pending<Result<Parts, String>>),
     Restoring,
-    Following(Race),
+    Following,
     /// Its life is on its way into the log.
     Seated,
-}
-
-/// How a copy stands beside the logged life.
-#[derive(Default)]
-struct Race {
-    /// By thread: the last answers of each.
-    reached: BTreeMap<u32, Reached>,
-    trails: BTreeMap<u32, Trail>,
-    /// How many answers the logged life owes.
-    unanswered: usize,
-    /// The least that it has trailed by, and since when.
-    best: Option<(u64, Time)>,
-    /// Since then, it has at some time had nothing to do.
-    has_idled: bool,
-}
-
-enum Verdict {
-    Wait,
-    TakeOver,
-    Drop(String),
 }
 
 /// Counts what a plan would have to know of: the changes of settings, and the seat's sinks that have ended.
@@ -122,7 +105,7 @@ impl Copies {
 
     /// Takes the logged life's answer to [`Directive::ReportReach`].
     pub fn note_reached(&mut self, seat: Seat, reached: Reached) {
-        if let Some(Copy { stage: Stage::Following(race), .. }) = self.by_seat.get_mut(&seat) {
+        if let Some(Copy { race, .. }) = self.by_seat.get_mut(&seat) {
             race.unanswered = race.unanswered.saturating_sub(1);
             race.reached.insert(reached.thread, reached);
         }
@@ -130,7 +113,7 @@ impl Copies {
 
     /// Tells those that run what the logged lives have been told of each other.
     pub fn tell_lives(&self, scope: &mut Scope, lives: &Directive) {
-        let running = self.by_seat.values().filter(|copy| matches!(copy.stage, Stage::Following(_)));
+        let running = self.by_seat.values().filter(|copy| matches!(copy.stage, Stage::Following));
         running.for_each(|copy| copy.tell(scope, lives.clone()));
     }
 
@@ -198,7 +181,7 @@ impl Copy {
         let outlines = self.floors.iter().map(|(&id, outline)| Some((id, outline.as_ref()?)));
         let (outlines, processes) = (outlines.collect::<Option<_>>()?, roster.processes_of(seat).len());
         let whole = Whole::pinned(scope, graph, outlines, self.keeper.1, processes);
-        Some(whole.map_err(|flaw| format!("its floors are of no use: {}", flaw.describe(graph))))
+        Some(whole.map_err(|flaw| format!("its floors were of no use: {}", flaw.describe(graph))))
     }
 
     /// Why it could never take over, as far as it alone tells.
@@ -211,11 +194,11 @@ impl Copy {
                 .get(link)
                 .is_some_and(|it| self.floors.keys().all(|id| it.floors.contains_key(id)));
         if scope.members.get(self.post.link).is_none_or(|host| host.status.is_leaving) {
-            Some("its worker has gone")
+            Some("its worker had gone")
         } else if !is_kept {
-            Some("its floors are no longer kept")
+            Some(UNKEPT)
         } else if self.course != course(scope.job, &run.roster, seat) && !Planted::CopyOutlastsSet.is_on() {
-            Some("the job has changed")
+            Some("the job had changed")
         } else {
             None
         }
@@ -253,33 +236,15 @@ impl Copy {
         Ok(())
     }
 
-    /// Compares the two lives again.
-    fn follow(&mut self, scope: &mut Scope, roster: &Roster, seat: Seat) -> Verdict {
-        let (now, shards) = (scope.io.now, roster.shards_of(seat).count());
-        let Stage::Following(race) = &mut self.stage else { return Verdict::Wait };
-        // With no answer of the logged life's, it is not known to gain.
-        let left = (race.trails.len() == shards)
-            .then(|| race.trails.values().map(|it| it.left).fold(0, u64::saturating_add));
-        let (least, since) = race.best.get_or_insert((u64::MAX, now));
-        if let Some(left) = left.filter(|left| left < least) {
-            (*least, *since, race.has_idled) = (left, now, false);
-        }
-        race.has_idled |= race.trails.values().all(|trail| trail.left == 0 || !trail.is_busy);
-        // One that only waits may need the room that a replay gets, once its readers know of it.
-        match (left, now >= *since + PATIENCE) {
-            (Some(0), _) => return Verdict::TakeOver,
-            (_, true) if race.has_idled => return Verdict::TakeOver,
-            (_, true) => return Verdict::Drop("it was no faster".into()),
-            _ if now >= self.began + LONGEST_COPY => return Verdict::TakeOver,
-            _ => {}
-        }
-        if race.unanswered == 0 {
-            race.unanswered = shards;
+    /// Asks the logged life how far it has come, unless it owes an answer, and has the copy go so far.
+    fn follow(&mut self, scope: &mut Scope, roster: &Roster, seat: Seat) {
+        if self.race.unanswered == 0 {
+            self.race.unanswered = roster.shards_of(seat).count();
             roster.tell(scope.io, seat, Directive::ReportReach);
         }
-        let follow = Directive::Follow(race.reached.values().cloned().collect());
-        self.tell(scope, follow);
-        Verdict::Wait
+        if matches!(self.stage, Stage::Following) {
+            self.tell(scope, Directive::Follow(self.race.reached.values().cloned().collect()));
+        }
     }
 }
 
@@ -317,6 +282,7 @@ impl Job {
             keeper: (keeper_link, keeper.contact()),
             floors,
             stage: Stage::Pinning,
+            race: Race::default(),
             news: vec![],
             due_at: 0,
         };
@@ -346,13 +312,13 @@ impl Job {
             return Some(news);
         };
         let why = match (&news, &mut copy.stage) {
-            (News::Notice(Notice::Trails(trail)), Stage::Following(race)) => {
-                race.trails.insert(trail.thread, *trail);
+            (News::Notice(Notice::Trails(trail)), _) => {
+                copy.race.trails.insert(trail.thread, *trail);
                 return None;
             }
             (_, Stage::Seated) => None,
             (News::Ready, stage) => {
-                *stage = Stage::Following(Race::default());
+                *stage = Stage::Following;
                 copy.due_at = 0;
                 let post = copy.post;
                 run.brief_copy(scope, seat, post);
@@ -388,7 +354,11 @@ impl Job {
         for seat in Vec::from_iter(run.copies.by_seat.keys().copied()) {
             match self.advance_copy(scope, seat) {
                 Verdict::Wait => {}
-                Verdict::TakeOver => _ = self.take_over(scope, seat, true),
+                Verdict::TakeOver(why) => {
+                    if self.take_over(scope, seat, true) {
+                        tracing::info!("the copy of seat {seat} of {} has taken over: {why}", scope.name);
+                    }
+                }
                 Verdict::Drop(why) => self.drop_copy(scope, seat, &why),
             }
         }
@@ -405,7 +375,7 @@ impl Job {
         let run = self.placed()?;
         run.copies.by_seat[&seat]
             .obstacle(scope, run, seat)
-            .or((!is_free).then_some("the job needs a moment with no move"))
+            .or((!is_free).then_some("the seat could no longer move"))
     }
 
     fn advance_copy(&mut self, scope: &mut Scope, seat: Seat) -> Verdict {
@@ -427,7 +397,10 @@ impl Job {
                 other != seat && it.host == host && matches!(it.stage, Stage::Planning(_))
             });
         let copy = run.copies.by_seat.get_mut(&seat).expect("it was just there");
-        copy.due_at = if is_due { now + FOLLOW_GAP } else { copy.due_at };
+        if is_due {
+            copy.due_at = now + FOLLOW_GAP;
+            copy.follow(scope, &run.roster, seat);
+        }
         match copy.stage {
             Stage::Seated if scope.job.lives.of(seat) == copy.post.life => {
                 let Copy { post, news, .. } = run.copies.by_seat.remove(&seat).expect("it was just there");
@@ -435,8 +408,8 @@ impl Job {
                 Verdict::Wait
             }
             Stage::Seated => Verdict::Wait,
-            Stage::Following(_) if is_due => copy.follow(scope, &run.roster, seat),
-            Stage::Following(_) => Verdict::Wait,
+            Stage::Following if now >= copy.began + LONGEST_COPY => Verdict::TakeOver("its time is up"),
+            Stage::Following => copy.race.judge(now, run.roster.shards_of(seat).count()),
             _ if now >= copy.began + LONGEST_COPY => Verdict::Drop("it took too long to start".into()),
             Stage::Pinning | Stage::Planning(_) if !must_queue => copy
                 .prepare(scope, placement, &mut run.roster, seat)
@@ -449,16 +422,24 @@ impl Job {
     /// Unless that `is_a_move`, the job pauses for it.
     pub(super) fn take_over(&mut self, scope: &mut Scope, seat: Seat, is_a_move: bool) -> bool {
         let Some((run, placement)) = self.placed().zip(self.placement.as_ref()) else { return false };
-        let Some(copy @ Copy { stage: Stage::Following(_), .. }) = run.copies.by_seat.get(&seat) else {
+        let Some(copy @ Copy { stage: Stage::Following, .. }) = run.copies.by_seat.get(&seat) else {
             return false;
         };
-        let flaw = || copy.whole(scope, placement.graph(), &run.roster, seat)?.err();
-        if let Some(why) = self.obstacle(scope, seat).map(String::from).or_else(flaw) {
-            self.drop_copy(scope, seat, &why);
-            return false;
-        }
+        let whole = match self.obstacle(scope, seat) {
+            // Floors are checked against the log, which must first have a checkpoint that frees input.
+            None if run.frontier.is_freeing => return false,
+            None => copy.whole(scope, placement.graph(), &run.roster, seat).unwrap_or(Err(UNKEPT.into())),
+            Some(why) => Err(why.into()),
+        };
         let (post, host, cause) = (copy.post, copy.host, is_a_move.then(|| copy.cause.clone()));
         let State::Placed(run) = &mut self.state else { return false };
+        match whole {
+            Ok(whole) => run.frontier.keep_input(&whole.fed),
+            Err(why) => {
+                run.copies.drop(scope, &run.roster, seat, &why);
+                return false;
+            }
+        }
         let mut copy = run.copies.by_seat.remove(&seat).expect("it was just there");
         self.give_seat(scope, seat, (host, Some(post)), cause);
         if let State::Placed(run) = &mut self.state {
