@@ -122,6 +122,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 
 - [The journal of live input](decisions/live-journal.md): each writer commits to a log of its own. For antennas, **replaced** by the next.
 - [Holders](decisions/holders.md): each antenna sends to three workers, which write what they hear.
+- [Holders settle](decisions/holders-settle.md): a machine doubts its own link first, and a slow listener costs one wait for many blocks.
 - [Live nights](decisions/live-nights.md): a map deals antennas to the least busy machines, and placement follows it.
 - [The antennas' clock](decisions/antennas-clock.md): a jump is believed once it has lasted as long as it is wide. For a single station, **replaced** by the next.
 - [Clocks and routes](decisions/clocks-and-routes.md): after a break in its timestamps, a station is believed only at a delay that it has had.

@@ -93,10 +93,20 @@ impl Content {
     }
 
     /// The version that has what [`Content::gather`] took from another in place of this one's gaps.
-    pub(crate) fn patched(&self, mut patch: &[u8], gaps_left: Box<[Range<u32>]>) -> Option<Self> {
+    pub(crate) fn patched(&self, patch: &[u8], gaps_left: Box<[Range<u32>]>) -> Option<Self> {
+        self.filled(&self.digest.gaps, patch, gaps_left)
+    }
+
+    /// The same for some ranges of its gaps.
+    pub(crate) fn filled(
+        &self,
+        ranges: &[Range<u32>],
+        mut patch: &[u8],
+        gaps_left: Box<[Range<u32>]>,
+    ) -> Option<Self> {
         let mut samples = self.samples.to_vec();
-        for gap in &self.digest.gaps {
-            let place = samples.get_mut(gap.start as usize..gap.end as usize)?;
+        for range in ranges {
+            let place = samples.get_mut(range.start as usize..range.end as usize)?;
             place.copy_from_slice(patch.split_off(..place.len())?);
         }
         Some(Self::new(samples.into(), gaps_left))

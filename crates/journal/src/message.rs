@@ -28,9 +28,30 @@ pub struct Record {
 }
 
 impl Record {
-    pub fn whole(block: Block, content: Option<Content>) -> Self {
-        let (digest, samples) = content.map(|content| (content.digest, content.samples)).unzip();
-        Self { block, digest, supply: samples.map_or(Supply::Nothing, Supply::Whole) }
+    /// For a holder that has this `draft`.
+    pub fn new(block: Block, content: Option<&Content>, draft: Option<&Digest>) -> Self {
+        let supply = match (content, draft) {
+            (Some(content), None) => Supply::Whole(content.samples.clone()),
+            (Some(content), Some(draft)) if *draft != content.digest => content
+                .gather(&draft.gaps)
+                .map_or(Supply::Nothing, |patch| Supply::Patch(draft.checksum, patch)),
+            _ => Supply::Nothing,
+        };
+        Self { block, digest: content.map(|it| it.digest.clone()), supply }
+    }
+}
+
+/// A version of a block, or just some ranges of it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    pub block: Block,
+    pub checksum: u32,
+    pub ranges: Option<Box<[Range<u32>]>>,
+}
+
+impl Part {
+    pub fn bytes(&self, of: &Digest) -> u32 {
+        self.ranges.as_ref().map_or(of.length, |ranges| ranges.iter().map(|it| it.end - it.start).sum())
     }
 }
 
@@ -76,8 +97,8 @@ pub enum Request {
     /// What has it heard, from a block on? With a term, the blocks before are released. It waits a moment
     /// to have heard those before `until`.
     Drafts { station: Station, term: Option<Term>, from: Block, until: Block },
-    /// A version of a block, or just some ranges of it.
-    Fetch { station: Station, block: Block, checksum: u32, ranges: Option<Box<[Range<u32>]>> },
+    /// The bytes of each of these, if it has them.
+    Fetch { station: Station, parts: Vec<Part> },
     /// Check and sync these.
     Seal { station: Station, epoch: u64, released: Block, records: Vec<Record>, purpose: Purpose },
     /// Acknowledge no more in this epoch, and list its last records.
@@ -104,6 +125,8 @@ pub enum Request {
     Rule { station: Station, ruling: Ruling },
     /// Copy these released blocks from a machine, unless newer ones would have to make room.
     Copy { station: Station, epoch: u64, blocks: Range<Block>, from: SocketAddr },
+    /// What a holder with this draft needs, to have a released block as an epoch sealed it.
+    Mend { station: Station, epoch: u64, block: Block, draft: Option<Digest> },
 }
 
 /// Who has answered a greeting.
@@ -117,6 +140,8 @@ pub struct Hello {
     pub room: Room,
     /// Whether its machine keeps being held up.
     pub is_starved: bool,
+    /// The share of recent frames that it has missed, over all the antennas that it listens to.
+    pub loss: f32,
 }
 
 /// A disk's last records of an epoch.
@@ -164,6 +189,8 @@ pub struct Drafts {
     pub others: Vec<(Block, Digest)>,
     /// The share of recent samples that it got only from the owner.
     pub lacking: f32,
+    /// As [`Hello::loss`].
+    pub loss: f32,
     pub room: Room,
     /// Whether its machine keeps being held up.
     pub is_starved: bool,
@@ -207,7 +234,8 @@ pub enum Reply {
     Hello(Hello),
     Status(HolderStatus),
     Drafts(Drafts),
-    Bytes(Bytes),
+    Parts(Vec<Option<Bytes>>),
+    Record(Record),
     /// With how far its epoch is known to be released.
     Block {
         content: Option<Content>,

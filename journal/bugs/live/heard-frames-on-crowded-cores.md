@@ -1,4 +1,4 @@
-# Heard frames that become gaps on crowded cores (one cause traced, and open)
+# Heard frames that become gaps on crowded cores (one cause traced)
 
 **Tried,** at fbd7538b, with four workers on two cores and four antennas whose sender kept time. Each frame was sure to reach only one of its three listeners, so a frame that any one dropped would show.
 
@@ -16,3 +16,7 @@ After that `Holder::keep_draft` drops the drafts that pass its memory, which hel
 Never dropping would let one hung disk stall the night at its first gap, and the socket would overflow anyway.
 
 **Left.** Whether the gaps of [earlier nights](live-gap-with-no-fault.md) had this cause is unknown, since their events were not kept.
+
+**Fixed since, where others are well.** A listener whose disk hangs is replaced as a holder, and its owner fetches its frames from memory. But it dropped its *newest* drafts, and kept those that had long been released.
+It now drops the oldest, and no write takes over half of its memory. `a_listener_whose_disk_hangs_passes_its_frames_on_from_memory` loses no frame through writes of 10 s with memory for 4.
+If under three disks work for longer than the memory lasts, as in the run above, nothing can be released, and frames are still lost.

@@ -24,7 +24,7 @@ use crate::wire::{self, Line};
 
 /// The first four bytes of a connection to a worker's holder. As the length of a worker's own greeting it is too great.
 /// A message follows, with where the caller listens and the holder's end of the stream.
-pub const HOLDER_GREETING: u32 = u32::from_le_bytes(*b"hld\xf2");
+pub const HOLDER_GREETING: u32 = u32::from_le_bytes(*b"hld\xf3");
 /// Well within the time after which a server hangs up.
 const LONGEST_IDLE: Duration = Duration::from_secs(20);
 

@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use super::Holder;
-use super::vote::is_mistimed_by_evidence;
+use super::vote::{is_mistimed, is_mistimed_by_evidence};
 use crate::assembler::Ruling;
 use crate::{Block, Reply, Request, Station, World};
 
@@ -27,8 +27,10 @@ impl<W: World> Holder<W> {
     pub(super) async fn settle_disputes(&self) {
         loop {
             sleep(ASK_EVERY).await;
+            let date = self.world.date();
             let disputes = Vec::from_iter(self.lock().shelves.iter().filter_map(|(&station, shelf)| {
-                let block = shelf.refused.end.min(shelf.heard()).checked_sub(BEHIND)?;
+                // Frames that wait to be judged hold back what it has heard.
+                let block = shelf.refused.end.min(shelf.heard().max(date)).checked_sub(BEHIND)?;
                 (shelf.is_doubting() && shelf.refused.contains(&block)).then_some((station, block))
             }));
             join_all(disputes.into_iter().map(|(station, block)| self.settle_dispute(station, block))).await;
@@ -43,13 +45,18 @@ impl<W: World> Holder<W> {
             Ok(Reply::Drafts(drafts)) => Some((listener, drafts)),
             _ => None,
         };
-        let listeners = self.listeners(station).into_iter().filter(|&it| !self.is_silent(it));
-        let all = Vec::from_iter(join_all(listeners.map(ask)).await.into_iter().flatten());
+        let listeners = self.listeners(station);
+        let asked = listeners.iter().copied().filter(|&it| !self.is_silent(it));
+        let all = Vec::from_iter(join_all(asked.map(ask)).await.into_iter().flatten());
         let own = all
             .iter()
             .find(|(listener, it)| *listener == self.me.address && !it.digests.contains_key(&block));
         let Some(objection) = own.map(|(_, it)| it.objection) else { return };
-        match is_mistimed_by_evidence(all.iter().map(|it| &it.1), block) {
+        let drafts = || all.iter().map(|it| &it.1);
+        // A step of a clock shows to all listeners, and a queue on the way only to those behind it.
+        let is_outvoted = 2 * drafts().filter(|it| it.digests.contains_key(&block)).count() > listeners.len()
+            && !is_mistimed(drafts(), block);
+        match is_mistimed_by_evidence(drafts(), block).or(is_outvoted.then_some(false)) {
             Some(false) => _ = self.lock().rulings.insert(station, Ruling::Right(objection)),
             Some(true) => {
                 for (listener, drafts) in all.iter().filter(|(_, it)| it.digests.contains_key(&block)) {

@@ -4,16 +4,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::{StreamExt, stream};
 use tokio::time::Instant;
 
 use super::change::DOUBT_AFTER;
 use super::owner::SLOW;
 use super::shelf::{Entry, Shelf};
-use super::{Holder, Label, State, space};
+use super::{Holder, LONGEST_ROUND, Label, State, space};
 use crate::block::{FAR, blocks};
-use crate::message::{Drafts, Hello, Listing, Purpose, Record, Supply, Term};
+use crate::message::{Drafts, Hello, Listing, Part, Purpose, Record, Supply, Term};
 use crate::planted::{Bug, planted};
-use crate::world::PATIENCE;
+use crate::world::{PATIENCE, SILENCE};
 use crate::{Block, Content, Doubt, Epoch, HolderStatus, Reply, Request, Station, StationStatus, World};
 
 /// An owner that gets no news sooner goes on with the blocks that others have whole.
@@ -22,6 +23,7 @@ const DRAFT_PATIENCE: Duration = Duration::from_millis(900);
 pub const DEAF_AFTER: Duration = Duration::from_secs(3);
 /// Nor for one that hears too little to learn it in this long.
 const LONGEST_DOUBT: Duration = Duration::from_secs(12);
+const LOADS_AT_ONCE: usize = 4;
 
 impl<W: World> Holder<W> {
     /// Answers a request. The call may be dropped.
@@ -35,6 +37,7 @@ impl<W: World> Holder<W> {
                     is_slow: state.space.write_time() > SLOW,
                     room: state.room(self.world.capacity()),
                     is_starved: state.is_starved(),
+                    loss: state.loss(),
                 })
             }
             Request::Status(within) => Reply::Status(self.status(within)),
@@ -50,6 +53,9 @@ impl<W: World> Holder<W> {
                 let over = self.wait(station, PATIENCE, is_over).await;
                 let is_at_work = self.lock().shelf(station).owned == Some(term.epoch);
                 let why = self.lock().shelf(station).why.clone().map(|(_, why)| Reply::Why(Some(why)));
+                let is_delayed =
+                    self.lock().shelf(station).delayed_at.is_some_and(|at| at.elapsed() < SILENCE);
+                let why = why.or(is_delayed.then_some(Reply::Why(None)));
                 over.unwrap_or(if is_at_work { why.unwrap_or(Reply::Done) } else { Reply::NotYet })
             }
             Request::Drafts { term: Some(term), .. } if term.process != self.me.process => Reply::Fenced,
@@ -79,12 +85,20 @@ impl<W: World> Holder<W> {
                 self.me,
                 self.lock().shelves.get(&station).map(Shelf::epochs).unwrap_or_default(),
             ),
-            Request::Fetch { station, block, checksum, ranges } => {
-                let bytes = self.load(station, block, checksum).await.and_then(|content| match ranges {
-                    Some(ranges) => content.gather(&ranges),
-                    None => Some(content.samples),
-                });
-                bytes.map_or(Reply::Missing, Reply::Bytes)
+            Request::Fetch { station, parts } => {
+                let load = |Part { block, checksum, ranges }| async move {
+                    let content = self.load(station, block, checksum).await?;
+                    ranges.map_or(Some(content.samples.clone()), |ranges| content.gather(&ranges))
+                };
+                Reply::Parts(stream::iter(parts).map(load).buffered(LOADS_AT_ONCE).collect().await)
+            }
+            Request::Mend { station, epoch, block, draft } => {
+                match self.read(station, epoch, block, true).await {
+                    Reply::Block { content, .. } => {
+                        Reply::Record(Record::new(block, content.as_ref(), draft.as_ref()))
+                    }
+                    reply => reply,
+                }
             }
             Request::Seal { station, epoch, released, records, purpose } => {
                 self.store(station, epoch, released, records, purpose).await?
@@ -144,10 +158,10 @@ impl<W: World> Holder<W> {
         if term.is_some_and(|term| self.is_out(state.shelf(station), term)) {
             return Reply::Fenced;
         }
-        let room = state.room(self.world.capacity());
+        let (room, loss) = (state.room(self.world.capacity()), state.loss());
         let (over, is_starved, shelf) = (over(state), state.is_starved(), state.shelf(station));
         shelf.asked_at = term.map(|_| Instant::now()).or(shelf.asked_at);
-        let (digests, lacking) = (shelf.digests(from), shelf.lacking);
+        let (digests, lacking) = (shelf.digests(from, LONGEST_ROUND), shelf.lacking);
         Reply::Drafts(Drafts {
             over,
             heard: shelf.heard(),
@@ -168,6 +182,7 @@ impl<W: World> Holder<W> {
             others: shelf.others(&digests),
             digests,
             lacking,
+            loss,
             room,
             is_starved,
         })
@@ -175,21 +190,27 @@ impl<W: World> Holder<W> {
 
     /// A version of a block. One that is damaged is forgotten, so that it can be copied again.
     pub(super) async fn load(&self, station: Station, block: Block, checksum: u32) -> Option<Content> {
-        let (digest, place) = {
+        let (digest, place, base) = {
             let mut state = self.lock();
             let shelf = state.shelf(station);
             let version = shelf.versions.get(&(block, checksum))?;
             match shelf.in_memory((block, checksum)) {
                 Some(samples) => return Some(Content { digest: version.digest.clone(), samples }),
-                None => (version.digest.clone(), version.place?),
+                None => (version.digest.clone(), version.place?, version.base.clone()),
             }
         };
-        let content = Content::new(self.world.read(place).await.ok()?, digest.gaps.clone());
-        if content.digest != digest && !planted(Bug::Checksum) {
+        let (bytes, gaps) = (self.world.read(place).await.ok()?, digest.gaps.clone());
+        let content = match base.map(|it| *it) {
+            Some((draft, place)) => {
+                Content { digest: draft, samples: self.world.read(place).await.ok()? }.patched(&bytes, gaps)
+            }
+            None => Some(Content::new(bytes, gaps)),
+        };
+        let content = content.filter(|it| it.digest == digest || planted(Bug::Checksum));
+        if content.is_none() {
             self.lock().shelf(station).forget((block, checksum));
-            return None;
         }
-        Some(content)
+        content
     }
 
     pub(super) async fn store(
@@ -221,7 +242,7 @@ impl<W: World> Holder<W> {
                 };
                 let checked = content.filter(|content| content.digest == *digest || planted(Bug::Checksum));
                 let Some(content) = checked else { return Ok(Reply::Missing) };
-                new.push((*block, Content { digest: digest.clone(), ..content }));
+                new.push((*block, Content { digest: digest.clone(), ..content }, supply));
             }
         }
         {
@@ -230,16 +251,18 @@ impl<W: World> Holder<W> {
             if matches!(purpose, Purpose::History) && !state.space.has_room(capacity) {
                 return Ok(Reply::Full);
             }
-            let lacked = Vec::from_iter(new.iter().map(|(block, _)| *block));
-            new.into_iter().for_each(|(block, content)| state.add_version(station, block, content));
+            let lacked = Vec::from_iter(new.iter().map(|it| it.0));
+            for (block, content, supply) in new {
+                match supply {
+                    Supply::Patch(draft, patch) => state.add_mended(station, block, content, *draft, patch),
+                    _ => state.add_version(station, block, content),
+                }
+            }
             for Record { block, digest, supply } in &records {
                 if let (Purpose::Acknowledge(_), Some(digest)) = (purpose, digest) {
                     state
                         .shelf(station)
                         .note_lacking(supply.bytes() * u32::from(lacked.contains(block)), digest);
-                }
-                if let (Supply::Patch(draft, _), Some(digest)) = (supply, digest) {
-                    state.drop_unwritten(station, *block, *draft, digest);
                 }
                 let entry =
                     Entry::Seal { epoch, checksum: digest.as_ref().map(|digest| digest.checksum), released };

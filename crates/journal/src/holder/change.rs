@@ -1,27 +1,23 @@
 //! Ending a station's epoch and beginning the next. Any holder may try, and the log picks the winner.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
-use futures_util::{StreamExt, stream};
-use kahn_retry::{Backoff, Whereabouts};
+use kahn_retry::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::Holder;
 use super::hearing::{Hearing, Voice};
 use crate::block::{FAR, blocks};
-use crate::message::{Purpose, Record, Room};
+use crate::message::{Purpose, Record, Supply};
 use crate::planted::{Bug, planted};
 use crate::tail::Tail;
 use crate::world::{SILENCE, ask};
 use crate::{BLOCK_TIME, Block, Doubt, Epoch, Member, Notice, Reply, Request, Station, World};
 
-/// Enough that two destroyed listeners cost one wait, and not one after the other.
-const GREETINGS_AT_ONCE: usize = 6;
 const LEARNING_TIME: Duration = Duration::from_millis(300);
 /// A stretch holds the later blocks up for this long, and is then left in doubt.
 pub const DOUBT_AFTER: Duration = Duration::from_secs(5);
@@ -62,7 +58,7 @@ impl<W: World> Holder<W> {
             _ => None,
         });
         // The wait for the end may have been long, so the holders are chosen only now.
-        let holders = self.choose(station, history.last(), suspect).await?;
+        let holders = self.choose(station, &history, suspect).await?;
         let start = match (&end, history.last()) {
             (Some(End::Proved(tail)), Some(last)) => {
                 self.hand_on(station, last, tail, holders).await?;
@@ -213,61 +209,6 @@ impl<W: World> Holder<W> {
         Ok(hearing)
     }
 
-    /// Listeners come first, since the others need every frame forwarded.
-    async fn choose(
-        &self,
-        station: Station,
-        last: Option<&Epoch>,
-        suspect: Option<SocketAddr>,
-    ) -> Result<[Member; 3]> {
-        let (mut candidates, mut spares, domains) = {
-            let plan = &self.lock().plan;
-            (
-                plan.listeners.get(&station).cloned().unwrap_or_default(),
-                plan.machines.clone(),
-                plan.domains.clone(),
-            )
-        };
-        let listeners = &candidates.clone();
-        // A dead machine's stations then go to different ones.
-        let turn = self.world.random() as usize % spares.len().max(1);
-        spares.rotate_left(turn);
-        candidates.extend(last.into_iter().flat_map(Epoch::addresses));
-        let of = |&worker: &SocketAddr| Whereabouts::among(worker, &domains);
-        spares.sort_by_cached_key(|spare| of(spare).shared_risk(candidates.iter().map(of)));
-        candidates.extend(spares);
-        let mut seen = BTreeSet::new();
-        candidates.retain(|&address| seen.insert(address));
-        candidates.sort_by_key(|&address| Some(address) == suspect);
-
-        let greet = |address| async move {
-            let hello = self.greet(address).await.filter(|hello| hello.is_fit)?;
-            // A stand-in is sent every block, and the past too.
-            let is_full =
-                hello.room == Room::None || hello.room == Room::Reserve && !listeners.contains(&address);
-            Some((Member { address, ..hello.member }, hello.is_starved || hello.is_slow || is_full))
-        };
-        let mut answers = stream::iter(candidates).map(greet).buffered(GREETINGS_AT_ONCE);
-        let (mut chosen, mut ailing) = (Vec::new(), Vec::new());
-        while chosen.len() < 3
-            && let Some(answer) = answers.next().await
-        {
-            answer.into_iter().for_each(|(it, ails)| if ails { &mut ailing } else { &mut chosen }.push(it));
-        }
-        // One that is starved, slow or full is taken if there are too few others, or if none of them listens.
-        let listens = |member: &Member| listeners.contains(&member.address);
-        if let Some(at) = ailing.iter().position(listens).filter(|_| !chosen.iter().any(listens)) {
-            chosen.insert(0, ailing.remove(at));
-        }
-        chosen.extend(ailing);
-        chosen.truncate(3);
-        let count = chosen.len();
-        chosen
-            .try_into()
-            .ok()
-            .with_context(|| format!("it needs three workers with a disk, and only {count} answer"))
-    }
-
     /// Gives the next holders the end of an epoch.
     pub(super) async fn hand_on(
         &self,
@@ -278,7 +219,7 @@ impl<W: World> Holder<W> {
     ) -> Result<()> {
         let Tail { unconfirmed, fenced, .. } = tail;
         let keepers = Vec::from_iter(fenced.iter().map(|holder| holder.address));
-        let fetched = unconfirmed.clone().map(|block| self.copy_of(station, epoch.id, block, &keepers));
+        let fetched = unconfirmed.clone().map(|block| self.copy_of(station, epoch.id, block, &keepers, None));
         let records: Vec<_> = try_join_all(fetched).await?.into_iter().flatten().collect();
         // A block that a holder has and cannot read is lost, and must not be decided again. But one that has lost
         // its disk since it listed them may have been alone in having blocks that were never released.
@@ -288,9 +229,15 @@ impl<W: World> Holder<W> {
             ensure!(is_same || planted(Bug::SameLife), "{} has restarted", holder.address);
         }
         let give = async |holder: Member| {
-            let (epoch, records, purpose) = (epoch.id, records.clone(), Purpose::Tail);
-            let request = Request::Seal { station, epoch, released: unconfirmed.start, records, purpose };
-            let is_done = matches!(ask(&self.world, holder.address, request).await?, Reply::Done);
+            let (epoch, purpose) = (epoch.id, Purpose::Tail);
+            let seal = |records| {
+                let request = Request::Seal { station, epoch, released: unconfirmed.start, records, purpose };
+                ask(&self.world, holder.address, request)
+            };
+            // Most of them were holders already, and have the samples.
+            let bare = records.iter().map(|it| Record { supply: Supply::Nothing, ..it.clone() }).collect();
+            let is_done = matches!(seal(bare).await?, Reply::Done)
+                || matches!(seal(records.clone()).await?, Reply::Done);
             ensure!(is_done, "{} cannot take the last blocks", holder.address);
             Ok(())
         };
@@ -298,25 +245,6 @@ impl<W: World> Holder<W> {
             try_join_all(next.map(give)).await?;
         }
         Ok(())
-    }
-
-    /// A block as an epoch sealed it, from the first of these machines that has it, or `None` if all lack it.
-    pub(super) async fn copy_of(
-        &self,
-        station: Station,
-        epoch: u64,
-        block: Block,
-        keepers: &[SocketAddr],
-    ) -> Result<Option<Record>> {
-        let mut outcome = Ok(None);
-        for &keeper in keepers {
-            match ask(&self.world, keeper, Request::Read { station, epoch, block, is_final: true }).await {
-                Ok(Reply::Block { content, .. }) => return Ok(Some(Record::whole(block, content))),
-                Ok(_) => {}
-                Err(error) => outcome = Err(error),
-            }
-        }
-        outcome
     }
 
     /// Says where the last of these epochs begins to seal, and what the blocks before that are. With `over_at`, the one

@@ -1,23 +1,19 @@
 //! What a machine does for one station: own it, watch its owner, or ask to be taken back.
 
 use std::net::SocketAddr;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
-use futures_util::future::{BoxFuture, join, join_all, try_join_all};
 use kahn_retry::Backoff;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::owner::{DEAF, Ending, Owner, SLOW};
+use super::health::is_queued;
+use super::owner::{Ending, Owner};
 use super::{Holder, State, WINDOW};
-use crate::epoch::{epoch_of, keepers, next_doubt};
-use crate::leaving::{COPIES_AT_ONCE, COPYING_TIME};
-use crate::message::{Purpose, Term};
-use crate::planted::{Bug, planted};
-use crate::world::SILENCE;
-use crate::{Block, Epoch, Notice, Reply, Request, Station, World};
+use crate::epoch::next_doubt;
+use crate::message::Term;
+use crate::world::{PATIENCE, SILENCE};
+use crate::{Epoch, Notice, Reply, Request, Station, World};
 
 /// Holders try a change one after another, since racing only wastes work.
 const TURN: Duration = Duration::from_millis(150);
@@ -28,7 +24,7 @@ const LONGEST_EXILE: Duration = Duration::from_secs(300);
 const OWNERS_TRIAL: Duration = Duration::from_secs(10);
 const SLOWEST_PACE: f64 = 0.8;
 const IDLE: Duration = Duration::from_secs(3600);
-const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
+pub const LOOK_AT_HISTORY_EVERY: Duration = Duration::from_secs(2);
 
 impl<W: World> Holder<W> {
     pub(super) async fn serve(&self, station: Station) {
@@ -69,10 +65,15 @@ impl<W: World> Holder<W> {
                                 exile.reset();
                             }
                             sleep(exile.pause()).await;
-                            let is_listener = |holder| listeners.iter().flatten().any(|&it| it == holder);
+                            let holders = last.into_iter().flat_map(Epoch::addresses);
+                            let others = Vec::from_iter(
+                                holders.filter(|it| listeners.iter().any(|all| all.contains(it))),
+                            );
                             // Without another listener, nothing is released until it is back.
-                            if last.into_iter().flat_map(Epoch::addresses).any(is_listener) {
-                                self.await_health(station).await;
+                            if !others.is_empty()
+                                && listeners.iter().any(|all| all.contains(&self.me.address))
+                            {
+                                _ = timeout(LONGEST_EXILE, self.await_health(station, &others)).await;
                             }
                             returned_at = Instant::now();
                         }
@@ -105,17 +106,6 @@ impl<W: World> Holder<W> {
             (shelf.current_in, shelf.why) = (None, None);
             shelf.fenced.extend(shelf.owned.take());
         });
-    }
-
-    /// While it is slow, deaf, starved or full, it would only hold the others up again. If they fail, their change asks it anyway.
-    async fn await_health(&self, station: Station) {
-        let is_well = |state: &mut State| {
-            let shelf = state.shelf(station);
-            shelf.wanted = 0;
-            let is_quick = shelf.lacking < 0.8 * DEAF && state.space.write_time() < SLOW / 2;
-            (is_quick && !state.is_starved() && state.space.has_room(self.world.capacity())).then_some(())
-        };
-        self.wait(station, LONGEST_EXILE, is_well).await;
     }
 
     /// Returns when this machine, which is not in the last epoch, should make a change.
@@ -170,7 +160,7 @@ impl<W: World> Holder<W> {
                 state.shelf(station).released_in(epoch.id).max(epoch.first_sealed),
             )
         };
-        let mut trial = progress();
+        let (mut trial, mut queued_since) = (progress(), None);
         loop {
             if trial.0.elapsed() >= OWNERS_TRIAL {
                 let (_, was_over, was_released) = std::mem::replace(&mut trial, progress());
@@ -180,13 +170,26 @@ impl<W: World> Holder<W> {
                 );
                 // One that releases nothing is silent, or waits for room on a disk.
                 let was_behind = was_over > Some(was_released + 2 * WINDOW);
-                if was_behind && released > 0 && (released as f64) < SLOWEST_PACE * heard as f64 {
+                let is_slow = was_behind && released > 0 && (released as f64) < SLOWEST_PACE * heard as f64;
+                if is_slow {
                     return Ending::Change(Some(owner.address));
                 }
             }
             // As the next owner, it would otherwise wait for these all over again.
             epoch.absent.iter().for_each(|&listener| _ = self.is_lost(listener));
-            let reply = self.ask(owner.address, Request::Watch { station, term }).await;
+            let (asked, reply) =
+                (Instant::now(), self.ask(owner.address, Request::Watch { station, term }).await);
+            let (delay, (_, over, released)) = (asked.elapsed().saturating_sub(PATIENCE), progress());
+            let is_late =
+                reply.is_ok() && is_queued(delay, Duration::ZERO) && over > Some(released + 2 * WINDOW);
+            if !is_late {
+                queued_since = None;
+            } else if self.round_trip().await.is_none_or(|usual| !is_queued(delay, usual)) {
+                // All are slow, or this one is, and it could do no better.
+                (trial, queued_since) = (progress(), None);
+            } else if queued_since.get_or_insert_with(Instant::now).elapsed() > 2 * PATIENCE {
+                return Ending::Change(Some(owner.address));
+            }
             if self.lock().was_held_up_since(seen_at) && reply.is_ok() {
                 seen_at = Instant::now();
             }
@@ -224,82 +227,5 @@ impl<W: World> Holder<W> {
                 () = self.settle(station, &history), if rank == 0 => {}
             }
         }
-    }
-
-    /// Copies the kept blocks of earlier epochs that it lacks, newest first, at twice the pace of the sky.
-    async fn copy_history(&self, station: Station, history: &[Epoch]) {
-        let mut copied_from = history.last().map_or(0, |last| last.start);
-        loop {
-            let (mut block, mut is_whole) = (copied_from, true);
-            let last_kept = |end| self.lock().plan.kept.last_before(end).filter(|_| !planted(Bug::Recopy));
-            while let Some(kept) = last_kept(block) {
-                // A later job may keep what is passed over.
-                is_whole &= std::mem::replace(&mut block, kept.end) == kept.end;
-                let Some(index) = epoch_of(history, block - 1) else { break };
-                if block <= history[index].first_sealed {
-                    block = history[index].start;
-                } else {
-                    let first = history[index].first_sealed.max(kept.start);
-                    let blocks = first.clamp(block.saturating_sub(COPIES_AT_ONCE), block - 1)..block;
-                    block = blocks.start;
-                    let copies =
-                        join_all(blocks.map(|block| self.copy_block(station, history, index, block)));
-                    is_whole &= copies.await.into_iter().all(|is_done| is_done);
-                }
-                copied_from = if is_whole { block } else { copied_from };
-            }
-            sleep(LOOK_AT_HISTORY_EVERY).await;
-        }
-    }
-
-    /// Returns false if it should be tried again.
-    async fn copy_block(&self, station: Station, history: &[Epoch], index: usize, block: Block) -> bool {
-        let epoch = history[index].id;
-        if self.has_sealed(station, block, epoch) {
-            return true;
-        }
-        let copy = async {
-            if !self.lock().space.has_room(self.world.capacity()) {
-                return false;
-            }
-            let mut keepers = keepers(history, index);
-            keepers.retain(|&keeper| keeper != self.me.address);
-            match self.copy_of(station, epoch, block, &keepers).await {
-                Ok(Some(record)) => {
-                    matches!(
-                        self.store(station, epoch, 0, vec![record], Purpose::History).await,
-                        Ok(Reply::Done)
-                    )
-                }
-                outcome => {
-                    // A disk that has it may be at another address by now.
-                    _ = self.find_disks(station, history).await;
-                    outcome.is_ok()
-                }
-            }
-        };
-        join(copy, sleep(COPYING_TIME)).await.0
-    }
-
-    /// See [`Request::Copy`]. It is boxed, since it is an answer that makes calls, and a call may be an answer.
-    pub(super) fn take_over(
-        &self,
-        station: Station,
-        epoch: u64,
-        blocks: Range<Block>,
-        from: SocketAddr,
-    ) -> BoxFuture<'_, Result<Reply>> {
-        Box::pin(async move {
-            let lacking = Vec::from_iter(blocks.filter(|&block| !self.has_sealed(station, block, epoch)));
-            let Some(&first) = lacking.first() else { return Ok(Reply::Done) };
-            if !self.lock().has_room_for_spent(self.world.capacity(), first) {
-                return Ok(Reply::Full);
-            }
-            let from = [from];
-            let copies =
-                try_join_all(lacking.iter().map(|&block| self.copy_of(station, epoch, block, &from)));
-            let records = join(copies, sleep(COPYING_TIME)).await.0?.into_iter().flatten().collect();
-            self.store(station, epoch, 0, records, Purpose::History).await
-        })
     }
 }

@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::vote::is_mistimed;
-use super::{Holder, WINDOW};
+use super::{Holder, LONGEST_ROUND};
 use crate::assembler::Choice;
 use crate::block::{FAR, blocks, common};
 use crate::message::Drafts;
@@ -262,7 +262,7 @@ impl<W: World> Holder<W> {
         let ask = async |address| {
             let request = Request::Drafts { station, term: None, from, until: from };
             let reply = match self.is_silent(address) {
-                false => self.ask(address, request).await.ok(),
+                false => self.ask_listener(station, address, request).await.ok(),
                 true if listeners.contains(&address) => None,
                 // No gap waits for a former holder, which may have come back since it was last probed.
                 true => timeout(BLOCK_TIME, self.ask(address, request)).await.ok().and_then(Result::ok),
@@ -293,7 +293,7 @@ impl<W: World> Holder<W> {
         }
         hearing.absent = missed.iter().copied().filter(|it| listeners.contains(it)).collect();
         missed.retain(|it| listeners.contains(it) || former.contains(it));
-        if (from..hearing.over().min(from + WINDOW)).any(|block| hearing.lacks_some(block)) {
+        if (from..hearing.over().min(from + LONGEST_ROUND)).any(|block| hearing.lacks_some(block)) {
             let alibi = async |&listener: &SocketAddr| Some((listener, self.alibi(station, listener).await?));
             hearing.alibis = join_all(missed.iter().map(alibi)).await.into_iter().flatten().collect();
         }

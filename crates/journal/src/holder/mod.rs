@@ -45,7 +45,9 @@
 //! | a holder dies | another worker takes its place at once, and is sent every block. No gap, if another listener is up |
 //! | a holder is silent for 1 to 2 s, or syncs far slower than another | the same. A slow one comes back once its disk is quick again |
 //! | a holder's machine is held up for 0.4 s three times in 40 s | the same, if the map has a fourth worker. It comes back once that has stopped |
-//! | an owner falls ever further behind for 10 s | the same |
+//! | an owner falls ever further behind for 10 s, or is behind and answers late for 3 s | the same, unless it waits for a listener |
+//! | its antenna is behind, and a holder misses over 30% of its frames, and twice what another listener does | the same, if the map has a fourth worker. It comes back once it hears and answers as the others do |
+//! | all machines are slow to answer | none is replaced, and calls get longer |
 //! | a listener misses over half of its frames for seconds, and the others almost none | the same, if the map has a fourth worker. It comes back once it hears again |
 //! | an owner releases nothing in two epochs with the same holders | the same |
 //! | a holder's disk is full, and another worker's has room | the same. A listener comes back once it has room |
@@ -56,11 +58,15 @@ mod answers;
 mod aside;
 mod borrowing;
 mod change;
+mod choice;
+mod copying;
 mod dating;
 mod deadline;
 mod duty;
 mod gaps;
+mod health;
 mod hearing;
+mod joining;
 mod owner;
 mod reach;
 mod salvage;
@@ -96,6 +102,8 @@ use crate::{Block, Content, Epoch, Heard, Kept, Member, Notice, Place, Station, 
 
 /// An owner seals at most this many blocks beyond those that it has released.
 const WINDOW: u64 = 8;
+/// After a slow round it decides twice as many blocks as that lasted, up to this many. A slow listener then costs one wait for all.
+const LONGEST_ROUND: u64 = 4 * WINDOW;
 
 /// What the cluster wants of its holders.
 #[derive(Clone, Debug)]
@@ -168,11 +176,13 @@ pub struct Holder<W> {
     world: W,
     me: Member,
     /// The most bytes of drafts that may wait for the disk.
-    memory: u64,
+    pub(crate) memory: u64,
     started: Instant,
     state: Mutex<State>,
     census: tokio::sync::Mutex<reach::Census>,
     can_wait_until: tokio::sync::Mutex<Option<Instant>>,
+    /// See [`Holder::round_trip`]. With when that was found.
+    round_trip: tokio::sync::Mutex<Option<(Instant, Option<Duration>)>>,
     wants_sync: Notify,
 }
 
@@ -209,9 +219,18 @@ impl<W: World> Holder<W> {
         state.shelves.values_mut().for_each(|shelf| shelf.was_found = true);
         let (me, started) =
             (Member { address, process: world.random(), disk: Some(world.disk()) }, Instant::now());
-        let (census, can_wait_until, wants_sync) = Default::default();
-        let holder =
-            Self { world, me, memory, started, state: state.into(), census, can_wait_until, wants_sync };
+        let (census, can_wait_until, round_trip, wants_sync) = Default::default();
+        let holder = Self {
+            world,
+            me,
+            memory,
+            started,
+            state: state.into(),
+            census,
+            can_wait_until,
+            round_trip,
+            wants_sync,
+        };
         holder.follow(plan);
         holder
     }
@@ -320,18 +339,22 @@ impl<W: World> Holder<W> {
 
     fn keep_draft(&self, state: &mut State, station: Station, block: Block, content: Content) {
         let shelf = state.shelf(station);
+        shelf.note_loss(&content.digest);
         if !shelf.history.last().is_some_and(|epoch| epoch.holders.contains(&self.me)) {
             shelf.note_lacking(content.digest.gap_bytes(), &content.digest);
         }
         if !state.space.has_room(self.world.capacity()) {
             state.shelf(station).dropped = block + 1;
             self.world.notice(station, Notice::DiskFull);
-        } else if state.space.unwritten_bytes > self.memory && state.space.is_stuck() {
-            state.shelf(station).dropped = block + 1;
-            self.world.notice(station, Notice::DiskFailing("it is too slow".into()));
         } else {
             state.shelf(station).note_draft(block, content.digest.checksum);
             state.add_version(station, block, content);
+            while state.space.unwritten_bytes > self.memory
+                && state.space.is_stuck()
+                && let Some(station) = state.drop_oldest()
+            {
+                self.world.notice(station, Notice::DiskFailing("it is too slow".into()));
+            }
             self.wants_sync.notify_one();
         }
     }

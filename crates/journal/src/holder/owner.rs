@@ -8,22 +8,23 @@ use futures_util::future::{select_ok, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use super::change::DOUBT_AFTER;
+use super::health::tolerable_loss;
 use super::hearing::{Hearing, Voice};
+use super::joining::{Decision, Times};
 use super::vigil::LOST_WITHIN;
-use super::{Holder, WINDOW};
-use crate::block::common;
+use super::{Holder, LONGEST_ROUND, WINDOW};
 use crate::epoch::decided_end;
 use crate::message::{Drafts, Purpose, Record, Room, Supply, Term};
 use crate::planted::{Bug, planted};
 use crate::world::SILENCE;
-use crate::{BLOCK_TIME, Block, Content, Digest, Epoch, Member, Notice, Reply, Request, Station, World};
+use crate::{BLOCK_TIME, Block, Epoch, Member, Notice, Reply, Request, Station, World, blocks};
 
 /// A round costs eight messages and three syncs, however many blocks it has. So it waits for this many.
 const ROUND: u64 = 4;
 /// A listener that lacks this share of its samples does its holder's work at twice the cost, and is replaced.
 pub const DEAF: f32 = 0.5;
 /// That is done only while the other listeners lack less than this, or its frames would be missed.
-const SOUND: f32 = 0.02;
+pub const SOUND: f32 = 0.02;
 /// Nor is it done sooner in an epoch than this many blocks, since there may be nobody to take its place.
 const SHORTEST_TRIAL: u64 = 100;
 /// A longer silence is recorded by a new epoch, and not block by block.
@@ -38,16 +39,6 @@ pub enum Ending {
     Elsewhere,
     /// It needs a change, which should do without this holder if it can.
     Change(Option<SocketAddr>),
-}
-
-/// The version of a block that the owner has chosen.
-struct Decision {
-    block: Block,
-    digest: Option<Digest>,
-    /// At hand if the holders' drafts differ.
-    content: Option<Content>,
-    /// A machine that has listed a draft which would make it better, and cannot give that.
-    withheld_by: Option<SocketAddr>,
 }
 
 /// What came of a round.
@@ -79,9 +70,13 @@ impl<W: World> Owner<'_, W> {
     pub async fn run(&self) -> Result<Infallible, Ending> {
         let (mut released, mut slow_for) = (self.epoch.first_sealed, [Duration::ZERO; 3]);
         let (mut awaited_since, mut owed, mut lap_end) = (None, None, None);
+        let (mut began, mut longest) = (Instant::now(), Duration::ZERO);
         loop {
             let history = self.holder.lock().shelf(self.station).history.clone();
-            let round = self.round(&history, released).await?;
+            // Quick rounds come between the slow ones, which are forgotten only by and by.
+            longest = longest.saturating_sub(std::mem::replace(&mut began, Instant::now()).elapsed() / 4);
+            let round = self.round(&history, released, 2 * blocks(longest)).await?;
+            longest = longest.max(began.elapsed());
             let since = awaited_since.take().unwrap_or_else(Instant::now);
             let is_current = match round {
                 Round::Sealed { until, present, .. } => {
@@ -102,7 +97,7 @@ impl<W: World> Owner<'_, W> {
             }
             let why = match round {
                 Round::Sealed { until, took, .. } => {
-                    self.judge_speeds(&took, &mut slow_for)?;
+                    self.judge_speeds(&took, &mut slow_for).await?;
                     released = until;
                     continue;
                 }
@@ -167,13 +162,13 @@ impl<W: World> Owner<'_, W> {
     }
 
     /// Asks the three holders what they have heard, and before any gap all others who may have. Then it joins that,
-    /// and waits until all three have synced it.
-    pub async fn round(&self, history: &[Epoch], from: Block) -> Result<Round, Ending> {
+    /// and waits until all three have synced it. It takes up to `length` blocks, or a window.
+    pub async fn round(&self, history: &[Epoch], from: Block, length: u64) -> Result<Round, Ending> {
         let voices = try_join_all(self.epoch.holders.map(|holder| self.voice(holder, from))).await?;
         let mut hearing = Hearing::new(from, voices);
         hearing.borrowed_time = self.holder.lock().borrowed_time;
         if self.until.is_none() {
-            self.judge_health(&hearing)?;
+            self.judge_health(history, &hearing)?;
             if hearing
                 .false_future(history, self.holder.world.date())
                 .or(hearing.overshoot(history, from))
@@ -184,8 +179,13 @@ impl<W: World> Owner<'_, W> {
         }
         // A listener that answered sooner than another would be sent blocks that it has heard since.
         let in_step = hearing.drafts().map(|drafts| drafts.heard).filter(|&it| it >= self.round_end(from));
-        let mut limit = in_step.chain(self.until).fold(from + WINDOW, Block::min);
-        let first_broken = (from..limit).find(|&block| hearing.whole(block).is_none()).unwrap_or(limit);
+        let mut limit = in_step
+            .chain(self.until)
+            .fold(from + length.clamp(WINDOW, self.longest_round(&hearing)), Block::min);
+        let is_broken = |&block: &Block| {
+            hearing.whole(block).is_none() && (block >= hearing.over() || hearing.lacks_some(block))
+        };
+        let first_broken = (from..limit).find(is_broken).unwrap_or(limit);
         // Holders that know no time cannot tell whether others have heard what they lack.
         let is_missed = first_broken < hearing.over().min(limit) || hearing.present().is_none();
         if is_missed || self.until.is_some() || !self.epoch.absent.is_empty() {
@@ -235,8 +235,8 @@ impl<W: World> Owner<'_, W> {
         } else if is_long_silence {
             return Ok(Round::Silent { until: silent_until });
         }
-        let decisions = try_join_all((from..until).map(|block| self.decide(block, &hearing))).await?;
-        let Some(mut decisions) = decisions.into_iter().collect::<Option<Vec<_>>>() else {
+        let mut times = Times::new();
+        let Some(mut decisions) = self.decide(from..until, &hearing, &mut times).await? else {
             return Ok(Round::Open { is_sure: false, latest: None });
         };
         if !history.last().is_some_and(|last| last.gives_up) {
@@ -259,14 +259,34 @@ impl<W: World> Owner<'_, W> {
             return Ok(Round::Full(holder.address));
         }
         let decisions = Vec::from_iter(decisions.into_iter().take_while(|it| has_no_room(it).is_none()));
-        let until = from + decisions.len() as Block;
-        let seals = self.epoch.holders.iter().zip(hearing.drafts());
-        let seals = Vec::from_iter(seals.map(|(&to, drafts)| self.seal(to, &decisions, drafts)));
-        let took = match planted(Bug::AllThree) {
-            true => vec![select_ok(seals.into_iter().map(Box::pin)).await?.0; 3],
-            false => try_join_all(seals).await?,
-        };
+        let (mut until, mut longest) = (from, [Duration::ZERO; 3]);
+        for window in decisions.chunks(WINDOW as usize) {
+            let seals = self.epoch.holders.iter().zip(hearing.drafts());
+            let seals = Vec::from_iter(seals.map(|(&to, drafts)| self.seal(to, window, drafts)));
+            let took = match planted(Bug::AllThree) {
+                true => vec![select_ok(seals.into_iter().map(Box::pin)).await?.0; 3],
+                false => try_join_all(seals).await?,
+            };
+            longest.iter_mut().zip(took).for_each(|(longest, took)| *longest = took.max(*longest));
+            until += window.len() as Block;
+            // It is to be judged before it holds up any more.
+            if longest.iter().any(|&it| is_slow(it, longest[1].min(longest[2]))) {
+                break;
+            }
+        }
+        let fetched = self.epoch.addresses().map(|it| times.remove(&it).unwrap_or_default());
+        let took = longest.into_iter().zip(fetched).map(|(sync, fetch)| sync + fetch).collect();
         Ok(Round::Sealed { until, present: hearing.present(), latest: hearing.latest(), took })
+    }
+
+    /// A long round holds its blocks in memory, which drafts need only while the disk is slow. Disks that are filling leave
+    /// room for a window.
+    fn longest_round(&self, hearing: &Hearing) -> u64 {
+        let state = self.holder.lock();
+        let owned = state.shelves.values().filter(|it| it.owned.is_some()).count().max(1) as u64;
+        let share = self.holder.memory.saturating_sub(state.space.unwritten_bytes) / 2 / owned;
+        let has_room = hearing.drafts().all(|it| it.room == Room::Ample);
+        (share / state.block_bytes()).clamp(WINDOW, if has_room { LONGEST_ROUND } else { WINDOW })
     }
 
     /// Whether a job has read all that lies before a block, and waits.
@@ -279,11 +299,13 @@ impl<W: World> Owner<'_, W> {
         self.is_awaited(block.saturating_sub(2 * WINDOW))
     }
 
-    async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {
+    pub(super) async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply, Ending> {
+        if !self.epoch.addresses().contains(&to) {
+            return Ok(self.holder.ask_listener(self.station, to, request).await.unwrap_or(Reply::Missing));
+        }
         match self.holder.ask(to, request).await {
             Ok(Reply::Fenced) => Err(Ending::Elsewhere),
             Ok(reply) => Ok(reply),
-            Err(_) if !self.epoch.addresses().contains(&to) => Ok(Reply::Missing),
             // One that refuses at once costs a change no time, and may be back by then.
             Err(_) => Err(Ending::Change(self.holder.is_silent(to).then_some(to))),
         }
@@ -309,66 +331,6 @@ impl<W: World> Owner<'_, W> {
         Ok(Voice { address, drafts })
     }
 
-    /// Joins the drafts. Where they differ, a whole one wins, and then the earlier holder. Returns `None` if they do not fit.
-    async fn decide(&self, block: Block, hearing: &Hearing) -> Result<Option<Decision>, Ending> {
-        let digests: Vec<_> = hearing.drafts().map(|drafts| drafts.digests.get(&block)).collect();
-        let addresses = || hearing.voices.iter().map(|voice| voice.address);
-        let others =
-            hearing.voices.iter().flat_map(|it| it.drafts.others.iter().map(|other| (it.address, other)));
-        let others =
-            Vec::from_iter(others.filter(|(_, other)| other.0 == block).map(|(it, other)| (it, &other.1)));
-        if others.is_empty() && digests.iter().all(|digest| *digest == digests[0]) {
-            return Ok(Some(Decision {
-                block,
-                digest: digests[0].cloned(),
-                content: None,
-                withheld_by: None,
-            }));
-        }
-        let whole = hearing.whole(block);
-        let (mut joined, mut withheld) = (None::<Content>, Vec::new());
-        for (holder, digest) in
-            addresses().zip(digests).filter_map(|(it, has)| Some((it, has?))).chain(others)
-        {
-            let ranges = joined.as_ref().map(|joined| joined.digest.gaps.clone());
-            let gaps = ranges.as_ref().map_or(digest.gaps.clone(), |gaps| common(gaps, &digest.gaps));
-            if joined.as_ref().is_some_and(|it| it.digest.gaps == gaps || it.digest.length != digest.length) {
-                continue;
-            }
-            let fetch = Request::Fetch { station: self.station, block, checksum: digest.checksum, ranges };
-            let Reply::Bytes(bytes) = self.ask(holder, fetch).await? else {
-                withheld.push((holder, digest));
-                continue;
-            };
-            joined = match joined {
-                Some(joined) => joined.patched(&bytes, gaps),
-                None => Some(Content { digest: digest.clone(), samples: bytes }),
-            };
-            if joined.is_none() {
-                return Ok(None);
-            }
-        }
-        let adds_some = |draft: &Digest| {
-            joined.as_ref().is_none_or(|it| common(&it.digest.gaps, &draft.gaps) != it.digest.gaps)
-        };
-        let mut withheld_by = withheld.iter().find(|(_, draft)| adds_some(draft)).map(|&(holder, _)| holder);
-        // A draft that is not its listener's last word may have frames with a wrong time.
-        if let Some((holder, digest)) =
-            whole.filter(|(_, whole)| joined.as_ref().is_none_or(|it| it.digest != **whole))
-        {
-            let fetch =
-                Request::Fetch { station: self.station, block, checksum: digest.checksum, ranges: None };
-            match self.ask(holder, fetch).await? {
-                Reply::Bytes(samples) => {
-                    (joined, withheld_by) = (Some(Content { digest: digest.clone(), samples }), None)
-                }
-                _ => withheld_by = Some(holder),
-            }
-        }
-        let digest = joined.as_ref().map(|content| content.digest.clone());
-        Ok(Some(Decision { block, digest, content: joined, withheld_by }))
-    }
-
     /// Returns how long the holder took to sync.
     async fn seal(
         &self,
@@ -376,15 +338,9 @@ impl<W: World> Owner<'_, W> {
         decisions: &[Decision],
         drafts: &Drafts,
     ) -> Result<Duration, Ending> {
-        let record = |Decision { block, digest, content, .. }: &Decision| {
-            let supply = match (content, drafts.digests.get(block)) {
-                (Some(content), None) => Supply::Whole(content.samples.clone()),
-                (Some(content), Some(draft)) if *draft != content.digest => content
-                    .gather(&draft.gaps)
-                    .map_or(Supply::Nothing, |patch| Supply::Patch(draft.checksum, patch)),
-                _ => Supply::Nothing,
-            };
-            Record { block: *block, digest: digest.clone(), supply }
+        let record = |Decision { block, digest, content, .. }: &Decision| Record {
+            digest: digest.clone(),
+            ..Record::new(*block, content.as_ref(), drafts.digests.get(block))
         };
         let (mut records, mut is_whole) = (Vec::from_iter(decisions.iter().map(record)), false);
         let (station, epoch, released) = (self.station, self.epoch.id, decisions[0].block);
@@ -405,13 +361,12 @@ impl<W: World> Owner<'_, W> {
 
     async fn whole(&self, Decision { block, digest, content, .. }: &Decision) -> Result<Record, Ending> {
         let record = |supply| Ok(Record { block: *block, digest: digest.clone(), supply });
-        let Some(&Digest { checksum, .. }) = digest.as_ref() else { return record(Supply::Nothing) };
+        let Some(digest) = digest else { return record(Supply::Nothing) };
         if let Some(content) = content {
             return record(Supply::Whole(content.samples.clone()));
         }
         for holder in self.epoch.addresses() {
-            let fetch = Request::Fetch { station: self.station, block: *block, checksum, ranges: None };
-            if let Reply::Bytes(samples) = self.ask(holder, fetch).await? {
+            if let Some(samples) = self.fetch_whole(holder, *block, digest).await? {
                 return record(Supply::Whole(samples));
             }
         }
@@ -431,7 +386,7 @@ impl<W: World> Owner<'_, W> {
     }
 
     /// Replaces a holder that is deaf or starved.
-    fn judge_health(&self, hearing: &Hearing) -> Result<(), Ending> {
+    fn judge_health(&self, history: &[Epoch], hearing: &Hearing) -> Result<(), Ending> {
         let plan = &self.holder.lock().plan;
         let listens = |holder: &Member| {
             plan.listeners.get(&self.station).is_some_and(|all| all.contains(&holder.address))
@@ -445,21 +400,34 @@ impl<W: World> Owner<'_, W> {
         let may_change = hearing.from >= self.epoch.first_sealed + SHORTEST_TRIAL && plan.machines.len() > 3;
         let mut bad =
             holders().filter(|(it, drafts)| drafts.is_starved || listens(it) && drafts.lacking > DEAF);
-        match bad.find(|(it, _)| may_change && is_dispensable(it)) {
+        // Mending such a listener sends it the more, the fuller its link is.
+        let tolerable =
+            tolerable_loss(holders().filter(|(it, _)| listens(it)).map(|(_, drafts)| drafts.loss));
+        let is_behind = hearing.latest() > Some(hearing.from + WINDOW);
+        let is_untried = !matches!(history, [.., before, last] if before.holders.iter().all(|it| last.holders.contains(it)));
+        let mut choked = holders().filter(|(_, drafts)| drafts.loss > tolerable);
+        let choked =
+            choked.next().filter(|_| is_behind && (may_change || is_untried && plan.machines.len() > 3));
+        match choked.or(bad.find(|(it, _)| may_change && is_dispensable(it))) {
             Some((holder, _)) => Err(Ending::Change(Some(holder.address))),
             None => Ok(()),
         }
     }
 
     /// One that is slow in round after round may hold the others up for as long as one that is silent.
-    fn judge_speeds(&self, took: &[Duration], slow_for: &mut [Duration; 3]) -> Result<(), Ending> {
-        for (index, spell) in slow_for.iter_mut().enumerate() {
-            let is_slow = took[index] > SLOW && took.iter().any(|&other| took[index] > 3 * other);
-            *spell = if is_slow { *spell + took[index] } else { Duration::ZERO };
-            if *spell > SILENCE {
-                return Err(Ending::Change(Some(self.epoch.holders[index].address)));
-            }
+    async fn judge_speeds(&self, took: &[Duration], slow_for: &mut [Duration; 3]) -> Result<(), Ending> {
+        for (spell, &time) in slow_for.iter_mut().zip(took) {
+            let is_at_fault = took.iter().any(|&other| is_slow(time, other))
+                && self.holder.round_trip().await.is_some_and(|usual| time > SLOW + 4 * usual);
+            *spell = if is_at_fault { *spell + time.min(SILENCE) } else { Duration::ZERO };
         }
-        Ok(())
+        let Some(slow) = (0..3).find(|&index| slow_for[index] > SILENCE) else { return Ok(()) };
+        // If both others are slow, the cause is more likely here. Their greetings tell if it is their disks.
+        let suspect = if slow_for[1..].contains(&Duration::ZERO) { slow } else { 0 };
+        Err(Ending::Change(Some(self.epoch.holders[suspect].address)))
     }
+}
+
+fn is_slow(took: Duration, other: Duration) -> bool {
+    took > SLOW && took > 3 * other
 }

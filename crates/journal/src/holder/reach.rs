@@ -4,18 +4,21 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::sync::MutexGuard;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Holder;
+use super::health::is_queued;
 use crate::message::{Hello, Room};
-use crate::world::{PATIENCE, announce, ask};
+use crate::world::{PATIENCE, SILENCE, announce};
 use crate::{BLOCK_TIME, Epoch, Reply, Request, Station, World};
 
 const GREETING_PATIENCE: Duration = Duration::from_millis(1500);
+/// An overdue call is given so many of this machine's round trips more.
+const ROUND_TRIPS: u32 = 4;
 const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// A silent machine is no longer probed once nobody has asked after it for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
@@ -67,12 +70,31 @@ fn identify(epoch: &mut Epoch, survey: &Survey) {
 }
 
 impl<W: World> Holder<W> {
-    /// The time for which this machine itself stands still is not the other's silence.
+    /// Asks a holder, which is soon replaced if it is gone.
     pub(super) async fn ask(&self, to: SocketAddr, request: Request) -> Result<Reply> {
+        self.ask_unless(to, request, true).await
+    }
+
+    /// Asks one whose frames are waited for in any case.
+    pub(super) async fn ask_listener(
+        &self,
+        station: Station,
+        to: SocketAddr,
+        request: Request,
+    ) -> Result<Reply> {
+        let (asked, reply) = (Instant::now(), self.ask_unless(to, request, false).await);
+        if is_queued(asked.elapsed(), Duration::ZERO) {
+            self.lock().shelf(station).delayed_at = Some(Instant::now());
+        }
+        reply
+    }
+
+    /// The time for which this machine itself stands still is not the other's silence.
+    async fn ask_unless(&self, to: SocketAddr, request: Request, greets: bool) -> Result<Reply> {
         let asked = Instant::now();
-        let mut reply = self.ask_while_it_runs(to, request.clone()).await;
+        let mut reply = self.ask_while_it_runs(to, request.clone(), greets).await;
         if reply.is_err() && self.lock().was_held_up_since(asked) {
-            reply = self.ask_while_it_runs(to, request).await;
+            reply = self.ask_while_it_runs(to, request, greets).await;
         }
         if reply.is_err() && asked.elapsed() >= 2 * PATIENCE {
             self.lock().silent.insert(to, Instant::now());
@@ -80,18 +102,21 @@ impl<W: World> Holder<W> {
         reply
     }
 
-    /// An answer that is overdue may wait for a disk, but a greeting waits for nothing. So it tells sooner that a machine is gone.
-    async fn ask_while_it_runs(&self, to: SocketAddr, request: Request) -> Result<Reply> {
-        let standstill = async {
+    /// An answer that is overdue may wait for a disk, but a greeting waits for nothing. So it tells sooner that a machine is
+    /// gone. Both get longer if all others are slow to answer too.
+    async fn ask_while_it_runs(&self, to: SocketAddr, request: Request, greets: bool) -> Result<Reply> {
+        let silence = async {
+            let deadline = Instant::now() + SILENCE;
             sleep(PATIENCE + BLOCK_TIME).await;
-            if timeout(PATIENCE, self.world.call(to, Request::Hello)).await.is_ok() {
-                std::future::pending().await
+            if !greets || timeout(PATIENCE, self.world.call(to, Request::Hello)).await.is_ok() {
+                sleep_until(deadline).await;
             }
+            sleep(ROUND_TRIPS * self.round_trip().await.unwrap_or_default()).await;
         };
         tokio::select! {
             biased;
-            reply = ask(&self.world, to, request) => reply,
-            () = standstill => bail!("{to} doesn't answer"),
+            reply = self.world.call(to, request) => reply.with_context(|| format!("cannot ask {to}")),
+            () = silence => bail!("{to} doesn't answer"),
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::time::sleep;
 
-use super::Holder;
 use super::owner::{Owner, Round};
+use super::{Holder, WINDOW};
 use crate::tail::Tail;
 use crate::world::announce;
 use crate::{Block, Doubt, Epoch, Station, World};
@@ -84,7 +84,7 @@ impl<W: World> Holder<W> {
         let (mut first_sealed, mut end) = (piece.start, piece.start);
         let owner = Owner { holder: self, station, epoch: &piece, until: Some(piece.first_sealed) };
         while end < piece.first_sealed.min(first_sealed + MOST_BLOCKS_IN_PIECE) {
-            match owner.round(history, end).await {
+            match owner.round(history, end, WINDOW).await {
                 Ok(Round::Sealed { until, .. }) => end = until,
                 Ok(Round::Silent { until }) if end == piece.start => (first_sealed, end) = (until, until),
                 Ok(Round::Awaits { listener, .. }) if end == piece.start && owner.is_awaited(end) => {

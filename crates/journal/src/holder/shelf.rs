@@ -22,6 +22,7 @@ use crate::{Block, Digest, Epoch, Place, Station};
 const CACHED: usize = 12;
 /// The share that a listener lacks is a mean over about so many blocks.
 const LACKING_BLOCKS: f32 = 64.0;
+const LOSS_BLOCKS: f32 = 12.0;
 const MOST_NEWEST: usize = 256;
 const MOST_BELIEFS: usize = 64;
 
@@ -63,12 +64,22 @@ pub enum Entry {
     Undated(Digest, Leads),
     /// The listener kept a sender's frames, for these reasons.
     Noted(Noted),
+    /// This version is an earlier [`Entry::Version`], which has that checksum, with the entry's bytes in its gaps.
+    Mended(Digest, u32),
 }
 
 pub struct Version {
     pub digest: Digest,
     /// Absent until it is synced.
     pub place: Option<Place>,
+    /// If only what a draft lacks is at that place: the draft, and its place. It may since have been withdrawn.
+    pub base: Option<Box<(Digest, Place)>>,
+}
+
+impl Version {
+    fn places(&self) -> impl Iterator<Item = Place> {
+        self.place.into_iter().chain(self.base.as_ref().map(|it| it.1))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -135,6 +146,8 @@ pub struct Shelf {
     pub laps: (u64, Block),
     /// Since when it has been waiting as the owner, and for what.
     pub why: Option<(Instant, String)>,
+    /// When a listener that is no holder was last slow to answer.
+    pub delayed_at: Option<Instant>,
     /// The last block that a reader has waited for in vain.
     pub awaited: Block,
     /// The end of the census in which other machines were last asked for its epochs.
@@ -153,6 +166,8 @@ pub struct Shelf {
     newest: BTreeMap<Block, (u32, (Instant, bool))>,
     /// See [`Drafts::lacking`](crate::message::Drafts::lacking). Outside an epoch, it follows the drafts' gaps.
     pub lacking: f32,
+    /// The share of gaps in its last few drafts.
+    pub loss: f32,
     /// Drafts wake those who wait only once they reach this block.
     pub wanted: Block,
     pub changed: Arc<Notify>,
@@ -167,7 +182,7 @@ fn origin((at, is_confirmed): (Instant, bool)) -> Origin {
 impl Shelf {
     pub fn add_unwritten(&mut self, block: Block, digest: Digest, samples: Bytes) {
         self.unwritten.insert((block, digest.checksum), samples);
-        self.versions.insert((block, digest.checksum), Version { digest, place: None });
+        self.versions.insert((block, digest.checksum), Version { digest, place: None, base: None });
     }
 
     pub fn note_draft(&mut self, block: Block, checksum: u32) {
@@ -298,6 +313,10 @@ impl Shelf {
         self.lacking += (bytes as f32 / of.length as f32 - self.lacking) / LACKING_BLOCKS;
     }
 
+    pub fn note_loss(&mut self, draft: &Digest) {
+        self.loss += (draft.gap_bytes() as f32 / draft.length as f32 - self.loss) / LOSS_BLOCKS;
+    }
+
     /// Takes in an entry that is on the disk.
     pub fn add_written(&mut self, Label { block, entry, .. }: Label, place: Place) {
         // Unless it is found at a start, it may have been believed while it was being written.
@@ -308,12 +327,15 @@ impl Shelf {
         }
         match entry {
             Entry::Version(digest) | Entry::Undated(digest, _) => {
-                let key = (block, digest.checksum);
-                self.versions.insert(key, Version { digest, place: Some(place) });
-                // Memory is set aside only for the antennas that a worker listens to.
-                self.cached.extend(self.unwritten.remove_entry(&key).filter(|_| self.over.is_some()));
-                if self.cached.len() > CACHED {
-                    self.cached.pop_front();
+                self.add_placed(block, Version { digest, place: Some(place), base: None })
+            }
+            Entry::Mended(digest, draft) => {
+                let draft = self.versions.get(&(block, draft)).filter(|it| it.base.is_none());
+                match draft.and_then(|it| Some(Box::new((it.digest.clone(), it.place?)))) {
+                    base @ Some(_) => self.add_placed(block, Version { digest, place: Some(place), base }),
+                    // The draft has been freed or lost.
+                    None if self.has_written(block, Some(digest.checksum)) => {}
+                    None => self.forget((block, digest.checksum)),
                 }
             }
             Entry::Sender(sender) => {
@@ -343,6 +365,16 @@ impl Shelf {
         }
     }
 
+    fn add_placed(&mut self, block: Block, version: Version) {
+        let key = (block, version.digest.checksum);
+        self.versions.insert(key, version);
+        // Memory is set aside only for the antennas that a worker listens to.
+        self.cached.extend(self.unwritten.remove_entry(&key).filter(|_| self.over.is_some()));
+        if self.cached.len() > CACHED {
+            self.cached.pop_front();
+        }
+    }
+
     pub fn forget(&mut self, key: (Block, u32)) {
         self.versions.remove(&key);
         self.unwritten.remove(&key);
@@ -353,7 +385,7 @@ impl Shelf {
     /// Forgets the entries in a segment, none of which is after `newest`. As a witness, it must still list its last seals.
     pub fn free(&mut self, segment: u32, newest: Block) {
         let is_in = |place: Place| place.segment == segment;
-        self.versions.extract_if(..(newest + 1, 0), |_, version| version.place.is_some_and(is_in)).count();
+        self.versions.extract_if(..(newest + 1, 0), |_, version| version.places().any(is_in)).count();
         let held = self.held_in().map(|epoch| (self.released_in(epoch), epoch));
         let is_last =
             |&(block, of): &(Block, u64)| held.is_some_and(|(next, epoch)| of == epoch && block >= next);
@@ -432,7 +464,7 @@ impl Shelf {
     pub fn segments_at_work(&self) -> impl Iterator<Item = u32> {
         self.held_in().map(|epoch| self.released_in(epoch)).into_iter().flat_map(|next| {
             let (first, end) = (next.saturating_sub(WINDOW), next + WINDOW + 1);
-            let versions = self.versions.range((first, 0)..(end, 0)).filter_map(|(_, it)| it.place);
+            let versions = self.versions.range((first, 0)..(end, 0)).flat_map(|(_, it)| it.places());
             let seals = self.seals.range((first, 0)..(end, 0)).map(|(_, it)| it.segment);
             versions.map(|place| place.segment).chain(seals)
         })
@@ -448,13 +480,13 @@ impl Shelf {
     }
 
     /// The fullest version of each of the first blocks that it has, from one on. Among equals the newest draft wins.
-    pub fn digests(&self, from: Block) -> BTreeMap<Block, Digest> {
+    pub fn digests(&self, from: Block, most: u64) -> BTreeMap<Block, Digest> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (block, digest) in self.told(from..Block::MAX) {
             let rank =
                 |it: &Digest| (it.gap_bytes(), self.newest.get(&block).map(|it| it.0) != Some(it.checksum));
             match digests.get(&block) {
-                None if digests.len() as u64 == WINDOW => break,
+                None if digests.len() as u64 == most => break,
                 Some(other) if rank(other) <= rank(digest) => {}
                 _ => _ = digests.insert(block, digest.clone()),
             }

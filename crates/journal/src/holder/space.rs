@@ -16,7 +16,7 @@ use super::{Holder, Label, State, WINDOW};
 use crate::message::Room;
 use crate::planted::{Bug, planted};
 use crate::world::SILENCE;
-use crate::{Block, Claim, Digest, Kept, Notice, Place, Station, World, blocks};
+use crate::{Block, Claim, Content, Kept, Notice, Place, Station, World, blocks};
 
 /// Room is made this often while nothing is written.
 const IDLE_WAIT: Duration = Duration::from_millis(600);
@@ -94,6 +94,18 @@ impl Space {
     pub fn push(&mut self, label: Label, bytes: Bytes) {
         self.unwritten_bytes += bytes.len() as u64;
         self.queue.push((label, bytes));
+    }
+
+    /// The first entries, up to the one that passes so many bytes.
+    fn take_batch(&mut self, most_bytes: u64) -> Vec<(Label, Bytes)> {
+        let mut bytes = 0;
+        let fits = |it: &&(Label, Bytes)| {
+            let before = bytes;
+            bytes += it.1.len() as u64;
+            before <= most_bytes
+        };
+        let count = self.queue.iter().take_while(fits).count();
+        self.queue.drain(..count).collect()
     }
 
     /// Whether there is room without the reserve, which takes only what other holders have drafted.
@@ -181,7 +193,7 @@ impl State {
     }
 
     /// Nobody ends the last epoch of a station that the map has dropped.
-    fn mapped_shelves(&self) -> impl Iterator<Item = &Shelf> {
+    pub fn mapped_shelves(&self) -> impl Iterator<Item = &Shelf> {
         self.shelves.iter().filter(|(station, _)| self.plan.listeners.contains_key(station)).map(|it| it.1)
     }
 
@@ -211,34 +223,52 @@ impl State {
         !self.space.is_short(capacity, sizes.max().unwrap_or(0)) || self.next_to_free().is_some_and(is_older)
     }
 
-    /// Spares the disk a draft that was repaired before its turn came. The `repaired` version has all of its frames.
-    pub fn drop_unwritten(&mut self, station: Station, block: Block, draft: u32, repaired: &Digest) {
-        let names_it = |(label, _): &&(Label, Bytes)| {
-            let checksum = match &label.entry {
-                Entry::Version(digest) => Some(digest.checksum),
-                Entry::Seal { checksum, .. } => *checksum,
-                _ => None,
-            };
-            (label.station, label.block, checksum) == (station, block, Some(draft))
-        };
-        let queue = &mut self.space.queue;
-        let named = Vec::from_iter(queue.iter().enumerate().filter(|(_, it)| names_it(it)).map(|(at, _)| at));
-        // Another epoch may have sealed the draft as it is.
-        if let [at] = named[..]
-            && matches!(queue[at].0.entry, Entry::Version(_))
-            && draft != repaired.checksum
-        {
-            self.space.unwritten_bytes -= queue.remove(at).1.len() as u64;
-            self.shelf(station).forget((block, draft));
+    /// Adds a version that is a `draft` with a `patch` in its gaps, so that each of its samples is written once.
+    pub fn add_mended(
+        &mut self,
+        station: Station,
+        block: Block,
+        content: Content,
+        draft: u32,
+        patch: &Bytes,
+    ) {
+        let shelf = self.shelf(station);
+        if shelf.claim((block, content.digest.checksum)) {
+        } else if shelf.versions.get(&(block, draft)).is_some_and(|it| it.base.is_none()) {
+            shelf.add_unwritten(block, content.digest.clone(), content.samples);
+            self.space
+                .push(Label { station, block, entry: Entry::Mended(content.digest, draft) }, patch.clone());
+        } else {
+            self.add_version(station, block, content);
         }
+    }
+
+    /// Gives up the version that has waited longest for the disk, and returns its station. Its owner is the most likely
+    /// to have fetched that already.
+    pub fn drop_oldest(&mut self) -> Option<Station> {
+        let checksum =
+            |label: &Label| if let Entry::Version(it) = &label.entry { Some(it.checksum) } else { None };
+        let (at, checksum) =
+            (0..).zip(&self.space.queue).find_map(|(at, it)| Some((at, checksum(&it.0)?)))?;
+        let (Label { station, block, .. }, bytes) = self.space.queue.remove(at);
+        self.space.unwritten_bytes -= bytes.len() as u64;
+        let shelf = self.shelf(station);
+        shelf.forget((block, checksum));
+        shelf.dropped = shelf.dropped.max(block + 1);
+        Some(station)
     }
 
     /// Queues the newest drafts of a batch that has failed again, up to so many bytes. Owners can fetch them meanwhile.
     fn try_again(&mut self, labels: Vec<Label>, most_bytes: u64) {
         let mut again = Vec::new();
         for label in labels.into_iter().rev() {
-            let (Entry::Version(digest) | Entry::Undated(digest, _)) = &label.entry else { continue };
-            let (key, has_room) = ((label.block, digest.checksum), self.space.unwritten_bytes < most_bytes);
+            let (Entry::Version(digest) | Entry::Undated(digest, _) | Entry::Mended(digest, _)) =
+                &label.entry
+            else {
+                continue;
+            };
+            let (key, is_draft) = ((label.block, digest.checksum), !matches!(label.entry, Entry::Mended(..)));
+            let has_room = is_draft && self.space.unwritten_bytes < most_bytes;
             let shelf = self.shelf(label.station);
             // The withdrawal of an undecided one may have failed with it.
             match shelf.in_memory(key).filter(|_| has_room && !shelf.undecided.contains_key(&key)) {
@@ -288,11 +318,17 @@ impl<W: World> Holder<W> {
             {
                 sleep(SEALS_WAIT).await;
             }
-            let (entries, waiters) = {
+            let (mut due, waiters) = {
                 let space = &mut self.lock().space;
-                (std::mem::take(&mut space.queue), std::mem::take(&mut space.waiters))
+                (space.queue.len(), std::mem::take(&mut space.waiters))
             };
-            let outcome = self.write(entries).await;
+            let mut outcome = Ok(());
+            while due > 0 && outcome.is_ok() {
+                // A batch that hangs must leave memory for newer drafts.
+                let batch = self.lock().space.take_batch(self.memory / 2);
+                due = due.saturating_sub(batch.len().max(1));
+                outcome = self.write(batch).await;
+            }
             waiters.into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
             if self.lock().space.is_segment_large(self.world.capacity()) {
                 self.world.close_segment().await;

@@ -89,10 +89,16 @@ impl State {
     /// Notes the frames that a machine has just lost with its power, or since its disk `is_harmed`. A loss of power
     /// excuses only the drafts that there was no time to sync.
     pub fn note_lost_drafts(&mut self, index: usize, disk: u64, is_harmed: bool) {
-        let (machine, now, mut left) = (&self.machines[index], Instant::now(), BTreeMap::<_, Vec<_>>::new());
+        let (machine, now, mut left) =
+            (&self.machines[index], Instant::now(), BTreeMap::<_, Vec<&Digest>>::new());
         for label in machine.disk.values().map(|stored| &stored.label) {
-            if let Entry::Version(digest) = &label.entry {
-                left.entry((label.station, label.block)).or_default().push(digest);
+            let versions = left.entry((label.station, label.block)).or_default();
+            match &label.entry {
+                Entry::Version(digest) => versions.push(digest),
+                Entry::Mended(digest, draft) if versions.iter().any(|it| it.checksum == *draft) => {
+                    versions.push(digest)
+                }
+                _ => {}
             }
         }
         let was_due = |at: Instant| {

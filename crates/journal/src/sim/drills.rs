@@ -1,5 +1,6 @@
 //! Set faults, among listeners that miss nothing unless they are told to. No frame is excused here.
 
+mod crowds;
 mod full_disks;
 mod lost_listeners;
 
@@ -9,7 +10,7 @@ use fastrand::Rng;
 use tokio::time::{Instant, sleep_until};
 
 use super::job::{Broken, Job};
-use super::world::{APART, Node, Sim, address};
+use super::world::{APART, Node, Sim, Trigger, address};
 use super::{FIRST_BLOCK, STATIONS, milliseconds, set_up};
 use crate::planted::{Bug, PLANTED};
 use crate::{Block, Doubt, Reader, backlog};
@@ -651,18 +652,10 @@ async fn what_an_old_disk_beside_two_new_ones_lacks_is_a_listed_gap() {
     drill.assert_flaws_are_listed_gaps().await;
 }
 
-/// The only holder with an epoch's last blocks lists them, and comes back empty before they are copied.
-#[tokio::test(start_paused = true)]
-async fn a_tail_that_vanishes_is_decided_again() {
-    fn wipe_after_its_listing(sim: &Sim, machine: usize, _: u16) {
-        if machine == 2 {
-            sim.lock().trigger = None;
-            sim.stop(2);
-            sim.lock().machines[2].disk.clear();
-            sim.start(2);
-        }
-    }
-    for bug in [Some(Bug::SameLife), None] {
+/// After a power cut, only the third holder has an epoch's last blocks. The `trigger` empties its disk, and the job gets
+/// stuck only with the `bug`.
+async fn assert_a_lone_tail_needs(bug: Bug, trigger: Trigger) {
+    for bug in [Some(bug), None] {
         PLANTED.set(bug);
         let drill = Drill::new(1, 3, &[0, 1, 2]);
         drill.at(5).await;
@@ -677,11 +670,40 @@ async fn a_tail_that_vanishes_is_decided_again() {
             let machine = &mut drill.sim.lock().machines[index];
             (machine.disk, machine.sync_time) = (disk, milliseconds(5));
         }
-        drill.sim.lock().trigger = Some(wipe_after_its_listing);
+        drill.sim.lock().trigger = Some(trigger);
         drill.start(&[0, 1, 2]);
         assert_eq!(drill.job.catch_up().await.is_err(), bug.is_some());
         assert!(drill.sim.lock().trigger.is_none());
     }
+}
+
+fn wipe_the_third(sim: &Sim) {
+    sim.lock().trigger = None;
+    sim.stop(2);
+    sim.lock().machines[2].disk.clear();
+    sim.start(2);
+}
+
+/// It lists them, and comes back empty before they are copied.
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_vanishes_is_decided_again() {
+    assert_a_lone_tail_needs(Bug::SameLife, |sim, machine, _| {
+        if machine == 2 {
+            wipe_the_third(sim);
+        }
+    })
+    .await;
+}
+
+/// It comes back empty just after the next epoch has begun.
+#[tokio::test(start_paused = true)]
+async fn a_tail_that_is_not_copied() {
+    assert_a_lone_tail_needs(Bug::CopyTail, |sim, _, _| {
+        if sim.lock().logs.values().any(|history| history.len() > 1) {
+            wipe_the_third(sim);
+        }
+    })
+    .await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -194,7 +194,8 @@ impl Sim {
                     let read =
                         ask(&node, keeper, Request::Read { station, epoch: id, block, is_final: true }).await;
                     let Ok(Reply::Block { content, .. }) = read else { continue };
-                    let (records, purpose) = (vec![Record::whole(block, content)], Purpose::Tail);
+                    let (records, purpose) =
+                        (vec![Record::new(block, content.as_ref(), None)], Purpose::Tail);
                     let copy = Request::Seal { station, epoch: id, released: 0, records, purpose };
                     join_all(next.addresses().map(|holder| ask(&node, holder, copy.clone()))).await;
                 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -14,6 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::drafts::{Decisions, Drafted};
+use super::links::{Link, Offered};
 use super::{FIRST_BLOCK, RATE, STATIONS, milliseconds};
 use crate::assembler::Statement;
 use crate::block::blocks;
@@ -26,7 +27,7 @@ use crate::{
 };
 
 /// Where the job runs and the log is. No fault strikes it.
-pub const APART: usize = 9;
+pub const APART: usize = 40;
 pub const LARGE_DISK: u64 = u64::MAX / 2;
 pub const LEASE: Duration = Duration::from_secs(2);
 const BATCHES_PER_SEGMENT: u32 = 16;
@@ -61,12 +62,16 @@ pub struct Machine {
     /// While it is down, calls get no answer, and not even a refusal.
     pub is_silent: bool,
     pub sync_time: Duration,
+    /// What drafts may take of its memory, if that is short.
+    pub memory: Option<u64>,
     /// When the last write that is done began.
     pub synced_from: Option<Instant>,
     /// When the last write that has begun is done.
     pub busy_until: Option<Instant>,
     /// What its messages to and from others take beyond the usual.
     pub delay: Duration,
+    /// In and out.
+    pub links: [Link; 2],
     pub lateness: Duration,
     pub loss: f64,
     /// Until when no packet reaches it.
@@ -148,6 +153,9 @@ pub struct State {
     pub given_up: Vec<(Station, usize, Instant)>,
     /// The samples that have been sent along with seals.
     pub supplied_bytes: u64,
+    pub offered: Offered,
+    /// The positions of the frames that have reached a listener, if a drill wants them.
+    pub arrived: Option<BTreeSet<(Station, u64)>>,
 }
 
 #[derive(Clone)]
@@ -245,8 +253,11 @@ impl Sim {
             disk: machine.disk_id,
             first_draw: Some(process).into(),
         };
+        let memory = machine.memory;
         drop(state);
-        let holder = Arc::new(Holder::new(node, address(index), 1 << 24, plan, found));
+        let mut holder = Holder::new(node, address(index), 1 << 24, plan, found);
+        holder.memory = memory.unwrap_or(holder.memory);
+        let holder = Arc::new(holder);
         listener.recall(&holder);
         let running = holder.clone();
         let tasks = vec![tokio::spawn(async move { running.run().await }).abort_handle()];
@@ -288,9 +299,11 @@ impl Sim {
         sleep_until(arrival).await;
     }
 
-    async fn deliver(self, from: usize, to: usize, request: Request) -> Result<Reply> {
+    async fn deliver(self, from: usize, to: usize, request: Request, caller: Weak<()>) -> Result<Reply> {
+        self.lock().offered.calls += u64::from(from != to && from != APART);
         self.lock().decisions.note_request(&request);
         self.lock().note_lack_of_room(&request);
+        self.carry(from, to, request.sample_bytes(), &caller).await.context("closed")?;
         self.travel(from, to).await;
         // A change that is held up here loses its race, and its copies land among the winner's blocks.
         if matches!(request, Request::Seal { purpose: Purpose::Tail, .. }) && self.lock().trigger.is_some() {
@@ -301,9 +314,7 @@ impl Sim {
         if from != to && (is_walled_off(from) || is_walled_off(to)) {
             return Err(io::Error::from(io::ErrorKind::ConnectionRefused).into());
         }
-        if let Request::Seal { records, .. } = &request {
-            self.lock().supplied_bytes += records.iter().map(|it| u64::from(it.supply.bytes())).sum::<u64>();
-        }
+        self.lock().supplied_bytes += request.sample_bytes() as u64;
         let is_decisive = matches!(request, Request::Seal { .. } | Request::Fence { .. });
         let answer = self.lock().machines[to].life.as_mut().map(|life| {
             let holder = life.holder.clone();
@@ -321,6 +332,8 @@ impl Sim {
         } else if is_decisive {
             self.pull_trigger(to, 60);
         }
+        let bytes = reply.iter().flatten().map(Reply::sample_bytes).sum();
+        self.carry(to, from, bytes, &caller).await.context("closed")?;
         self.travel(to, from).await;
         reply?
     }
@@ -348,11 +361,14 @@ impl Cluster for Node {
         {
             std::future::pending().await
         }
-        // A request arrives even if its sender has died or given up.
-        tokio::spawn(self.sim.clone().deliver(self.index, machine_at(to), request)).await?
+        // A request arrives even if its sender has died or given up, unless a link has dropped some of it.
+        let caller = Arc::new(());
+        tokio::spawn(self.sim.clone().deliver(self.index, machine_at(to), request, Arc::downgrade(&caller)))
+            .await?
     }
 
     async fn history(&self, station: Station) -> Result<Vec<Epoch>> {
+        self.sim.lock().offered.calls += 1;
         self.sim.travel(self.index, APART).await;
         let history = self.sim.lock().logs.get(&station).cloned().unwrap_or_default();
         self.sim.travel(APART, self.index).await;
@@ -400,7 +416,7 @@ impl World for Node {
     }
 
     async fn mark(&self, station: Station) -> Result<Block> {
-        Ok(if planted(Bug::Mark) { 0 } else { self.sim.lock().marks[usize::from(station)] })
+        Ok(if planted(Bug::Mark) { 0 } else { self.sim.lock().marks[usize::from(station) % STATIONS] })
     }
 
     async fn sign(&self, silences: BTreeMap<Station, Range<Block>>) -> Result<()> {
@@ -420,6 +436,7 @@ impl World for Node {
 
     async fn write(&self, entries: Vec<(Label, Bytes)>) -> Result<Vec<Place>> {
         let began = Instant::now();
+        self.sim.lock().offered.written_bytes += entries.iter().map(|it| it.1.len() as u64).sum::<u64>();
         let (done_at, places) = {
             let machine = &mut self.sim.lock().machines[self.index];
             let done_at = Instant::now() + machine.sync_time;

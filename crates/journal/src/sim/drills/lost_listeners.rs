@@ -4,7 +4,7 @@ use super::*;
 use crate::{Cluster, Reply, Request};
 
 impl Drill {
-    async fn worst_lag(&self, seconds: u32) -> Duration {
+    pub(super) async fn worst_lag(&self, seconds: u32) -> Duration {
         let mut lag = Duration::ZERO;
         for _ in 0..10 * seconds {
             tokio::time::sleep(milliseconds(100)).await;
