@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import functools
 import runpy
 
 import cloudpickle
@@ -74,7 +75,8 @@ def mended(tmp_path):
     def mend(step, gain, offset):
         old = instance("old", step=step.format(offset=0), gain=1, offset=0)
         # A method leads to the instance, which then lacked these.
-        del old._call, old.code, old._constants
+        del old._call, old.code, old._constants, old._outlets, old._shapes
+        old.stage.out.send = functools.partial(old._write, 0)
         new = instance("new", step=step.format(offset=offset), gain=gain, offset=offset)
         new.restore(cloudpickle.dumps((vars(old.state), 0, old.reads)))
         new.restore(new.save())

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 import kahn
+from kahn.stages.batch import Batch, Offered, Room
 from kahn.stages.host import Hosted
 from kahn.stages.shipping import pack
 
@@ -67,13 +68,19 @@ class Own(kahn.Stage):
 """
 
 
+def fire(hosted, *tokens):
+    hosted.memory[: 8 * len(tokens)] = b"".join(tokens)
+    hosted.memory.seek(64)
+    hosted.fire(Batch([Offered([0], [8], False) for _ in tokens], [Room()], hosted.memory))
+
+
 def fire_and_save(folder, line, firings, may_try):
     (folder / "own.py").write_text(STAGE.replace("LINE", line))
     names = runpy.run_path(str(folder / "own.py"), run_name="own")
     hosted = Hosted(mmap.mmap(-1, 4096), pack(names["Own"]())[0], may_try, {}, {})
     hosted.is_tried = may_try
     for _ in range(firings):
-        hosted.fire([], 0)
+        fire(hosted)
     hosted.save()
 
 
@@ -142,7 +149,7 @@ def test_an_array_that_changes_late_is_found_at_a_save(is_scratch):
     hosted = Hosted(mmap.mmap(-1, 4096), pack(Flatten())[0], True, {}, {})
     hosted.is_tried = False
     for _ in range(100):
-        hosted.fire([], 0)
+        fire(hosted)
     with contextlib.nullcontext() if is_scratch else pytest.raises(kahn.StageError, match="self.baseline"):
         hosted.save()
 
@@ -179,8 +186,7 @@ def hosting(code, **values):
 
 def count(hosted, *ends):
     for number in range(*ends):
-        hosted.memory[:8] = np.float64(number).tobytes()
-        hosted.fire([(0, 0, 8)], 64)
+        fire(hosted, np.float64(number).tobytes())
 
 
 @pytest.mark.parametrize("size", [1, 10_000])

@@ -9,6 +9,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::engine::Ready;
 use crate::{Codec, Damage, Declaration, Read, Reads, Result, Writes};
 
 /// The circumstances in which a process starts.
@@ -69,6 +70,10 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
     /// user's kind, it is then never replayed in a way that cannot be checked.
     const RUNS_OTHER_CODE: bool = false;
 
+    /// Set this if it has [`Kind::fire_batch`].
+    #[doc(hidden)]
+    const FIRES_IN_BATCHES: bool = false;
+
     /// What a checkpoint saves. A process starts from the default.
     type State: Default + Serialize + DeserializeOwned + Send;
 
@@ -98,6 +103,18 @@ pub trait Kind: Serialize + DeserializeOwned + JsonSchema + Send + 'static {
 
     /// Computes and writes. An error or a panic fails the job, with the name of the process.
     fn fire(&mut self, state: &mut Self::State, input: Self::Input, writes: &mut Writes) -> Result<()>;
+
+    /// For a kind whose every call is dear: does any number of its next firings at once. After none, `read` and `fire` do one.
+    #[doc(hidden)]
+    fn fire_batch(&mut self, _state: &mut Self::State, _ready: &mut Ready) -> Result<()> {
+        Ok(())
+    }
+
+    /// For such a kind: the time that its calls have taken besides their firings, since this was last asked.
+    #[doc(hidden)]
+    fn take_overhead(&mut self) -> Duration {
+        Duration::ZERO
+    }
 
     /// See [`Kind::EDITS_IN_PLACE`]. The bytes may have any alignment.
     fn edit(&mut self, _state: &mut Self::State, _token: &mut [u8]) {

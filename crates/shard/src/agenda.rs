@@ -64,6 +64,15 @@ impl Agenda {
         }
     }
 
+    /// Whether any process may be waiting for a turn.
+    pub fn has_turns(&self) -> bool {
+        !self.next.is_empty() || !self.later.is_empty()
+    }
+
+    pub fn may_wait(&self, process: ProcessIndex) -> bool {
+        self.listed[process].may_wait
+    }
+
     /// Makes a process the next to run.
     #[inline]
     pub fn add_next(&mut self, process: ProcessIndex) {

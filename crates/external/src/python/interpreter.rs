@@ -20,6 +20,7 @@ use memmap2::{MmapMut, MmapOptions};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
 use serde::de::DeserializeOwned;
 
+use super::batch::{Batch, Fired};
 use super::program::{NextReads, Program};
 use crate::Log;
 use crate::child::{Child, Fate, lock};
@@ -29,7 +30,6 @@ const SHARED_BYTES: usize = 16 << 30;
 /// The start of the shared memory is where Python writes if it dies.
 const LAST_WORDS_BYTES: usize = 16 << 10;
 const MESSAGE_BYTES: usize = 3000;
-const TOKEN_ALIGNMENT: usize = 64;
 
 const START: &str = "import sys; sys.stderr = sys.stdout; from kahn.stages.host import main; main()";
 
@@ -59,9 +59,6 @@ const SECRETS: [&str; 8] = [
 ];
 
 static ALL: Mutex<Vec<(Scope, Weak<Mutex<Interpreter>>)>> = Mutex::new(Vec::new());
-
-/// A token's port, and its start and length in the shared memory.
-type Span = (usize, usize, usize);
 
 #[derive(Serialize)]
 #[serde(tag = "call", rename_all = "snake_case")]
@@ -107,8 +104,6 @@ enum Call<'a> {
     },
     Fire {
         process: u64,
-        inputs: &'a [Span],
-        free: usize,
     },
     Save {
         process: u64,
@@ -276,26 +271,24 @@ impl Interpreter {
         share
     }
 
-    /// Returns what the next firing reads, and whether the state is now blank.
-    pub fn fire(
-        &mut self,
-        process: u64,
-        tokens: Vec<(usize, Token)>,
-        writes: &mut Writes,
-    ) -> Result<(NextReads, bool)> {
-        let (mut inputs, mut free) = (Vec::with_capacity(tokens.len()), LAST_WORDS_BYTES);
-        for (port, token) in tokens {
-            let place = self.memory.get_mut(free..free + token.len()).context("one firing reads too much")?;
-            place.copy_from_slice(&token);
-            inputs.push((port, free, token.len()));
-            free = (free + token.len()).next_multiple_of(TOKEN_ALIGNMENT);
-        }
-        let ((written, reads), _, is_blank) =
-            self.call::<(Vec<Span>, _)>(Call::Fire { process, inputs: &inputs, free }, &[])?;
-        for (port, start, length) in written {
-            writes.write(Out::new(port, ""), Token::<u8>::from_slice(&self.memory[start..][..length]));
-        }
-        Ok((reads, is_blank))
+    /// Also returns what the next firing reads and whether the state is now blank, or else why that firing has failed.
+    pub fn fire(&mut self, process: u64, batch: &Batch) -> (Fired<'_>, Result<(NextReads, bool)>) {
+        let free = match batch.lay_out(&mut self.memory, LAST_WORDS_BYTES) {
+            Ok(free) => free,
+            Err(error) => return (Fired::default(), Err(error)),
+        };
+        let next = match self.call(Call::Fire { process }, &[]) {
+            Ok((reads, _, is_blank)) => Ok((reads, is_blank)),
+            Err(error) if error.to_string().starts_with("TypeError: Host.fire()") => {
+                let cause = format!(
+                    "kahn's package in {} is of an earlier release than this worker; install its wheel",
+                    python().display()
+                );
+                Err(anyhow!(cause).context(Temporary))
+            }
+            Err(error) => Err(error),
+        };
+        (Fired::read(&self.memory, LAST_WORDS_BYTES, free, batch.inputs.len()), next)
     }
 
     /// Makes a process's first state again, with its present settings. Returns what its first firing then reads.

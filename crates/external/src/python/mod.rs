@@ -1,10 +1,11 @@
 //! The kind that runs a stage written in Python.
 //!
-//! The reads happen here, so a stage blocks as any other does. Each firing is a request to a Python process, whose
-//! reply says what the next firing reads.
+//! The reads happen here, so a stage blocks as any other does. A request to a Python process is for as many firings as
+//! the tokens at hand allow, and its reply says what the next one reads.
 //!
-//! The design is explained in `journal/decisions/python-stages.md`.
+//! The design is explained in `journal/decisions/python-stages.md` and `python-batches.md`.
 
+mod batch;
 mod interpreter;
 mod program;
 mod state;
@@ -12,14 +13,16 @@ mod state;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, Mutex};
+use std::time::{Duration, Instant};
 
-use kahn_process::engine::Scope;
+use kahn_process::engine::{Ready, Scope};
 use kahn_process::prelude::*;
 use kahn_process::{Environment, Params, SAVED};
 use serde::de::DeserializeOwned;
 
+use self::batch::{Batch, Fired, TOKEN_ALIGNMENT};
 use self::interpreter::Interpreter;
-use self::program::Program;
+use self::program::{NextReads, Program};
 use self::state::{Remote, State};
 use crate::child::lock;
 
@@ -134,6 +137,11 @@ pub struct Python {
     /// What it holds beyond its declaration in Python, and in the worker as its last pickle.
     #[serde(skip)]
     undeclared: (u64, u64),
+    /// By input, the most tokens to offer to the next batch. Those that it leaves have been copied in vain.
+    #[serde(skip)]
+    appetites: Vec<u64>,
+    #[serde(skip)]
+    overhead: Duration,
 }
 
 impl Python {
@@ -162,11 +170,56 @@ impl Python {
     fn opened(&self) -> (&Program, &Remote) {
         self.program.as_ref().zip(self.remote.as_ref()).expect("it is open")
     }
+
+    /// The batch that is ready, if it has all the tokens of a firing with these reads.
+    fn offer<'a>(&self, reads: &[usize], ready: &'a Ready) -> Option<Batch<'a>> {
+        let (program, _) = self.opened();
+        let is_all = |port: usize| program.inputs[port].may_end && ready.is_spent(port);
+        let mut needs = vec![0; program.inputs.len()];
+        reads.iter().for_each(|&port| needs[port] += 1);
+        if reads.iter().any(|&port| ready.count(port) < needs[port] && !is_all(port)) {
+            return None;
+        }
+        let input = |(port, &need): (usize, &u64)| {
+            let most = u64::from(ready.limits.firings) * u64::from(program.inputs[port].tokens);
+            let most = most.min(self.appetites[port]).max(need) as usize;
+            let mut room = ready.limits.bytes as i64 / needs.len() as i64;
+            let tokens = ready.tokens(port).take(most).zip(0..).take_while(|&(token, index)| {
+                room -= token.len().max(TOKEN_ALIGNMENT) as i64;
+                room >= 0 || index < need
+            });
+            (tokens.map(|(token, _)| token).collect(), is_all(port))
+        };
+        Some(Batch {
+            inputs: needs.iter().enumerate().map(input).collect(),
+            rooms: (0..program.outputs.len()).map(|port| ready.room(port)).collect(),
+            firings: ready.limits.firings,
+            time: ready.limits.time,
+        })
+    }
+
+    /// Takes Python's answer to a request that was begun then, and returns the state.
+    fn note_fired(
+        &mut self,
+        remote: &Remote,
+        fired: &Fired,
+        began: Instant,
+        next: Result<(NextReads, bool)>,
+    ) -> State {
+        self.overhead += began.elapsed().saturating_sub(fired.time);
+        (self.has_fired, self.remote) = (true, Some(remote.clone()));
+        self.is_left_blank = matches!(next, Ok((_, true)));
+        match next {
+            Ok((reads, _)) => State::InPython(reads, remote.clone(), Default::default()),
+            Err(error) => State::Failed(Some(error).into()),
+        }
+    }
 }
 
 impl Kind for Python {
     const NAME: &str = "python";
     const RUNS_OTHER_CODE: bool = true;
+    const FIRES_IN_BATCHES: bool = true;
     const SETTINGS: Settings = Settings::named(&[Self::SETTINGS_TABLE]);
     type State = State;
     type Input = Vec<(usize, Token)>;
@@ -190,6 +243,7 @@ impl Kind for Python {
         let program = self.program.insert(program);
         let interpreter = Interpreter::of_this_scope(&program.settings)?;
         let process = lock(&interpreter).open(program, &self.settings)?;
+        self.appetites = vec![u64::MAX; program.inputs.len()];
         self.inherited.clear();
         self.run = Scope::current().run().number;
         self.undeclared.0 = lock(&interpreter).share_of(&process);
@@ -222,6 +276,7 @@ impl Kind for Python {
             State::First => &program.first_reads,
             State::Saved(saved, _, present) => present.get().unwrap_or(saved),
             State::InPython(ports, ..) => ports,
+            State::Failed(_) => return Ok(vec![]),
         };
         let Some(ports) = ports else { return reads.end() };
         let mut tokens = Vec::with_capacity(ports.len());
@@ -247,6 +302,7 @@ impl Kind for Python {
             State::Saved(_, pickle, given) if given.get().is_none() => {
                 _ = interpreter.restore(remote.process.number, &pickle)?
             }
+            failed @ State::Failed(_) => return failed.stored().map(drop),
             // An audit tries the first firing twice.
             State::First if self.has_fired => {
                 remote.process = interpreter.open(program, &self.settings)?;
@@ -256,12 +312,55 @@ impl Kind for Python {
             }
             _ => {}
         }
-        let (reads, is_blank) = interpreter.fire(remote.process.number, tokens, writes)?;
+        let mut inputs = vec![(vec![], true); program.inputs.len()];
+        tokens.iter().for_each(|(port, token)| inputs[*port].0.push(&token[..]));
+        let batch =
+            Batch { inputs, rooms: vec![(0, 0); program.outputs.len()], firings: 1, time: Duration::ZERO };
+        let began = Instant::now();
+        let (fired, next) = interpreter.fire(remote.process.number, &batch);
+        *state = self.note_fired(&remote, &fired, began, Ok(next?));
+        drop(tokens);
+        for (port, len, count, bytes) in fired.writes() {
+            (0..count).for_each(|at| {
+                writes.write(Out::new(port, ""), Token::<u8>::from_slice(&bytes[at * len..][..len]))
+            });
+        }
         self.undeclared.0 = interpreter.share_of(&remote.process);
-        drop(interpreter);
-        (self.has_fired, self.is_left_blank, self.remote) = (true, is_blank, Some(remote.clone()));
-        *state = State::InPython(reads, remote, Default::default());
         Ok(())
+    }
+
+    fn fire_batch(&mut self, state: &mut State, ready: &mut Ready) -> Result<()> {
+        let State::InPython(Some(reads), remote, _) = state else { return Ok(()) };
+        let Some(batch) = self.offer(reads, ready) else { return Ok(()) };
+        let (remote, began) = (remote.clone(), Instant::now());
+        // Its last pickle goes before the state grows.
+        *state = State::First;
+        let mut interpreter = lock(&remote.interpreter);
+        let (fired, next) = interpreter.fire(remote.process.number, &batch);
+        // What the earlier firings have written goes on first, as it would have without a batch.
+        let has_failed = next.is_err();
+        if has_failed && (fired.firings == 0 || batch.rooms.is_empty()) {
+            ready.note_failure(fired.progress);
+            return next.map(drop);
+        }
+        *state = self.note_fired(&remote, &fired, began, next);
+        for ((appetite, (offered, _)), &taken) in
+            self.appetites.iter_mut().zip(&batch.inputs).zip(&fired.taken)
+        {
+            let earlier = if taken < offered.len() as u64 { 0 } else { *appetite };
+            *appetite = earlier.max(2 * taken + 1);
+        }
+        ready.note_firings(fired.firings, &fired.taken);
+        fired.writes().for_each(|(port, len, count, bytes)| ready.write(port, len, count, bytes));
+        if has_failed {
+            ready.note_that_next_fails();
+        }
+        self.undeclared.0 = interpreter.share_of(&remote.process);
+        Ok(())
+    }
+
+    fn take_overhead(&mut self) -> Duration {
+        std::mem::take(&mut self.overhead)
     }
 
     fn undeclared_bytes(&self) -> u64 {

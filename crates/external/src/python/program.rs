@@ -70,7 +70,7 @@ impl Setting {
 pub struct Input {
     name: String,
     element: String,
-    tokens: u32,
+    pub tokens: u32,
     pub may_end: bool,
 }
 

@@ -1,6 +1,6 @@
 //! The state of a Python stage, which lives in Python and is fetched only to be saved.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::sync::{Arc, Mutex};
 
 use kahn_process::prelude::*;
@@ -27,6 +27,8 @@ pub enum State {
     Saved(NextReads, ByteBuf, OnceCell<NextReads>),
     /// With its pickle, if that has been fetched since the last firing.
     InPython(NextReads, Remote, OnceCell<ByteBuf>),
+    /// Its next firing has been begun with the last batch, and has failed. Whatever is asked of it next gives that error.
+    Failed(Cell<Option<anyhow::Error>>),
 }
 
 impl State {
@@ -40,6 +42,7 @@ impl State {
     pub fn stored(&self) -> Result<Option<(&NextReads, &ByteBuf)>> {
         Ok(match self {
             Self::First => None,
+            Self::Failed(error) => return Err(error.take().context("a firing has failed")?),
             Self::Saved(reads, pickle, _) => Some((reads, pickle)),
             Self::InPython(reads, remote, pickle) => {
                 if pickle.get().is_none() {

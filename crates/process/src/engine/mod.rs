@@ -6,6 +6,7 @@ mod ports;
 mod prefetch;
 mod process;
 mod queue;
+mod ready;
 mod scope;
 mod stand_ins;
 #[cfg(test)]
@@ -17,6 +18,7 @@ pub use prefetch::prefetch;
 pub(crate) use process::Instance;
 pub use process::{Blocked, Burst, Oversized, Process, Quantum, guarded, is_guarded};
 pub use queue::{Ending, Queue, TokenSizes, checksum};
+pub use ready::{BatchLimits, Ready};
 pub use scope::{JobRun, Scope, ScopeOwner};
 pub use stand_ins::StandIns;
 

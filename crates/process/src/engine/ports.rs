@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::batch::PACK_BELOW;
 use super::queue::{ReadLease, WriteLease};
-use super::{Queue, TokenSizes};
+use super::{Queue, Run, TokenSizes};
 use crate::Token;
 use crate::token::Bytes;
 
@@ -141,6 +141,10 @@ pub struct Ports {
     feeds_itself: bool,
     firings: u64,
     pub(crate) due: Option<Duration>,
+    /// A batch that fails leaves the queues as they were. Its firings had read so many more tokens by then, or for a source written.
+    pub failed_ahead: u64,
+    /// A batch has found that the next firing fails. That is no error if the process ends first.
+    pub is_failing: bool,
 }
 
 impl Ports {
@@ -240,10 +244,38 @@ impl Ports {
     pub(super) fn consume_below(&mut self, queues: &mut [Queue], port: usize, end: u64) {
         let queue = &mut queues[self.inputs[port].queue];
         if queue.head() < end {
-            (queue.head()..end).for_each(|_| drop(queue.take()));
+            queue.take_below(end);
+            assert_eq!(queue.head() + queue.taken(), end, "the tokens are there");
             self.reading.push(port);
             self.consume_from_queues(queues);
         }
+    }
+
+    /// Counts firings that have read so many tokens of each input.
+    pub(super) fn note_batch(&mut self, queues: &mut [Queue], firings: u32, read: &[u64]) {
+        self.firings += u64::from(firings);
+        for (port, &count) in read.iter().enumerate() {
+            self.consume_below(queues, port, queues[self.inputs[port].queue].head() + count);
+        }
+    }
+
+    /// As [`Ports::write`], for tokens of one length from any number of firings. There must be no lease.
+    pub(super) fn write_copies(
+        &mut self,
+        queues: &mut [Queue],
+        port: usize,
+        len: usize,
+        count: usize,
+        bytes: &[u8],
+    ) -> bool {
+        self.outputs[port].check_length(port, len);
+        self.list_written(port);
+        let queue = &mut queues[self.outputs[port].queue];
+        match len {
+            ..PACK_BELOW => queue.append(std::iter::once(Run::Packed { len, count, bytes })),
+            _ => bytes.chunks(len).for_each(|token| queue.push(Token::from_slice(token))),
+        }
+        queue.weight() <= queue.pause_above
     }
 
     /// The next token of the read phase, if there is one. It stays in its queue.

@@ -3,12 +3,12 @@
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 
 use super::ports::Bursting;
-use super::{Ports, Queue};
+use super::{BatchLimits, Ports, Queue, Ready};
 use crate::{Kind, Reads, Result, Start, Writes};
 
 /// Why a process cannot fire.
@@ -64,6 +64,27 @@ pub trait Process: Send {
 
     /// Fires repeatedly.
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst>;
+
+    /// As [`Process::run`], for one that [fires in batches](Process::fires_in_batches). No firing but the first begins after `time`.
+    fn run_for(
+        &mut self,
+        queues: &mut [Queue],
+        ports: &mut Ports,
+        quantum: Quantum,
+        _time: Duration,
+    ) -> Result<Burst> {
+        self.run(queues, ports, quantum)
+    }
+
+    /// [`Kind::FIRES_IN_BATCHES`].
+    fn fires_in_batches(&self) -> bool {
+        false
+    }
+
+    /// Calls [`Kind::take_overhead`].
+    fn take_overhead(&mut self) -> Duration {
+        Duration::ZERO
+    }
 
     /// [`Kind::EDITS_IN_PLACE`].
     fn edits_in_place(&self) -> bool;
@@ -207,6 +228,9 @@ impl<K: Kind> Process for Instance<K> {
     }
 
     fn run(&mut self, queues: &mut [Queue], ports: &mut Ports, quantum: Quantum) -> Result<Burst> {
+        if K::FIRES_IN_BATCHES {
+            return self.run_for(queues, ports, quantum, Duration::MAX);
+        }
         let (mut firings, mut allowance) = (0, i64::from(quantum.bytes));
         let bursting = Bursting::new(queues, ports, !K::EDITS_IN_PLACE);
         let (queues, ports) = (&mut *bursting.queues, &mut *bursting.ports);
@@ -233,6 +257,45 @@ impl<K: Kind> Process for Instance<K> {
             (firings, allowance) = (firings + 1, writes.allowance);
         }
         Ok(Burst { firings, blocked: None })
+    }
+
+    fn run_for(
+        &mut self,
+        queues: &mut [Queue],
+        ports: &mut Ports,
+        quantum: Quantum,
+        time: Duration,
+    ) -> Result<Burst> {
+        if !K::FIRES_IN_BATCHES {
+            return self.run(queues, ports, quantum);
+        }
+        let (began, mut firings, mut allowance) = (Instant::now(), 0, i64::from(quantum.bytes));
+        while firings < quantum.firings && allowance > 0 && (firings == 0 || began.elapsed() < time) {
+            let time = time.saturating_sub(began.elapsed());
+            let limits = BatchLimits { firings: quantum.firings - firings, bytes: allowance as u64, time };
+            let mut ready = Ready { queues, ports, limits, firings: 0, allowance };
+            self.kind.fire_batch(&mut self.state, &mut ready)?;
+            if ready.firings > 0 {
+                (firings, allowance) = (firings + ready.firings, ready.allowance);
+                continue;
+            }
+            let input = match self.read_phase(queues, ports, quantum.elapsed) {
+                Ok(input) => input,
+                Err(blocked) => return Ok(Burst { firings, blocked: Some(blocked) }),
+            };
+            let mut writes = Writes { queues, ports, allowance };
+            self.kind.fire(&mut self.state, input, &mut writes)?;
+            (firings, allowance) = (firings + 1, writes.allowance);
+        }
+        Ok(Burst { firings, blocked: None })
+    }
+
+    fn fires_in_batches(&self) -> bool {
+        K::FIRES_IN_BATCHES
+    }
+
+    fn take_overhead(&mut self) -> Duration {
+        self.kind.take_overhead()
     }
 
     fn edits_in_place(&self) -> bool {

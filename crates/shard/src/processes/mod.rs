@@ -86,6 +86,11 @@ pub(crate) struct Process {
     settable: Option<Box<settings::Settable>>,
     /// About the longest that its recent firings took.
     pub firing_time: Time,
+    /// Its calls are [dear](crate::batches), and what the latest took besides their firings.
+    pub fires_in_batches: bool,
+    overhead: Time,
+    /// Since when it has let others go first.
+    pub giving_way_since: Option<Time>,
     /// `None` during a long firing, and once it has been closed.
     instance: Option<Box<dyn engine::Process>>,
     /// It has this instead, while it is an open sink that is set apart.
@@ -213,6 +218,9 @@ impl Processes {
                 setting_at: None,
                 settable: None,
                 firing_time,
+                fires_in_batches: false,
+                overhead: 0,
+                giving_way_since: None,
                 instance: None,
                 apart: None,
                 is_away: false,
@@ -348,6 +356,10 @@ impl Processes {
         overfull.last().copied()
     }
 
+    pub fn set_giving_way(&mut self, index: ProcessIndex, since: Option<Time>) {
+        self.all[index].giving_way_since = since;
+    }
+
     #[inline]
     pub fn count_firings(&mut self, index: ProcessIndex, firings: u32, took: Time) {
         let process = &mut self.all[index];
@@ -356,7 +368,9 @@ impl Processes {
         tally.nanoseconds += took;
         process.load.firings += u64::from(firings);
         process.load.nanoseconds += took;
-        if let Some(each) = took.checked_div(firings.into()) {
+        if let Some(each) =
+            took.saturating_sub(std::mem::take(&mut process.overhead)).checked_div(firings.into())
+        {
             // Quick to rise, so that a process with occasional long firings stays out of the shard.
             process.firing_time = each.max(process.firing_time * 3 / 4);
         }

@@ -14,6 +14,7 @@ use kahn_protocol::time::Time;
 use super::apart::{Apart, discard};
 use super::settings::{Maker, Settable};
 use super::{Processes, Wait};
+use crate::batches::BATCH_TIME;
 use crate::index::ProcessIndex;
 
 /// A source's gaps are told again when they have grown by this.
@@ -122,6 +123,7 @@ impl Processes {
     pub(super) fn open_instance(&mut self, index: ProcessIndex) -> Result<()> {
         let opened = self.call(index, |instance, _| Ok((is_defined(|| instance.open())?, instance.step())));
         let process = &mut self.all[index];
+        process.fires_in_batches = process.instance.as_ref().is_some_and(|it| it.fires_in_batches());
         opened.map(|it| (process.has_own_open, process.step) = it).inspect_err(|_| self.discard(index))
     }
 
@@ -188,11 +190,12 @@ impl Processes {
         Ok(())
     }
 
-    /// After firings. Only the state of other code can become blank, or cease to be.
+    /// After firings. Only the state of other code can become blank, or cease to be, and only its calls can be dear.
     #[inline]
     fn review_state(&mut self, index: ProcessIndex) -> Result<()> {
         if self.all[index].runs_users_code {
-            self.all[index].is_blank = self.call(index, |instance, _| Ok(instance.is_blank()))?;
+            let (is_blank, overhead) = self.call(index, |it, _| Ok((it.is_blank(), it.take_overhead())))?;
+            (self.all[index].is_blank, self.all[index].overhead) = (is_blank, overhead.as_nanos() as Time);
         }
         Ok(())
     }
@@ -214,7 +217,11 @@ impl Processes {
     /// Fires a quick process repeatedly.
     #[inline]
     pub fn burst(&mut self, index: ProcessIndex, queues: &mut [Queue], quantum: Quantum) -> Result<Burst> {
-        let burst = self.call(index, |instance, ports| instance.run(queues, ports, quantum))?;
+        let in_batches = self.all[index].fires_in_batches;
+        let burst = self.call(index, |instance, ports| match in_batches {
+            true => instance.run_for(queues, ports, quantum, Duration::from_nanos(BATCH_TIME)),
+            false => instance.run(queues, ports, quantum),
+        })?;
         self.review_damage(index, DAMAGE_FACTOR)?;
         self.review_state(index)?;
         self.review_replay(index).map(|()| burst)
@@ -256,9 +263,9 @@ impl Processes {
         (process.instance, process.wait) = (Some(firing.instance), Wait::Ready);
         firing.result?;
         process.ports.take_writes(queues, &mut firing.ports, &mut firing.queues);
-        self.count_firings(firing.process, 1, took);
         self.review_damage(firing.process, DAMAGE_FACTOR)?;
         self.review_state(firing.process)?;
+        self.count_firings(firing.process, 1, took);
         self.review_replay(firing.process)?;
         self.review_heap(firing.process, true)
     }
@@ -318,7 +325,8 @@ impl Processes {
     /// Syncs a process that will never fire again, and drops it.
     pub fn close(&mut self, index: ProcessIndex) -> Result<()> {
         self.review_damage(index, 1)?;
-        let instance = self.all[index].instance.take();
+        let process = &mut self.all[index];
+        let instance = process.instance.take_if(|_| !process.ports.is_failing);
         self.discard(index);
         let Some(mut instance) = instance else { return Ok(()) };
         guarded(move || instance.sync())

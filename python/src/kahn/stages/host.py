@@ -1,7 +1,7 @@
 """The program that runs one job's Python stages for one thread of a worker.
 
 Its standard input is a socket. Each request and each reply is a line of JSON, followed by `bytes` of a state.
-Its standard output is memory that it shares with the worker, for its last words and then for tokens.
+Its standard output is memory that it shares with the worker, for its last words and then for batches of firings.
 """
 
 import collections
@@ -12,6 +12,7 @@ import gc
 import json
 import mmap
 import os
+import pickle
 import re
 import signal
 import sys
@@ -21,24 +22,23 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
-import numpy as np
-
 from .. import logs
 from ..errors import StageError
 from . import environment, likeness, saving, settings, shipping
 from .apart import Apart
-from .instance import Array, Instance, Written
+from .batch import Batch, Table, Written
+from .instance import Instance
 from .outside import Left, Outside, Place, Scratch, Traces, copy_arrays
 from .setting import InForce
 from .stage import Temporary
 
-ALIGNMENT = 64
+LAST_WORDS_BYTES = 16 << 10
 REMEMBERED_REQUESTS = 256
 MOST_FRAMES = 12
 MOST_MESSAGE_CHARACTERS = 4000
 
 # The firings that are tried again, for the first processes of each class, if that is cheap.
-TRIED_FIRINGS = {1, 2, 3, 8, 64}
+TRIED_FIRINGS = [1, 2, 3, 8, 64]
 TRIED_PROCESSES = 2
 TRIED_BYTES = 8 << 20
 TRIED_SECONDS = 0.2
@@ -71,20 +71,6 @@ class Fired(NamedTuple):
     """The state has no attributes, so a stop need not fear that it holds input."""
 
 
-class Lent:
-    """A firing's tokens in the shared memory. The next firing's usually lie in the same places."""
-
-    def __init__(self, memory: mmap.mmap, instance: Instance, spans: list[Span]) -> None:
-        self.spans, self.numbers = spans, [number for number, _, _ in spans]
-        self._tokens = [np.frombuffer(memory, np.uint8, size, start) for _, start, size in spans]
-        self.arrays = list(map(instance.view, self.numbers, self._tokens))
-        self._holders = sum(map(sys.getrefcount, self._tokens))
-
-    def is_kept(self) -> bool:
-        """Every view of a token refers to the array that it was cut from."""
-        return sum(map(sys.getrefcount, self._tokens)) > self._holders
-
-
 class Hosted:
     """One process."""
 
@@ -106,11 +92,8 @@ class Hosted:
         # The arrays that a firing has been seen to overwrite, with no regard for what earlier ones had left there.
         self._scratch: set[Place] = set()
         self._rests_until = 0.0
-        self._lent = Lent(memory, self.instance, [])
-        self._writes: list[Span] = []
-        self._free = 0
-        # By output: where its last token was, and the array there.
-        self._places: dict[int, tuple[int, Array]] = {}
+        # Every view of this process's tokens refers to this, and nothing else does.
+        self._lent = pickle.PickleBuffer(memory)
 
     def _opened(self, values: dict[str, Any] | None = None) -> Instance:
         instance = Instance(self.code, values or self._values)
@@ -119,39 +102,43 @@ class Hosted:
         instance.open()
         return instance
 
-    def fire(self, inputs: list[Span], free: int) -> list[Span]:
-        self._firings += 1
+    def fire(self, batch: Batch) -> None:
+        """The first firing, and each that is tried again, is a batch by itself."""
+        if self._firings >= TRIED_FIRINGS[-1] and not self._doubted:
+            return self._fire(batch)
+        number, tried = self._firings + 1, TRIED_FIRINGS if self.is_watched and self.is_tried else [1]
+        if ahead := [it - number for it in tried if it >= number]:
+            batch.most_firings = min(batch.most_firings, max(ahead[0], 1))
+        inputs = batch.first_places(self.instance.reads or [])
         if self._doubted:
             self._settle_doubt(inputs)
-        if not (self.is_watched and self.is_tried and self._firings in TRIED_FIRINGS):
-            return self._fire(inputs, free)
-        if not self._has_room(read := _bytes_in(inputs)):
-            return self._fire(inputs, free)
+        if not (self.is_watched and self.is_tried and number in tried) or not self._has_room(
+            read := _bytes_in(inputs)
+        ):
+            return self._fire(batch)
         tokens, changed = self._copies(inputs), self._changed_arrays().keys()
         saved = self._checked_save()
         began = time.monotonic()
-        writes = self._fire(inputs, free)
+        self._fire(batch)
         self.is_tried = time.monotonic() - began < TRIED_SECONDS
-        written = _bytes_in(writes)
-        if self._has_room(read + 3 * written + len(saved) + self.instance.stage.table_bytes):
+        if self._has_room(read + 3 * batch.written_bytes() + len(saved) + self.instance.stage.table_bytes):
             twin = self._opened()
             twin.restore(saved)
             scratch = Scratch(twin.code)
-            is_same = twin.fire_apart(tokens) == self._copies(writes) and twin.reads == self.instance.reads
+            is_same = twin.fire_apart(tokens) == batch.written() and twin.reads == self.instance.reads
             if not is_same:
-                raise self.instance.unrepeatable(self._firings)
+                raise self.instance.unrepeatable(number)
             if name := scratch.carried(self.instance.code):
                 raise self.instance.left_outside(name)
             self._check_outside()
             self._scratch |= changed & scratch.written()
-        return writes
 
     def save(self) -> bytes:
         self._check_outside()
         saved = self.instance.save() if self._is_checked else self._checked_save()
         self._is_checked = True
         left = self._changed_arrays()
-        if not left or not self._has_room_to_try(len(saved), left, self._lent.spans):
+        if not left or not self._has_room_to_try(len(saved), left, self.instance.most_read_bytes()):
             return saved
         if time.monotonic() >= self._rests_until:
             self._doubted = saved, left
@@ -169,8 +156,8 @@ class Hosted:
     def _changed_arrays(self) -> Left:
         return self._traces.since() if self._traces and self.instance.reads is not None else {}
 
-    def _has_room_to_try(self, state_bytes: int, left: Left, inputs: list[Span]) -> bool:
-        arrays = 4 * (_held(left) + _bytes_in(inputs))
+    def _has_room_to_try(self, state_bytes: int, left: Left, read_bytes: int) -> bool:
+        arrays = 4 * (_held(left) + read_bytes)
         return self._has_room(arrays + COMPARING_FACTOR * state_bytes + self.instance.stage.table_bytes)
 
     def _settle_doubt(self, inputs: list[Span]) -> None:
@@ -178,7 +165,7 @@ class Hosted:
         tokens, a sound stage may do anything."""
         assert self._doubted
         (saved, left), self._doubted, began = self._doubted, None, time.monotonic()
-        if not self._has_room_to_try(max(len(saved) - _held(left), 0), left, inputs):
+        if not self._has_room_to_try(max(len(saved) - _held(left), 0), left, _bytes_in(inputs)):
             return
         values = (InForce.after(saved) or InForce({}, "")).values
         try:
@@ -228,32 +215,21 @@ class Hosted:
     def _copies(self, spans: list[Span]) -> list[tuple[int, bytes]]:
         return [(port, self.memory[start : start + length]) for port, start, length in spans]
 
-    def _allocate(self, number: int, like: Array) -> Array:
-        start, place = self._free, self._places.get(number)
-        if place is None or place[0] != start or place[1].shape != like.shape:
-            place = self._places[number] = start, np.ndarray(like.shape, like.dtype, self.memory, start)
-        self._writes.append((number, start, like.nbytes))
-        self._free = start + like.nbytes + -like.nbytes % ALIGNMENT
-        return place[1]
-
-    def _fire(self, inputs: list[Span], free: int) -> list[Span]:
-        if inputs != self._lent.spans:
-            self._lent = Lent(self.memory, self.instance, inputs)
-        lent, self._writes, self._free = self._lent, [], free
-        give = np.ndarray.copy if self._keeps_inputs else np.ndarray.view
-        self.instance.fire(lent.numbers, list(map(give, lent.arrays)), self._allocate)
+    def _fire(self, batch: Batch) -> None:
+        holders = sys.getrefcount(self._lent)
+        self.instance.fire(batch, self._lent, gives_copies=self._keeps_inputs)
+        self._firings += batch.firings
         if self._outside is None and not self.instance.is_sink:
             # Every instance has a first firing, in which it may still build tables.
             self._outside = Outside(self.instance.code, vars(self.instance.state))
             self._traces = Traces(self.instance.code) if self.is_watched else None
-        if lent.is_kept():
+        if sys.getrefcount(self._lent) > holders:
             # The next tokens will overwrite these, so a stage that keeps them gets copies.
             self._keeps_inputs = True
             self.instance.restore(self._checked_save())
             gc.collect()
-            if lent.is_kept():
+            if sys.getrefcount(self._lent) > holders:
                 raise self.instance.mistake("it keeps a token outside its state; keep it in `state`", "fire")
-        return self._writes
 
 
 class Host:
@@ -262,6 +238,7 @@ class Host:
     def __init__(self, memory: mmap.mmap) -> None:
         self._memory = memory
         self._processes: dict[int, Hosted] = {}
+        self._tables: dict[int, Table] = {}
         self._opened: collections.Counter[str] = collections.Counter()
         self._apart = Apart(explain)
 
@@ -296,6 +273,8 @@ class Host:
         hosted = self._processes[process] = Hosted(
             self._memory, code, kept_bytes <= TRIED_BYTES, log_levels, values
         )
+        ports = len(hosted.instance.inputs), len(hosted.instance.outputs)
+        self._tables[process] = Table(self._memory, LAST_WORDS_BYTES, *ports)
         self._opened[hosted.instance.name] += 1
         hosted.is_watched &= self._opened[hosted.instance.name] <= TRIED_PROCESSES
 
@@ -310,12 +289,24 @@ class Host:
         self._processes[process].instance.sync()
 
     def close(self, process: int) -> None:
-        del self._processes[process]
+        del self._processes[process], self._tables[process]
         gc.collect()
 
-    def fire(self, process: int, inputs: list[Span], free: int) -> Fired:
-        hosted = self._processes[process]
-        return Fired((hosted.fire(inputs, free), hosted.instance.reads), not vars(hosted.instance.state))
+    def fire(self, process: int, **unknown: object) -> Fired:
+        if unknown:
+            raise Temporary(
+                f"this worker is of an earlier release than kahn's package in {sys.executable}; restart it"
+            )
+        hosted, table = self._processes[process], self._tables[process]
+        batch, began = table.read(), time.monotonic_ns()
+        try:
+            hosted.fire(batch)
+        except BaseException:
+            if batch.has_failed:
+                table.answer(batch, 0)
+            raise
+        table.answer(batch, time.monotonic_ns() - began)
+        return Fired(hosted.instance.reads, not vars(hosted.instance.state))
 
     def save(self, process: int) -> bytes:
         return self._processes[process].save()

@@ -6,7 +6,9 @@ import gc
 import hashlib
 import inspect
 import io
-from collections.abc import Callable, Sequence
+import itertools
+import time
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
 import cloudpickle
@@ -15,25 +17,26 @@ from numpy.typing import NDArray
 
 from ..errors import StageError
 from . import blank, saving, script_sets, settings
+from .arguments import arranged, views_of
+from .batch import Batch, Room, Written
 from .code import Code
 from .constants import Constants
+from .outlet import Outlet
 from .outside import Left
-from .ports import Bytes, In, Out, Port
+from .ports import In, Out, Port
 from .setting import InForce, declared_by
 from .stage import End, Sink, Stage, State
 
 Array = NDArray[Any]
 
-Allocate = Callable[[int, Array], Array]
-"""Gives the memory for a token of the output with this number: a contiguous array like the one given."""
-
-Written = list[tuple[int, bytes]]
+REMEMBERED_LENGTHS = 256
+NO_ROOM = Room(0)
 
 
 class _Measurer(cloudpickle.Pickler):  # type: ignore[misc]
     def reducer_override(self, value: object) -> Any:
-        """A method of the stage leads to its ports, and those to the instance."""
-        return (tuple, ()) if isinstance(value, Instance) else super().reducer_override(value)
+        """A method of the stage leads to its ports, and those to their outlets."""
+        return (tuple, ()) if isinstance(value, Outlet) else super().reducer_override(value)
 
 
 class Instance:
@@ -53,15 +56,15 @@ class Instance:
         self._call = settings.caller(self.code.settings)
         self.inputs: list[In] = []
         self.outputs: list[Out] = []
+        self._outlets: list[Outlet] = []
         # For each argument of `fire`, the number of its input, or those of a list of them.
         self._arguments: list[int | range] = []
         self._bind_ports()
         self._check_form()
         self._chooses = type(stage).reads is not Stage.reads
         self._every_input = [number for number, port in enumerate(self.inputs) for _ in range(port.tokens)]
-        self._is_plain = self._arguments == self._every_input and not self._chooses
-        self._written: list[int] = []
-        self._allocate: Allocate | None = None
+        self._is_plain = self._arguments == self._every_input != [] and not self._chooses
+        self._forget_lengths()
         self._constants = self._unopened = Constants()
         self._in_force = InForce({}, self.code.identity.hex())
         self._assign(values or {})
@@ -98,7 +101,8 @@ class Instance:
         if isinstance(port, In):
             self.inputs.append(port)
         elif isinstance(port, Out):
-            port.send = functools.partial(self._write, len(self.outputs))
+            self._outlets.append(Outlet(port, len(self.outputs), lambda: self._longest_read))
+            port.send = self._outlets[-1].send
             self.outputs.append(port)
         return port
 
@@ -174,102 +178,137 @@ class Instance:
             self._call(self.stage.sync, self.state)
 
     def _next_reads(self) -> list[int] | None:
-        if not self._chooses:
-            return self._every_input
-        chosen = self._call(self.stage.reads, self.state)
-        ports: list[Any] = (
-            list(chosen) if isinstance(chosen, list | tuple) or inspect.isgenerator(chosen) else [None]
-        )
-        if not all(port in self.inputs for port in ports):
-            raise self.mistake("`reads` must return a list of its inputs, such as `[self.values]`", "reads")
-        for port in self.inputs:
-            if (count := ports.count(port)) > port.tokens:
-                fix = f"declare it with `tokens={count}`"
-                raise self.mistake(f"`reads` names `{port.name}` {count} times; {fix}", "reads")
-        return [self.inputs.index(port) for port in ports]
+        return self._call(self._chosen) if self._chooses else self._every_input
 
-    def view(self, number: int, token: Bytes) -> Array:
-        """A token of an input, with its type and shape."""
+    def _chosen(self) -> list[int]:
+        chosen = self.stage.reads(self.state)
+        is_listed = isinstance(chosen, (list, tuple)) or inspect.isgenerator(chosen)
         try:
-            return self.inputs[number].view(token)
+            numbers = list(map(self.inputs.index, chosen if is_listed else [None]))  # type: ignore[arg-type]
+        except ValueError as error:
+            if error.__traceback__ and error.__traceback__.tb_next:
+                raise
+            fix = "`reads` must return a list of its inputs, such as `[self.values]`"
+            raise self.mistake(fix, "reads") from None
+        if len(numbers) > 1:
+            for number, port in enumerate(self.inputs):
+                if (count := numbers.count(number)) > port.tokens:
+                    fix = f"declare it with `tokens={count}`"
+                    raise self.mistake(f"`reads` names `{port.name}` {count} times; {fix}", "reads")
+        return numbers
+
+    def _forget_lengths(self) -> None:
+        """Each length of a token is checked, and compared with the longest, only when it first comes."""
+        remember = functools.lru_cache(REMEMBERED_LENGTHS)
+        self._shapes = [remember(functools.partial(self._shape_of, port)) for port in self.inputs]
+
+    def _shape_of(self, port: In, length: int) -> tuple[int, ...]:
+        self._longest_read = max(self._longest_read, length)
+        try:
+            return port.shape_of(length)
         except StageError as error:
             raise self.mistake(str(error), "fire") from None
 
-    def fire(self, numbers: list[int], tokens: list[Array], allocate: Allocate) -> None:
-        """`tokens` are those of `reads`, from the inputs with these numbers. Any that are missing never come."""
-        assert self.reads is not None
-        for token in tokens:
-            if token.nbytes > self._longest_read:  # noqa: PLR1730
-                self._longest_read = token.nbytes
-        self._written, self._allocate = [], allocate
+    def most_read_bytes(self) -> int:
+        """About what its next firing reads."""
+        return self._longest_read * len(self.reads or ())
+
+    def fire(self, batch: Batch, memory: object, gives_copies: bool) -> None:
+        """Does as many of a batch's firings as its tokens and limits allow. Those lie in `memory`."""
+        tokens = list(map(views_of, batch.inputs, self.inputs, self._shapes, itertools.repeat(memory)))
+        if gives_copies:
+            tokens = [map(np.ndarray.copy, views) for views in tokens]
+        for outlet, room in zip(self._outlets, batch.rooms, strict=False):
+            outlet.open(batch, room)
         try:
-            is_usual = self._is_plain and len(tokens) == len(self.reads)
-            arguments = tokens if is_usual else self._arrange(self.reads, numbers, tokens)
-            if self._call(self.stage.fire, self.state, *arguments) is not None:
-                fix = (
-                    "it must not"
-                    if self.is_sink
-                    else f"call `self.{self.outputs[0].name}.write(...)` instead"
-                )
-                raise self.mistake(f"`fire` returned or yielded something; {fix}", "fire")
-            if self._chooses:
-                self.reads = self._next_reads()
+            self._call(self._fire_all, batch, tokens)
         except End:
             self.reads = None
+        except BaseException:
+            batch.has_failed = True
+            raise
         finally:
-            self._allocate = None
+            for outlet in self._outlets:
+                outlet.open(None, NO_ROOM)
 
-    def _arrange(self, reads: list[int], numbers: list[int], tokens: list[Array]) -> list[Any]:
-        """The arguments of `fire`. If an input's end is the stage's, this finishes it instead."""
-        arrays: list[list[Array]] = [[] for _ in self.inputs]
-        for number, token in zip(numbers, tokens, strict=True):
-            arrays[number].append(token)
-        short = [port for number, port in enumerate(self.inputs) if len(arrays[number]) < reads.count(number)]
-        may_end = self.is_sink or all(port.may_end for port in short)
-        if short and not (may_end and (self._chooses or tokens)):
-            self._call(self.stage.finish, self.state)
-            raise End
-        each = [
-            own if port.tokens > 1 else own[0] if own else None
-            for port, own in zip(self.inputs, arrays, strict=True)
-        ]
-        return [each[it] if isinstance(it, int) else each[it.start : it.stop] for it in self._arguments]
+    def _fire_all(self, batch: Batch, tokens: list[Iterator[Array]]) -> None:
+        batch.until = time.monotonic() + batch.seconds
+        left = [len(it.lengths) for it in batch.inputs]
+        if self._is_plain and (most := min(batch.most_firings, *left)):
+            # All that follows would take a lone token longer than its firing does.
+            try:
+                steps: Iterable[int] = range(len(left), (most + 1) * len(left), len(left))
+                return self._fire_each(
+                    batch, self.stage.fire, zip(steps, zip(*tokens, strict=False), strict=False)
+                )
+            finally:
+                batch.taken = [batch.firings] * len(left)
+        rows: dict[tuple[int, ...], Iterator[tuple[Any, ...]]] = {}
+        while True:
+            assert self.reads is not None
+            wanted = tuple(map(self.reads.count, range(len(left))))
+            counts = tuple(map(min, wanted, left))
+            short = [] if counts == wanted else [n for n, count in enumerate(counts) if count < wanted[n]]
+            if short and not all(batch.inputs[number].is_all for number in short):
+                return
+            if counts not in rows:
+                rows[counts] = arranged(self._arguments, self.inputs, counts, tokens)
+            may_end = not short or self.is_sink or all(self.inputs[number].may_end for number in short)
+            is_last = bool(short) and not (may_end and (self._chooses or any(counts)))
+            most, step, before = batch.most_firings - batch.firings, sum(counts), batch.firings
+            for count, own in zip(counts, left, strict=True):
+                most = min(most, own // count) if count else most
+            steps = (
+                itertools.count(sum(batch.taken) + step, step) if left else iter(batch.notes.__len__, None)
+            )
+            try:
+                firings = zip(steps, itertools.islice(rows[counts], most), strict=False)
+                self._fire_each(batch, self._finish if is_last else self.stage.fire, firings)
+            finally:
+                for number, count in enumerate(counts):
+                    batch.taken[number] += (taken := count * (batch.firings - before))
+                    left[number] -= taken
+            if batch.firings == batch.most_firings or time.monotonic() >= batch.until:
+                return
 
-    def _write(self, number: int, array: Array) -> None:
-        port = self.outputs[number]
-        if self._allocate is None:
-            raise StageError(f"`{port.name}` can be written only in `fire` or `finish`")
-        self._written.append(number)
-        if len(self._written) > port.tokens and (count := self._written.count(number)) > port.tokens:
-            raise StageError(
-                f"this is token {count} of `{port.name}` in one firing; declare it with `tokens={count}` or more"
-            )
-        if array.nbytes > (most := port.most_bytes or self._longest_read):
-            limit = "it is declared with at most" if port.most_bytes else "the longest input has had"
-            raise StageError(
-                f"`{port.name}` was given {array.nbytes} bytes, but {limit} {most}; declare it with "
-                f"`most={array.nbytes // port.step_bytes}` or more"
-            )
-        token = self._allocate(number, array)
-        if fields := port.dtype.names:
-            # The padding between fields must not depend on what was in either array.
-            token.reshape(-1).view(np.uint8)[:] = 0
-            for field in fields:
-                token[field] = array[field]
-        else:
-            token[...] = array
+    def _fire_each(
+        self, batch: Batch, fire: Callable[..., object], firings: Iterator[tuple[int, tuple[Any, ...]]]
+    ) -> None:
+        """Until `reads` chooses otherwise. This loop is the whole cost of a light firing, with `Outlet.send`."""
+        state, reads, chooses = self.state, self.reads, self._chooses
+        progress, now = batch.progress, time.monotonic
+        for progress[0], arguments in firings:
+            batch.firings += 1
+            try:
+                if fire(state, *arguments) is not None:
+                    raise self._returned()
+                if chooses:
+                    self.reads = self._chosen()
+            except End:
+                raise
+            except BaseException:
+                batch.take_back(sum(outlet.count_in_last_firing() for outlet in self._outlets))
+                raise
+            if now() >= batch.until or chooses and self.reads != reads:
+                return
+
+    def _returned(self) -> StageError:
+        fix = "it must not" if self.is_sink else f"call `self.{self.outputs[0].name}.write(...)` instead"
+        return self.mistake(f"`fire` returned or yielded something; {fix}", "fire")
+
+    def _finish(self, state: State, *_: object) -> None:
+        """Takes the place of a firing that an input's end cuts short."""
+        self.stage.finish(state)
+        raise End
+
+    def _write(self) -> None:
+        """A state of the first format names this, if it holds a method of the stage."""
 
     def fire_apart(self, tokens: Sequence[tuple[int, bytes]]) -> Written:
-        """As `fire`, on tokens in memory of their own."""
-        written: list[tuple[int, Array]] = []
-
-        def allocate(number: int, like: Array) -> Array:
-            written.append((number, np.empty(like.shape, like.dtype)))
-            return written[-1][1]
-
-        arrays = [self.view(number, np.frombuffer(token, np.uint8).copy()) for number, token in tokens]
-        self.fire([number for number, _ in tokens], arrays, allocate)
-        return [(number, token.reshape(-1).view(np.uint8).tobytes()) for number, token in written]
+        """One firing, on copies of the tokens of `reads`. Any that are missing never come."""
+        batch, memory = Batch.of(tokens, len(self.inputs), len(self.outputs))
+        self.fire(batch, memory, gives_copies=True)
+        return batch.written()
 
     @property
     def values(self) -> dict[str, Any]:
@@ -332,6 +371,7 @@ class Instance:
             self.open()
             self.state, *_ = self._load(saved)
         self._longest_read, self.reads = longest_read, reads
+        self._forget_lengths()
         if self.reads is None:
             return {}
         if not self._chooses:

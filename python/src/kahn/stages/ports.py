@@ -51,14 +51,18 @@ class Port:
         """The size of a token, or of one step along its free axis."""
         self.name = ""
 
-    def view(self, token: Bytes) -> NDArray[Any]:
-        if len(token) % self.step_bytes or (self.is_fixed and len(token) != self.step_bytes):
+    def shape_of(self, length: int) -> tuple[int, ...]:
+        """That of a token of so many bytes."""
+        if length % self.step_bytes or (self.is_fixed and length != self.step_bytes):
             size = f"{'' if self.is_fixed else 'a multiple of '}{self.step_bytes} bytes"
             raise StageError(
-                f"a token of {len(token)} bytes came to `{self.name}`, but its {self.dtype} and shape "
+                f"a token of {length} bytes came to `{self.name}`, but its {self.dtype} and shape "
                 f"{self.shape} make {size}; declare what the channel carries, with -1 for a length that varies"
             )
-        return token.view(self.dtype).reshape(self.shape)
+        return tuple(length // self.step_bytes if it == -1 else it for it in self.shape)
+
+    def view(self, token: Bytes) -> NDArray[Any]:
+        return np.ndarray(self.shape_of(len(token)), self.dtype, token)
 
     def checked(self, token: ArrayLike | bytes) -> NDArray[Any]:
         """Numbers and lists are converted if nothing is lost. An array never is."""
@@ -121,16 +125,14 @@ class Out(Port):
             raise StageError("`most` is the greatest length of an axis of -1, and must be at least 1")
         steps = 1 if self.is_fixed else most
         self.most_bytes = None if steps is None else operator.index(steps) * self.step_bytes
-        self.send: Callable[[NDArray[Any]], None] | None = None
-        self._last_shape: tuple[int, ...] | None = None
+        self.send: Callable[[Any], None] | None = None
+        # A job resumes only if its stage is packed as it was, which was with this attribute.
+        self._last_shape = None
 
     def write(self, token: ArrayLike | bytes) -> None:
         """Sends a copy of an array as one token. It never waits."""
         if self.send is None:
             raise StageError("a token can be written only to a port of `self`, in `fire` or `finish`")
-        if type(token) is not np.ndarray or token.dtype is not self.dtype or token.shape != self._last_shape:
-            token = self.checked(token)
-            self._last_shape = token.shape
         self.send(token)
 
 

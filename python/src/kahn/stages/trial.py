@@ -13,7 +13,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from ..errors import StageError
 from . import relay
-from .instance import Instance, Written
+from .batch import Written
+from .instance import Instance
 from .shipping import package_folders, process_of
 from .stage import Stage
 

@@ -12,7 +12,8 @@ import cloudpickle
 
 from ..errors import StageError
 from . import relay, settings
-from .instance import Instance, Written
+from .batch import Written
+from .instance import Instance
 
 
 def _opened(program: dict[str, Any]) -> Instance:

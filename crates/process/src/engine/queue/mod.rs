@@ -322,6 +322,13 @@ impl Queue {
 
     /// Drops every token below `index`, now and when it is pushed later.
     pub fn drop_below(&mut self, index: u64) {
+        self.take_below(index);
+        self.remove_taken();
+        self.head = self.head.max(index);
+    }
+
+    /// Begins a read phase with all that it has below `index`, without looking at them.
+    pub(crate) fn take_below(&mut self, index: u64) {
         // A read phase that panicked has left its count behind.
         (self.taken, self.taken_weight) = (0, 0);
         let mut cursor = self.front;
@@ -335,8 +342,6 @@ impl Queue {
             self.taken_weight += count * self.weigh(len);
         }
         self.reading = cursor;
-        self.remove_taken();
-        self.head = self.head.max(index);
     }
 
     /// What a batch's tokens weigh in it.

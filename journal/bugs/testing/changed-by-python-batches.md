@@ -1,0 +1,6 @@
+# Checks that changed when Python stages came to fire in batches
+
+| check | change | why |
+| --- | --- | --- |
+| `python/tests/test_outside.py` | Its three helpers ask `Hosted.fire` for a batch of one firing. No case or assertion changed | That method takes a batch now |
+| `python/tests/test_first_format.py`, the fixture `mended` | It also drops two new attributes of the instance, and gives the port the `send` that the first release gave it | It imitates that release's pickle with today's instance. The pickle names `Instance._write`, which this now shows to be still there |
