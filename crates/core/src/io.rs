@@ -6,7 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kahn_network::ProcessId;
 use kahn_process::engine::Batch;
-use kahn_protocol::control::{Control, Gatherers, Listening};
+use kahn_protocol::control::{Control, Gatherers, Listening, Traffic};
 use kahn_protocol::ledger::{LogTail, WorkerId};
 use kahn_protocol::lives::Tenure;
 use kahn_protocol::load::{CoreTime, MachineTime};
@@ -27,6 +27,8 @@ pub const LARGEST_GATHERED: u64 = 1 << 20;
 pub const GATHERED_AT_ONCE: usize = 4;
 /// It does so for this long at most, since those puts may be stuck.
 pub const LONGEST_GATHERING: Time = SECOND / 2;
+/// The [patience](Gathering::patience) of a checkpoint's objects. Output has less.
+pub const CHECKPOINT_PATIENCE: Time = 3 * SECOND / 2;
 
 /// Names a request to the store until it is answered.
 pub type Ticket = u64;
@@ -94,6 +96,8 @@ pub struct Gathering {
     pub group: String,
     /// How long the first of them waits for others.
     pub window: Time,
+    /// For how long it lets more urgent ones take their turns first. With none, it is also repeated as soon as it is late.
+    pub patience: Time,
 }
 
 /// Where some bytes are in the store.
@@ -107,6 +111,8 @@ pub struct Stored {
     pub object_bytes: u64,
     /// The gatherer that was asked first, if the other has put it.
     pub overtaken: Option<WorkerId>,
+    /// How long it waited for its turn.
+    pub queued: Time,
 }
 
 impl Request {
@@ -118,8 +124,10 @@ impl Request {
         )
     }
 
-    pub(crate) fn is_put(&self) -> bool {
-        matches!(self, Self::Put { .. } | Self::PutUnique { .. })
+    /// Its length, if it is a put.
+    pub fn put_bytes(&self) -> Option<u64> {
+        let (Self::Put { chunks, .. } | Self::PutUnique { chunks, .. }) = self else { return None };
+        Some(chunks.iter().map(|chunk| chunk.len() as u64).sum())
     }
 
     /// What it waits for, in words. Live input may be on workers' disks.
@@ -285,8 +293,8 @@ pub enum Input {
     Machine(MachineTime),
     /// What its threads have had of their cores.
     Cores(CoreTime),
-    /// The worker's calls to the bucket so far, and the bytes that it has offered in them.
-    Traffic((u64, u64)),
+    /// What the worker has asked of the bucket so far.
+    Traffic(Traffic),
     /// The map of antennas asks this of the worker.
     Listening(Listening),
     /// The worker is to hand its work over, and exit.
@@ -427,7 +435,7 @@ impl<P> Requests<P> {
                 return true;
             }
             open.is_wanted = false;
-            let is_kept = open.request.is_put() && open.retry_at == NEVER;
+            let is_kept = open.request.put_bytes().is_some() && open.retry_at == NEVER;
             io.act(if is_kept { Action::Abort(ticket) } else { Action::Cancel(ticket) });
             is_kept
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use kahn_process::Registry;
 use kahn_protocol::budget::Budget;
-use kahn_protocol::control::{Control, News, Profile, Status, Timings};
+use kahn_protocol::control::{Control, News, Profile, Status, Timings, Traffic};
 use kahn_protocol::directive::Notice;
 use kahn_protocol::floors::{FloorId, Height};
 use kahn_protocol::ledger::RunId;
@@ -62,7 +62,7 @@ pub struct Node {
     status_at: Time,
     machine: Option<MachineTime>,
     cores: Option<CoreTime>,
-    traffic: (u64, u64),
+    traffic: Traffic,
     has_new_listening: bool,
     is_leaving: bool,
     most_at_once: usize,
@@ -103,7 +103,7 @@ impl Node {
             status_at: 0,
             machine: None,
             cores: None,
-            traffic: (0, 0),
+            traffic: Traffic::default(),
             has_new_listening: false,
             is_leaving: false,
             most_at_once: MOST_AT_ONCE,

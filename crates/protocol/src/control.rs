@@ -164,13 +164,28 @@ pub struct Status {
     pub cores: Option<CoreTime>,
     /// How the store treats it.
     pub store: StoreAccess,
-    /// Its calls to the bucket, and the bytes that it has offered in them.
-    pub traffic: (u64, u64),
+    /// What it has asked of the bucket.
+    pub traffic: Traffic,
+    /// The bytes of its runs' output that the store has taken, through whichever worker.
+    pub output_bytes: u64,
+    /// Those of their checkpoints.
+    pub checkpoint_bytes: u64,
     /// Its runs' counters.
     pub usages: Vec<(Tenure, Usage)>,
     /// What their shards have seen since the last status.
     #[serde(with = "packed")]
     pub glances: Vec<(Tenure, Vec<Glance>)>,
+}
+
+/// What a worker has asked of the bucket since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Its calls, with repeats and failures.
+    pub calls: u64,
+    /// The bytes that it has offered in them.
+    pub bytes: u64,
+    /// The bytes that it has sent again, to the bucket or to a second gatherer, while they were on their way.
+    pub repeated_bytes: u64,
 }
 
 /// How the store treats a worker.
@@ -415,6 +430,12 @@ pub struct WorkerView {
     pub store_calls: u64,
     /// The bytes that it has offered in them.
     pub store_put_bytes: u64,
+    /// See [`Status::output_bytes`].
+    pub store_output_bytes: u64,
+    /// See [`Status::checkpoint_bytes`].
+    pub store_checkpoint_bytes: u64,
+    /// See [`Traffic::repeated_bytes`].
+    pub store_repeated_bytes: u64,
     /// The time that they have spent in firings, on all threads.
     pub busy_nanoseconds: Time,
     /// How long the oldest had run when that was counted.

@@ -9,6 +9,7 @@ use anyhow::Result;
 use kahn_core::io::{Input, QUIET_AFTER, Reply, Request};
 use kahn_ingest::{Journal, Lost};
 use kahn_protocol::checkpoint::twin_of;
+use kahn_protocol::control::Traffic;
 use kahn_protocol::ledger::LogTail;
 use kahn_protocol::limits::HEARTBEAT;
 use kahn_store::{Store, Tail};
@@ -149,12 +150,13 @@ impl Parts {
 
 /// Tells the node of the process's calls to the bucket, whoever has made them.
 pub(crate) async fn report_traffic(inputs: Inputs) {
-    let mut told = (0, 0);
+    let mut told = Traffic::default();
     loop {
         tokio::time::sleep(Duration::from_nanos(HEARTBEAT)).await;
-        if kahn_store::traffic() != told {
-            told = kahn_store::traffic();
-            inputs.give(Input::Traffic(told));
+        let [calls, bytes, repeated_bytes] = kahn_store::traffic();
+        let traffic = Traffic { calls, bytes, repeated_bytes };
+        if std::mem::replace(&mut told, traffic) != traffic {
+            inputs.give(Input::Traffic(traffic));
         }
     }
 }

@@ -65,11 +65,13 @@ pub struct Timeouts {
     pub kind: Option<CallKind>,
     /// Whether its latency may lengthen `give_up` too, for a call whose work is lost if it is given up.
     pub may_stretch: bool,
+    /// However quick such calls have been, it is not made again sooner.
+    pub least_delay: Duration,
 }
 
 impl Timeouts {
     pub const fn fixed(ask_another: Duration, give_up: Duration) -> Self {
-        Self { ask_another, give_up, kind: None, may_stretch: false }
+        Self { ask_another, give_up, kind: None, may_stretch: false, least_delay: Duration::ZERO }
     }
 
     /// For a call that must not be made twice at once, or that would gain nothing by it.
@@ -91,6 +93,8 @@ pub struct Endpoints<Server> {
 struct Standing {
     next: usize,
     suspicions: Vec<Suspicion<Instant>>,
+    /// For returning no greeting. Any server is overtaken now and then, if the call's key lies on a slow one.
+    silences: Vec<Suspicion<Instant>>,
     /// Whether it answered when it was last asked.
     has_answered: Vec<bool>,
     backoff: Backoff,
@@ -116,6 +120,7 @@ impl<Server> Endpoints<Server> {
         let standing = Standing {
             next: fastrand::usize(..servers.len()),
             suspicions: vec![Suspicion::new(LONGEST_SUSPICION); servers.len()],
+            silences: vec![Suspicion::new(LONGEST_SUSPICION); servers.len()],
             has_answered: vec![false; servers.len()],
             backoff: Backoff::new(SHORTEST_BACKOFF, LONGEST_BACKOFF),
             latencies: HashMap::new(),
@@ -138,7 +143,7 @@ impl<Server> Endpoints<Server> {
     ) -> Result<T> {
         let (start, give_up, trial_time) = (Instant::now(), self.give_up(timeouts), timeouts.give_up / 3);
         let repeats = self.repeats(timeouts);
-        let (order, mut delay) = (self.greeted_order().await, self.delay(timeouts));
+        let (order, mut delay) = (self.greeted_order().await, self.delay(timeouts).max(timeouts.least_delay));
         let server = |position: usize| order[position % order.len()];
         let is_gateway = self.role == Role::Gateway;
         let attempts = order.len() + usize::from(is_gateway);
@@ -250,6 +255,11 @@ impl<Server> Endpoints<Server> {
         &self.servers[self.order()[0]]
     }
 
+    /// All of them, the best first.
+    pub fn ranked(&self) -> impl Iterator<Item = &Server> {
+        self.order().into_iter().map(|server| &self.servers[server])
+    }
+
     /// Whichever of the two best servers returns a greeting first, if they take any.
     pub async fn greet(&self) -> Option<&Server> {
         let (greet, order) = (self.greeting.as_ref()?, self.order());
@@ -264,12 +274,13 @@ impl<Server> Endpoints<Server> {
         for _ in 1..order.len() {
             let first = order[0];
             let needs_greeting = |standing: &Standing| {
-                !standing.has_answered[first] && !standing.suspicions[order[1]].holds(Instant::now())
+                !standing.has_answered[first] && !standing.silences[order[1]].holds(Instant::now())
             };
             if !needs_greeting(&self.standing()) || timeout(GREETING_TIMEOUT, greet(first)).await.is_ok() {
                 break;
             }
             self.standing().suspect(first);
+            self.standing().silences[first].blame(Instant::now());
             order.rotate_left(1);
         }
         order
@@ -333,7 +344,9 @@ impl<Server> Endpoints<Server> {
         let (count, now) = (self.servers.len(), Instant::now());
         let mut standing = self.standing();
         let mut order: Vec<usize> = (0..count).map(|step| (standing.next + step) % count).collect();
-        order.sort_by_key(|&server| standing.suspicions[server].holds(now));
+        order.sort_by_key(|&server| {
+            (standing.silences[server].holds(now), standing.suspicions[server].holds(now))
+        });
         if self.role == Role::Gateway {
             standing.next = order[0] + 1;
         }
@@ -344,6 +357,7 @@ impl<Server> Endpoints<Server> {
         let mut standing = self.standing();
         passed_over.iter().for_each(|&server| standing.suspect(server));
         standing.suspicions[best].clear();
+        standing.silences[best].clear();
         if self.role == Role::ConsensusMember {
             standing.next = best;
         }

@@ -66,5 +66,5 @@ pub use log::{Direction, FLEETING_LOGS, Log, Share, Tail};
 pub use motion::Motion;
 pub use patience::Patience;
 pub use shared_disk::is_log_cached;
-pub use store::{ReadBack, Store};
-pub use traffic::traffic;
+pub use store::{ReadBack, Store, Urgency};
+pub use traffic::{count_repeat, traffic};

@@ -1,5 +1,6 @@
 //! The handle to a store.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
@@ -41,6 +42,15 @@ pub enum ReadBack {
     Soon,
     /// It can do without being read for two minutes, should a server fail just after taking it.
     Later,
+}
+
+/// How soon a put that stands still is made again.
+#[derive(Clone, Copy, Debug)]
+pub enum Urgency {
+    /// As soon as it is later than others of its size have been.
+    Urgent,
+    /// Only after seconds. It is for the large puts that all workers make at once.
+    Patient,
 }
 
 /// A cluster's objects, log and keys. Clones share their connections.
@@ -123,20 +133,20 @@ impl Store {
     /// A name is a path such as `jobs/x/out/3-17`. It must not be the folder of another name. A put that
     /// failed may be repeated, with the same bytes, by the same process.
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
-        self.put_unconfirmed(name, chunks).await?;
+        self.put_unconfirmed(name, chunks, Urgency::Urgent).await?;
         self.confirm_put(name).await
     }
 
     /// The first half of [`Store::put`]. The object may be lost unless [`Store::confirm_put`] follows.
-    pub async fn put_unconfirmed(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
+    pub async fn put_unconfirmed(&self, name: &str, chunks: Vec<Bytes>, urgency: Urgency) -> Result<()> {
         self.0.guard.may_put().await?;
-        self.0.objects.put(name, chunks).await
+        self.objects_for(urgency).put(name, chunks).await
     }
 
     /// Like [`Store::put`], for a caller that records the name which it returns. That is `name`, a dot and a random
     /// number, so it is never used twice, and a read needs no search for an attempt that overtook the first.
     pub async fn put_unique(&self, name: &str, chunks: Vec<Bytes>, read_back: ReadBack) -> Result<String> {
-        let name = self.put_unique_unconfirmed(name, chunks, read_back).await?;
+        let name = self.put_unique_unconfirmed(name, chunks, read_back, Urgency::Urgent).await?;
         self.confirm_put(&name).await.map(|()| name)
     }
 
@@ -146,9 +156,17 @@ impl Store {
         name: &str,
         chunks: Vec<Bytes>,
         read_back: ReadBack,
+        urgency: Urgency,
     ) -> Result<String> {
         self.0.guard.may_put().await?;
-        self.0.objects.put_unique(name, chunks, read_back).await
+        self.objects_for(urgency).put_unique(name, chunks, read_back).await
+    }
+
+    fn objects_for(&self, urgency: Urgency) -> Cow<'_, Objects> {
+        match urgency {
+            Urgency::Urgent => Cow::Borrowed(&self.0.objects),
+            Urgency::Patient => Cow::Owned(self.0.objects.patient()),
+        }
     }
 
     /// Like [`Store::put`], for an object that this process or another may have stored already.

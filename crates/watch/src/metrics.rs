@@ -125,6 +125,9 @@ impl Metrics {
                 "kahn_worker_queued_bytes", "Bytes in its queues": worker.queued_bytes;
                 "kahn_worker_store_calls_total", "Calls to the bucket, with repeats and failures": worker.store_calls;
                 "kahn_worker_store_put_bytes_total", "Bytes offered in them": worker.store_put_bytes;
+                "kahn_worker_store_output_bytes_total", "Bytes of its output that the store has taken": worker.store_output_bytes;
+                "kahn_worker_store_checkpoint_bytes_total", "The same of its checkpoints": worker.store_checkpoint_bytes;
+                "kahn_worker_store_repeated_bytes_total", "Bytes sent again since they were late": worker.store_repeated_bytes;
             });
             sums!(self, sums, worker.jobs.len(), [("worker", &*worker.address)], {
                 "kahn_worker_sent_bytes_total", "Tokens sent to other workers": worker.sent_bytes;

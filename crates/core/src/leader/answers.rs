@@ -88,8 +88,11 @@ impl Leader {
                 .map(|queues| queues.queued_bytes)
                 .sum(),
             sent_bytes: usages().map(|usage| usage.token_bytes).sum(),
-            store_calls: member.status.traffic.0,
-            store_put_bytes: member.status.traffic.1,
+            store_calls: member.status.traffic.calls,
+            store_put_bytes: member.status.traffic.bytes,
+            store_output_bytes: member.status.output_bytes,
+            store_checkpoint_bytes: member.status.checkpoint_bytes,
+            store_repeated_bytes: member.status.traffic.repeated_bytes,
             busy_nanoseconds: stages().map(|stage| stage.nanoseconds).sum(),
             counted_nanoseconds: usages().map(|usage| usage.mean_nanoseconds()).max().unwrap_or(0),
             jobs: jobs.map(|(name, _)| name.clone()).collect(),

@@ -156,8 +156,7 @@ impl Access {
     /// A request that was first made at `since` has been answered, or has failed. A failure counts only if the put
     /// has long waited while the store answered, for any other may be from an outage or a store that is behind.
     pub fn note_outcome(&mut self, now: Time, request: &Request, since: Time, is_done: bool) {
-        let (Request::Put { chunks, .. } | Request::PutUnique { chunks, .. }) = request else { return };
-        let bytes = chunks.iter().map(Bytes::len).sum();
+        let Some(bytes) = request.put_bytes().map(|bytes| bytes as usize) else { return };
         if is_done {
             self.note_passed(now, bytes);
         } else if self.served_for(now).min(now - since) >= PATH_TIMEOUT

@@ -2,6 +2,7 @@
 //! leader. A run goes on while there is no leader, and keeps what the next one must be told.
 
 mod access;
+mod class;
 mod delays;
 mod floors;
 mod kept;
@@ -34,6 +35,7 @@ use kahn_protocol::usage::Usage;
 use kahn_shard::{JournalRead, Order, Output, Report, ShardSeed};
 
 use self::access::Access;
+use self::class::Class;
 use self::floors::{Keeper, Raising, Restoring};
 use self::outbox::Outbox;
 pub(crate) use self::outbox::{MOST_GROWTHS, awaits_commit, lasting_part};
@@ -125,6 +127,9 @@ pub(crate) struct Worker {
     output_gap: Time,
     gatherers: Option<Gatherers>,
     last_to_fetch: Tenure,
+    /// What the store has taken.
+    output_bytes: u64,
+    checkpoint_bytes: u64,
 }
 
 impl Worker {
@@ -140,6 +145,8 @@ impl Worker {
             output_gap: SHORTEST_OUTPUT_GAP,
             gatherers: None,
             last_to_fetch: Tenure::default(),
+            output_bytes: 0,
+            checkpoint_bytes: 0,
         }
     }
 
@@ -196,6 +203,8 @@ impl Worker {
             file_system: self.budget.disk.file_system(),
             resident: self.budget.resident(),
             store: self.access.status(now),
+            output_bytes: self.output_bytes,
+            checkpoint_bytes: self.checkpoint_bytes,
             usages: self.runs.iter().map(|(&id, run)| (id, run.usage(now))).collect(),
             ..Status::default()
         }
@@ -364,11 +373,17 @@ impl Worker {
         if self.access.owns(ticket) {
             return self.access.take_answer(io, ticket, result.ok());
         }
+        let mut bytes = 0;
         let tried_at = self.requests.wanted(ticket).map(|(request, since, tried_at)| {
+            bytes = request.put_bytes().unwrap_or(0);
             self.access.note_outcome(io.now, request, since, result.is_ok());
             tried_at
         });
         let Some(((id, purpose), reply)) = self.requests.answer(io, ticket, result) else { return };
+        match &purpose {
+            Purpose::Upload(sent) if sent.class != Class::Checkpoint => self.output_bytes += bytes,
+            _ => self.checkpoint_bytes += bytes,
+        }
         if let Reply::Stored(Stored { overtaken: Some(gatherer), .. }) = reply {
             self.access.overtaken = Some((gatherer, io.now));
         }
@@ -429,8 +444,9 @@ impl Worker {
         {
             self.stop(io, run);
         }
-        let upload_of =
-            |(run, purpose): &(Tenure, Purpose)| matches!(purpose, Purpose::Upload(_)).then_some(*run);
+        let upload_of = |(run, purpose): &(Tenure, Purpose)| {
+            if let Purpose::Upload(sent) = purpose { Some((*run, sent.class)) } else { None }
+        };
         let mut next = self.requests.retry_in_order(io, upload_of);
         let mut is_short = false;
         // Until such a run starts, some worker may be fetching floors. They yield only to what asks for their memory.

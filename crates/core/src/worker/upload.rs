@@ -1,9 +1,9 @@
 //! Putting a run's output and checkpoint pieces in the store.
 //!
-//! They go oldest first, as the [`Window`] has room. The leader hears of each sink's output in order, so it never sees a
-//! gap, and of a part of a checkpoint after all that was sent before it. Output never waits for a checkpoint's bytes, nor
-//! small output for other sinks' large objects that are on their way.
-//! While one fails, no later one is put: it could not be saved, and might take the last room in the store.
+//! Each [`Class`] goes oldest first, as its [`Window`] has room, so small tokens never wait for large ones or for a
+//! checkpoint's bytes. The leader hears of each sink's output in order, so it never sees a gap, and of a part of a checkpoint
+//! after all that was sent before it.
+//! While one fails, no later one is put, unless it is more urgent: it could not be saved, and might take the last room in the store.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -23,6 +23,7 @@ use kahn_protocol::plan::{Beyond, EndPlan, ProcessPlan, WorkerPlan};
 use kahn_protocol::time::{NEVER, Time};
 use kahn_shard::Output;
 
+use super::class::{Class, Classes};
 use super::delays::Delays;
 use super::kept::Kept;
 use super::pacing::Pacing;
@@ -32,19 +33,21 @@ use super::states::{LargeStates, Split};
 use super::unsent::{Size, Unsent};
 use super::window::{self, Place, Window};
 use super::{Purpose, RunRequests};
-use crate::io::{Io, LARGEST_GATHERED, Reply, Request, Stored};
+use crate::io::{CHECKPOINT_PATIENCE, Io, LARGEST_GATHERED, Reply, Request, Stored};
 
 const LARGEST_OBJECT: u64 = 16 << 20;
 
 /// An object on its way to the store.
 pub(super) struct Sent {
     number: u64,
+    pub class: Class,
     place: Place,
     _charges: Vec<Staged>,
 }
 
 struct Upload {
     number: u64,
+    class: Class,
     is_durable: bool,
     is_large: bool,
     /// Until it is durable, this has no place in the store.
@@ -75,6 +78,22 @@ struct Written {
     ended: Vec<(ProcessId, SinkPosition, Ending)>,
 }
 
+/// The output of one class.
+struct Lane {
+    unsent: Unsent<Written>,
+    /// How many sinks end in that.
+    endings: usize,
+    window: Window,
+    /// When it is next sent, if it fills no object.
+    due: Time,
+}
+
+impl Lane {
+    fn new(window: Window) -> Self {
+        Self { unsent: Unsent::default(), endings: 0, window, due: 0 }
+    }
+}
+
 /// Pieces of a checkpoint, back to back, with the indices of their entries.
 #[derive(Default)]
 struct Pieces {
@@ -90,8 +109,8 @@ struct OpenPart {
     /// Until a piece is sent, its extent has no object, and its range is within its bundle.
     entries: Vec<PieceEntry>,
     pieces: Unsent<Pieces>,
-    /// Once it has all its pieces: how many bundles of output must be sent before it.
-    follows: Option<usize>,
+    /// Once it has all its pieces: how many bundles of each lane must be sent before it.
+    follows: Option<[usize; 2]>,
     /// Objects that it has sent.
     objects: u64,
     bytes: u64,
@@ -109,16 +128,14 @@ pub(super) struct Uploads {
     /// An object is sent once it is this large, and output also when it is due.
     object_bytes: u64,
     pub pacing: Pacing,
-    window: Window,
-    output: Unsent<Written>,
+    classes: Classes,
+    lanes: [Lane; 2],
     /// The sinks whose objects are deleted as they age, and so are shared with no other.
     tails: Vec<ProcessId>,
     /// The sinks whose tokens are short enough for the log. They tend to be kept when the others are freed, so they share
     /// an object with those only if the log has their bytes too.
     terse: BTreeSet<ProcessId>,
-    /// How many sinks end in `output`.
-    endings: usize,
-    /// Output and pieces take turns, so that a backlog of one doesn't stop the other.
+    /// Bulk output and pieces take turns, so that a backlog of one doesn't stop the other.
     was_output_last: bool,
     open: Option<OpenPart>,
     pub states: LargeStates,
@@ -150,14 +167,13 @@ impl Uploads {
             shards: plan.shards.len(),
             object_bytes: (staging_limit / window::OBJECTS as u64).min(LARGEST_OBJECT),
             pacing: Pacing::new(plan.workers.len()),
-            window: Window::default(),
-            output: Unsent::default(),
+            classes: Classes::default(),
+            lanes: [Window::default(), Window::for_bulk()].map(Lane::new),
             tails: writers(plan, |end| matches!(end.beyond, Beyond::Store { is_tail: true, .. })).collect(),
             terse: BTreeSet::from_iter(writers(plan, |end| {
                 matches!(end.beyond, Beyond::Store { .. })
                     && Copies::have_room([end.footprint.sizes.largest as u64])
             })),
-            endings: 0,
             was_output_last: false,
             open: None,
             states: LargeStates::default(),
@@ -173,8 +189,13 @@ impl Uploads {
         if bytes == 0 && ending.is_none() {
             return;
         }
-        let written = self.output.grow(Size { bytes, charged: staged.bytes() }, self.object_bytes);
-        self.endings += usize::from(ending.is_some());
+        let class = self.classes.sort(sink, batch.payload_bytes() / batch.len().max(1), to.bytes);
+        let lane = &mut self.lanes[class.lane()];
+        if class == Class::Bulk && lane.unsent.is_empty() {
+            lane.due = lane.due.max(now + self.pacing.window());
+        }
+        let written = lane.unsent.grow(Size { bytes, charged: staged.bytes() }, self.object_bytes);
+        lane.endings += usize::from(ending.is_some());
         written.ended.extend(ending.map(|ending| (sink, to, ending)));
         if bytes == 0 {
             return;
@@ -280,7 +301,9 @@ impl Uploads {
     }
 
     pub fn confirm(&mut self, now: Time, sent: &Sent, reply: Reply) {
-        self.window.leave(now, &sent.place);
+        // The wait for a turn says nothing of this worker's link.
+        let queued = if let Reply::Stored(stored) = &reply { stored.queued } else { 0 };
+        self.lanes[sent.class.lane()].window.leave(now, &sent.place.later_by(queued));
         let Some(upload) = self.in_order.iter_mut().find(|upload| upload.number == sent.number) else {
             return;
         };
@@ -319,7 +342,10 @@ impl Uploads {
         }
         self.in_order.extend(later);
         durable.into_iter().inspect(move |news| {
-            segments(news).iter().for_each(|segment| self.delays.note_passed(now, Hop::Stored, segment));
+            for segment in segments(news) {
+                self.delays.note_passed(now, Hop::Stored, segment);
+                self.classes.note_stored(segment);
+            }
             if let News::Part(part) = news {
                 self.kept.note_finished(part.number, &part.pieces);
             }
@@ -335,57 +361,78 @@ impl Uploads {
     /// Sends the objects that are due, and returns when the next is. With `is_pressed`, shards wait for
     /// staging room, so nothing may be held back to fill an object.
     pub fn send(&mut self, io: &mut Io, run: Tenure, is_pressed: bool, requests: &mut RunRequests) -> Time {
-        let is_own = |(of, purpose): &(Tenure, Purpose)| *of == run && matches!(purpose, Purpose::Upload(_));
-        if requests.pending().any(|(purpose, _, error)| error.is_some() && is_own(purpose)) {
-            return NEVER;
+        let failed = requests.pending().filter_map(|((of, purpose), _, error)| match purpose {
+            Purpose::Upload(sent) if *of == run && error.is_some() => Some(sent.class),
+            _ => None,
+        });
+        let failing = failed.min();
+        if failing.is_none() {
+            self.states.send(io, run, requests);
         }
-        self.states.send(io, run, requests);
         if let Some(open) = self.open.as_mut().filter(|open| open.unfinished_shards == 0)
             && self.states.are_durable()
         {
-            open.follows.get_or_insert(self.output.len());
+            open.follows.get_or_insert(self.lanes.each_ref().map(|lane| lane.unsent.len()));
         }
-        loop {
-            let in_flight = || self.in_order.iter().filter(|upload| !upload.is_durable);
-            let has_much = self.output.charged > LARGEST_GATHERED;
-            let is_unsent = |sink| self.output.iter().any(|written| written.sinks.contains_key(&sink));
-            let is_ahead = |upload: &&Upload| {
-                upload.is_output() && (has_much || !upload.is_large || upload.sinks().any(is_unsent))
-            };
-            let (outputs, in_flight) = (in_flight().filter(is_ahead).count(), in_flight().count());
-            let room = self.window.room(io.now);
-            let limit = Size { bytes: room.unwrap_or(window::LEAST_BYTES), charged: self.object_bytes };
-            let is_full = |charged: u64| charged >= limit.charged || (is_pressed && in_flight == 0);
-            let follows = self.open.as_ref().and_then(|open| open.follows);
-            let has_full_pieces = self
-                .open
-                .as_ref()
-                .is_some_and(|open| !open.pieces.is_empty() && is_full(open.pieces.charged));
-            let due = match in_flight {
-                _ if self.output.is_empty() || (room.is_none() && outputs > 0) => NEVER,
-                _ if follows > Some(0) || is_full(self.output.charged) => io.now,
-                window::OBJECTS.. => NEVER,
-                _ if self.endings > 0 && outputs == 0 => io.now,
-                _ => self.pacing.due(outputs),
-            };
-            if room.is_some()
-                && (follows == Some(0) || has_full_pieces)
-                && (self.was_output_last || io.now < due)
-            {
-                let limit = Size { bytes: limit.bytes.max(LARGEST_GATHERED), ..limit };
-                self.send_checkpoint(io, run, limit, requests);
-            } else if io.now >= due {
-                self.send_output(io, run, limit, requests);
-            } else {
-                return due;
-            }
+        let mut next = NEVER;
+        for class in [Class::Prompt, Class::Bulk].into_iter().filter(|&it| failing.is_none_or(|bad| it < bad))
+        {
+            let takes_pieces = class == Class::Bulk && failing.is_none();
+            next = next.min(loop {
+                let room = self.lanes[class.lane()].window.room(io.now);
+                let limit = Size { bytes: room.unwrap_or(window::LEAST_BYTES), charged: self.object_bytes };
+                let is_stuck = is_pressed && self.in_order.iter().all(|upload| upload.is_durable);
+                let is_full = |charged: u64| charged >= limit.charged || is_stuck;
+                let due = self.due(io.now, class, room.is_some(), is_full);
+                let has_pieces = self.open.as_ref().is_some_and(|open| {
+                    open.follows == Some([0; 2]) || !open.pieces.is_empty() && is_full(open.pieces.charged)
+                });
+                if takes_pieces && has_pieces && room.is_some() && (self.was_output_last || io.now < due) {
+                    let limit = Size { bytes: limit.bytes.max(LARGEST_GATHERED), ..limit };
+                    self.send_checkpoint(io, run, limit, requests);
+                } else if io.now >= due {
+                    self.send_output(io, run, class, limit, requests);
+                } else {
+                    break due;
+                }
+            });
+        }
+        next
+    }
+
+    /// When the next object of this class of output is to be sent. One may be, whatever the window holds of checkpoints.
+    fn due(&self, now: Time, class: Class, has_room: bool, is_full: impl Fn(u64) -> bool) -> Time {
+        let Lane { unsent, endings, due, .. } = &self.lanes[class.lane()];
+        let in_flight =
+            || self.in_order.iter().filter(|it| !it.is_durable && it.class.lane() == class.lane());
+        let has_much = unsent.charged > LARGEST_GATHERED;
+        let is_unsent = |sink| unsent.iter().any(|written| written.sinks.contains_key(&sink));
+        let is_ahead = |upload: &&Upload| {
+            upload.class == class && (has_much || !upload.is_large || upload.sinks().any(is_unsent))
+        };
+        let outputs = in_flight().filter(is_ahead).count();
+        let follows = self.open.as_ref().and_then(|open| open.follows);
+        match in_flight().count() {
+            _ if unsent.is_empty() || (!has_room && outputs > 0) => NEVER,
+            _ if follows.is_some_and(|bundles| bundles[class.lane()] > 0) || is_full(unsent.charged) => now,
+            window::OBJECTS.. => NEVER,
+            _ if *endings > 0 && outputs == 0 => now,
+            _ => due + self.pacing.delay(outputs),
         }
     }
 
-    fn send_output(&mut self, io: &mut Io, run: Tenure, limit: Size, requests: &mut RunRequests) {
-        let bundles = self.output.take(limit);
+    fn send_output(
+        &mut self,
+        io: &mut Io,
+        run: Tenure,
+        class: Class,
+        limit: Size,
+        requests: &mut RunRequests,
+    ) {
+        let lane = &mut self.lanes[class.lane()];
+        let bundles = lane.unsent.take(limit);
         if let Some(follows) = self.open.as_mut().and_then(|open| open.follows.as_mut()) {
-            *follows = follows.saturating_sub(bundles.len());
+            follows[class.lane()] = follows[class.lane()].saturating_sub(bundles.len());
         }
         let (mut sinks, mut ended) = (BTreeMap::<ProcessId, (Segment, Pack)>::new(), vec![]);
         for written in bundles {
@@ -399,7 +446,11 @@ impl Uploads {
                 }
             }
         }
-        (self.endings, self.was_output_last) = (self.endings - ended.len(), true);
+        lane.endings -= ended.len();
+        if lane.unsent.is_empty() {
+            lane.due = self.pacing.next_round(io);
+        }
+        self.was_output_last |= class == Class::Bulk;
         for (segment, pack) in Vec::from_iter(self.tails.iter().filter_map(|tail| sinks.remove(tail))) {
             let output = SavedObject {
                 object: String::new(),
@@ -409,34 +460,31 @@ impl Uploads {
             };
             let name = output_object(&self.output_folder, self.worker, io.number());
             let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering: None };
-            self.put(io, run, requests, pack, request, Some(News::Output(Some(output), vec![])));
-        }
-        if self.output.is_empty() {
-            self.pacing.note_sent(io);
+            self.put(io, (run, class), requests, pack, request, Some(News::Output(Some(output), vec![])));
         }
         let terse = sinks.iter().filter(|(sink, _)| self.terse.contains(sink));
         if !Copies::have_room(terse.map(|(_, (_, pack))| pack.len)) {
             let terse = sinks.extract_if(.., |sink, _| self.terse.contains(sink)).map(|(_, it)| it).collect();
             if sinks.is_empty() {
-                return self.put_output(io, run, requests, terse, ended);
+                return self.put_output(io, (run, class), requests, terse, ended);
             }
-            self.put_output(io, run, requests, terse, vec![]);
+            self.put_output(io, (run, class), requests, terse, vec![]);
         }
         let (mut large, mut small): (Vec<_>, Vec<_>) =
             sinks.into_values().partition(|(_, pack)| pack.len > LARGEST_GATHERED);
         if !large.is_empty() && (1..=LARGEST_GATHERED).contains(&small.iter().map(|(_, pack)| pack.len).sum())
         {
-            self.put_output(io, run, requests, std::mem::take(&mut small), vec![]);
+            self.put_output(io, (run, class), requests, std::mem::take(&mut small), vec![]);
         }
         large.append(&mut small);
         large.sort_by_key(|(segment, _)| segment.sink);
-        self.put_output(io, run, requests, large, ended);
+        self.put_output(io, (run, class), requests, large, ended);
     }
 
     fn put_output(
         &mut self,
         io: &mut Io,
-        run: Tenure,
+        (run, class): (Tenure, Class),
         requests: &mut RunRequests,
         sinks: Vec<(Segment, Pack)>,
         ended: Vec<(ProcessId, SinkPosition, Ending)>,
@@ -446,14 +494,18 @@ impl Uploads {
         packs.into_iter().for_each(|bytes| pack.append(bytes));
         let is_kept =
             |(place, it): (usize, &Segment)| self.terse.contains(&it.sink) && copies.get(place, it).is_none();
-        let class = if segments.iter().enumerate().any(is_kept) { " terse" } else { "" };
+        let sort = if segments.iter().enumerate().any(is_kept) { "terse" } else { "" };
+        let gathering = self.pacing.gather(
+            format!("{} {class:?} {sort}", self.output_folder),
+            class,
+            self.classes.patience(&segments),
+        );
         let output =
             (!segments.is_empty()).then(|| SavedObject { object: String::new(), start: 0, segments, copies });
         let news = News::Output(output, ended);
         let name = output_object(&self.output_folder, self.worker, io.number());
-        let gathering = self.pacing.gather_output(self.output_folder.clone() + class);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: false, gathering };
-        self.put(io, run, requests, pack, request, Some(news));
+        self.put(io, (run, class), requests, pack, request, Some(news));
     }
 
     /// Pieces that go before the manifest keep the name that they are given, so that it need not wait for them.
@@ -469,7 +521,7 @@ impl Uploads {
             pack.append(pieces.pack);
         }
         self.was_output_last = false;
-        if open.follows == Some(0) && open.pieces.is_empty() {
+        if open.follows == Some([0; 2]) && open.pieces.is_empty() {
             return self.send_part(io, run, pack, requests);
         }
         let name = format!(
@@ -482,7 +534,14 @@ impl Uploads {
         open.objects += 1;
         self.kept.note_object(name.clone(), open.number, pack.len);
         let gatherer = self.pacing.gatherers;
-        self.put(io, run, requests, pack, |chunks| Request::Put { name, chunks, gatherer }, None);
+        self.put(
+            io,
+            (run, Class::Checkpoint),
+            requests,
+            pack,
+            |chunks| Request::Put { name, chunks, gatherer },
+            None,
+        );
     }
 
     /// Sends the manifest, followed by the pieces that have not gone yet.
@@ -502,15 +561,15 @@ impl Uploads {
         pack.append(pieces);
         let group = self.group(open.number);
         let name = format!("{group}-{}-{}", self.worker, open.objects);
-        let gathering = self.pacing.gather_part(group);
+        let gathering = self.pacing.gather(group, Class::Checkpoint, CHECKPOINT_PATIENCE);
         let request = |chunks| Request::PutUnique { name, chunks, is_read_back: true, gathering };
-        self.put(io, run, requests, pack, request, Some(News::Part(part)));
+        self.put(io, (run, Class::Checkpoint), requests, pack, request, Some(News::Part(part)));
     }
 
     fn put(
         &mut self,
         io: &mut Io,
-        run: Tenure,
+        (run, class): (Tenure, Class),
         requests: &mut RunRequests,
         pack: Pack,
         request: impl FnOnce(Vec<Bytes>) -> Request,
@@ -520,12 +579,14 @@ impl Uploads {
         news.iter().flat_map(segments).for_each(|it| self.delays.note_passed(io.now, Hop::Held, it));
         self.in_order.push_back(Upload {
             number,
+            class,
             is_durable: chunks.is_empty(),
             is_large: bytes > LARGEST_GATHERED,
             news,
         });
         if !chunks.is_empty() {
-            let sent = Sent { number, place: self.window.enter(io.now, bytes), _charges: charges };
+            let place = self.lanes[class.lane()].window.enter(io.now, bytes);
+            let sent = Sent { number, class, place, _charges: charges };
             requests.ask(io, request(chunks), (run, Purpose::Upload(sent)));
         }
     }

@@ -13,8 +13,13 @@ pub(super) const LEAST_BYTES: u64 = 256 << 10;
 /// A window holds this many objects, so that the link is busy while one waits for its answer.
 pub(super) const OBJECTS: usize = 4;
 
+/// With so many bytes, an object costs the store twice as much as its call does.
+const BULK_BYTES: u64 = 4 << 20;
+
 pub(super) struct Window {
     bytes: u64,
+    /// No object is cut smaller than this, unless the whole window is.
+    object_bytes: u64,
     in_flight: u64,
     /// The shortest time of a put, since one was late even in the narrowest window. A store may be slow to answer
     /// and still have room.
@@ -32,13 +37,24 @@ pub(super) struct Place {
     was_narrowest: bool,
 }
 
+impl Place {
+    pub fn later_by(&self, time: Time) -> Self {
+        Self { sent_at: self.sent_at + time, ..*self }
+    }
+}
+
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: LEAST_BYTES, in_flight: 0, base: 0, progress_at: 0 }
+        Self { bytes: LEAST_BYTES, object_bytes: LEAST_BYTES, in_flight: 0, base: 0, progress_at: 0 }
     }
 }
 
 impl Window {
+    /// Bulk comes in bursts, from all workers at once, which would be over before a narrow window had grown.
+    pub fn for_bulk() -> Self {
+        Self { bytes: BULK_BYTES, object_bytes: BULK_BYTES, ..Self::default() }
+    }
+
     /// How long a put should take.
     fn target(&self) -> Time {
         (STORE_OVERDUE / 3).max(2 * self.base)
@@ -52,7 +68,7 @@ impl Window {
     /// The size of the next object, if there is room for one.
     pub fn room(&self, now: Time) -> Option<u64> {
         let width = self.width(now);
-        (self.in_flight < width).then_some(LEAST_BYTES.max(width / OBJECTS as u64))
+        (self.in_flight < width).then_some(width.min(self.object_bytes).max(width / OBJECTS as u64))
     }
 
     pub fn enter(&mut self, now: Time, bytes: u64) -> Place {
@@ -65,7 +81,7 @@ impl Window {
 
     /// The store has taken an object.
     pub fn leave(&mut self, now: Time, place: &Place) {
-        let taken = (now - place.sent_at).max(1);
+        let taken = now.saturating_sub(place.sent_at).max(1);
         self.base = self.base.min(taken);
         let (target, in_flight) = (self.target(), place.in_flight.max(self.in_flight));
         let in_target = |bytes: u64| (bytes as f64 * target as f64 / taken as f64) as u64;

@@ -76,13 +76,13 @@ impl Gatherer {
                     let (motion, answer) = self.add(offer, vec![bytes.into()], Some(charge));
                     self.keep_waiting(&mut stream, Some(motion), answer).await?
                 }
-                Ask::Turn => {
-                    turn = Some(self.keep_waiting(&mut stream, None, self.turns.take()).await?);
+                Ask::Turn(patience) => {
+                    turn = Some(self.keep_waiting(&mut stream, None, self.turns.take(patience)).await?);
                     Ok(Outcome::Done)
                 }
                 Ask::Pace => Ok(Outcome::Pace(self.pace())),
                 Ask::Confirm(name) => {
-                    let confirm = Box::pin(self.store.confirm_put(&name));
+                    let confirm = Box::pin(self.confirm(&name));
                     let confirmed = self.keep_waiting(&mut stream, Some(Motion::default()), confirm).await?;
                     self.note_outcome(confirmed.map(|()| Outcome::Done).map_err(|error| error.to_string()))
                 }
@@ -113,6 +113,12 @@ impl Gatherer {
                 }
             }
         }
+    }
+
+    /// Its calls are small, so their time shows how long urgent output waits at the store.
+    pub(super) async fn confirm(&self, name: &str) -> kahn_store::Result<()> {
+        let start = Instant::now();
+        self.store.confirm_put(name).await.inspect(|()| self.turns.note_small_calls(start.elapsed()))
     }
 
     /// How long a put of gathered bytes would take now.

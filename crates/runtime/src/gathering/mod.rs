@@ -24,12 +24,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use kahn_core::io::{Gathering, LARGEST_GATHERED, Stored};
+use kahn_core::io::{CHECKPOINT_PATIENCE, Gathering, LARGEST_GATHERED, Stored};
 use kahn_protocol::budget::Budget;
 use kahn_protocol::control::Gatherers;
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
-use kahn_store::{ReadBack, Store};
+use kahn_protocol::time::Time;
+use kahn_store::{ReadBack, Store, Urgency};
 use kahn_transport::Streams;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
@@ -43,8 +44,8 @@ use self::offers::Offers;
 enum Ask {
     /// The bytes follow.
     Gather(Offer),
-    /// For a large put. It lasts until the next question on this connection, or its end.
-    Turn,
+    /// For a large put. It lasts until the next question on this connection, or its end. See [`Gathering::patience`].
+    Turn(Duration),
     /// See [`Store::confirm_put`].
     Confirm(String),
     /// How long its puts take now.
@@ -97,16 +98,17 @@ impl Puts {
         gathering: Option<Gathering>,
     ) -> Result<Stored> {
         let alone = Box::pin(put_alone(&self.store, &name, chunks.clone(), is_read_back));
-        let Some(Gathering { by, group, window }) = gathering else { return alone.await };
+        let Some(Gathering { by, group, window, patience }) = gathering else { return alone.await };
         let length = chunks.iter().map(Bytes::len).sum::<usize>() as u64;
         if length > LARGEST_GATHERED {
-            let put = self.store.put_unique_unconfirmed(&name, chunks, read_back(is_read_back));
-            let object = self.put_in_turn(by, Box::pin(put)).await?;
-            return Ok(Stored { object, start: 0, object_bytes: length, overtaken: None });
+            let urgency = if patience == 0 { Urgency::Urgent } else { Urgency::Patient };
+            let put = self.store.put_unique_unconfirmed(&name, chunks, read_back(is_read_back), urgency);
+            let (object, queued) = self.put_in_turn(by, patience, Box::pin(put)).await?;
+            return Ok(Stored { object, start: 0, object_bytes: length, overtaken: None, queued });
         }
         let window = Duration::from_nanos(window);
         let offer = Offer { name: name.clone(), group, window, is_read_back, length: length as u32 };
-        match Box::pin(self.gather(by, offer, chunks)).await {
+        match Box::pin(self.gather(by, offer, chunks, patience == 0)).await {
             Some(stored) => Ok(stored),
             None => alone.await,
         }
@@ -117,7 +119,13 @@ impl Puts {
     }
 
     /// Has the first gatherer put the bytes, or the second if that is sooner.
-    async fn gather(&self, by: Gatherers, offer: Offer, chunks: Vec<Bytes>) -> Option<Stored> {
+    async fn gather(
+        &self,
+        by: Gatherers,
+        offer: Offer,
+        chunks: Vec<Bytes>,
+        is_urgent: bool,
+    ) -> Option<Stored> {
         let (mut sound, put_at) = (self.sound(by), Instant::now() + offer.window);
         let (first, second) = (sound.next()?, sound.next());
         let mut usual = pin!(self.offer(first, offer.clone(), chunks.clone()));
@@ -128,8 +136,7 @@ impl Puts {
         });
         tokio::select! { biased;
             stored = &mut usual => return if stored.is_some() { stored } else { other.await },
-            // A checkpoint can wait.
-            () = self.until_quicker(second, put_at), if !offer.is_read_back => {}
+            () = self.until_quicker(second, put_at), if is_urgent => kahn_store::count_repeat(offer.length as usize),
         }
         tokio::select! { biased;
             Some(stored) = usual => Some(stored),
@@ -170,33 +177,42 @@ impl Puts {
     /// Puts an object under this very name.
     pub async fn put_named(&self, name: String, chunks: Vec<Bytes>, by: Option<Gatherers>) -> Result<()> {
         let Some(by) = by else { return Ok(self.store.put(&name, chunks).await?) };
-        let put = async { self.store.put_unconfirmed(&name, chunks).await.map(|()| name.clone()) };
-        self.put_in_turn(by, Box::pin(put)).await.map(drop)
+        let put = async {
+            self.store.put_unconfirmed(&name, chunks, Urgency::Patient).await.map(|()| name.clone())
+        };
+        self.put_in_turn(by, CHECKPOINT_PATIENCE, Box::pin(put)).await.map(drop)
     }
 
-    /// Makes a put that gives its object's name, and has that confirmed. Another machine may see a directory's files late.
+    /// Makes a put that gives its object's name, and has that confirmed. Also returns how long it waited for its turn.
+    /// Another machine may see a directory's files late.
     async fn put_in_turn(
         &self,
         by: Gatherers,
+        patience: Time,
         put: impl Future<Output = kahn_store::Result<String>>,
-    ) -> Result<String> {
-        let (object, is_confirmed) = match self.sound(by).next().filter(|_| self.store.is_bucket()) {
+    ) -> Result<(String, Time)> {
+        let (patience, start) = (Duration::from_nanos(patience), Instant::now());
+        let put = async {
+            let queued = start.elapsed().as_nanos() as Time;
+            put.await.map(|object| (object, queued))
+        };
+        let (done, is_confirmed) = match self.sound(by).next().filter(|_| self.store.is_bucket()) {
             None => (put.await?, false),
             Some(by) if by.id == self.id => {
-                let (turn, object) = (self.gatherer.turns.take().await, put.await?);
+                let (turn, done) = (self.gatherer.turns.take(patience).await, put.await?);
                 turn.finish();
-                (object, false)
+                (done, false)
             }
             Some(by) => {
-                let (turn, object) = (self.offers.take_turn(by).await, put.await?);
-                let confirmed = self.offers.ask(by, turn, Ask::Confirm(object.clone()), vec![]).await;
-                (object, confirmed.is_some())
+                let (turn, done) = (self.offers.take_turn(by, patience).await, put.await?);
+                let confirmed = self.offers.ask(by, turn, Ask::Confirm(done.0.clone()), vec![]).await;
+                (done, confirmed.is_some())
             }
         };
         if !is_confirmed {
-            Box::pin(self.store.confirm_put(&object)).await?;
+            Box::pin(self.gatherer.confirm(&done.0)).await?;
         }
-        Ok(object)
+        Ok(done)
     }
 }
 
@@ -208,5 +224,5 @@ async fn put_alone(store: &Store, name: &str, chunks: Vec<Bytes>, is_read_back: 
     let read_back = read_back(is_read_back);
     let object_bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
     let object = store.put_unique(name, chunks, read_back).await?;
-    Ok(Stored { object, start: 0, object_bytes, overtaken: None })
+    Ok(Stored { object, start: 0, object_bytes, overtaken: None, queued: 0 })
 }

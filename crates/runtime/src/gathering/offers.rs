@@ -60,8 +60,8 @@ impl Offers {
     }
 
     /// The turn lasts until the connection is dropped, or used for a question.
-    pub async fn take_turn(&self, to: Contact) -> Option<Resumable> {
-        self.exchange(to, None, Ask::Turn, vec![]).await.map(|(stream, _)| stream)
+    pub async fn take_turn(&self, to: Contact, patience: Duration) -> Option<Resumable> {
+        self.exchange(to, None, Ask::Turn(patience), vec![]).await.map(|(stream, _)| stream)
     }
 
     async fn exchange(

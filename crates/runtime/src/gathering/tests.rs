@@ -71,7 +71,7 @@ async fn objects_with(first: Health, second: Health) -> (usize, usize) {
         let store = store.clone();
         puts.spawn(async move {
             let bytes = Bytes::from(vec![worker.id as u8; 1 + worker.id as usize]);
-            let gathering = Gathering { by, group: "out/".into(), window: SECOND };
+            let gathering = Gathering { by, group: "out/".into(), window: SECOND, patience: 0 };
             let put = worker.put(format!("out/{}", worker.id), vec![bytes.clone()], false, Some(gathering));
             let Stored { object, start, overtaken, .. } = put.await.unwrap();
             assert_eq!(store.get_range(&object, start..start + bytes.len() as u64).await.unwrap(), bytes);

@@ -243,6 +243,7 @@ impl World<'_> {
                     start,
                     object_bytes: bytes.len() as u64,
                     overtaken: None,
+                    queued: 0,
                 });
             }
             Request::Twin { names } => {

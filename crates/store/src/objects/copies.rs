@@ -11,6 +11,7 @@ use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -19,8 +20,10 @@ use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutOptions, PutPayload};
 use tokio::time::{sleep, timeout};
 
+use super::attempts::Attempts;
 use super::errors::{Absence, convert, passing};
 use super::{Objects, timeouts};
+use crate::endpoints::Timeouts;
 use crate::error::{Kind, optional};
 use crate::{Error, ReadBack, Result, files, s3};
 
@@ -28,6 +31,8 @@ use crate::{Error, ReadBack, Result, files, s3};
 const UNCACHED_BYTES: usize = 1 << 20;
 /// The server is given time to copy this much.
 const COPIED_BYTES: u64 = 64 << 20;
+/// A store that is merely busy takes a large put sooner.
+const PATIENT_DELAY: Duration = Duration::from_secs(2);
 
 impl Objects {
     pub async fn put(&self, name: &str, chunks: Vec<Bytes>) -> Result<()> {
@@ -51,24 +56,24 @@ impl Objects {
             return self.put_again(&name, chunks).await.map(|()| name);
         }
         let ((_, place), payload) = (self.locate(name)?, PutPayload::from_iter(chunks));
-        let (timeouts, options) =
-            (timeouts("put", payload.content_length() as u64), checked(&payload).await?);
-        let tried = Mutex::new(Vec::new());
-        let attempt = |server| {
-            let (name, payload, options) = (fresh_name(), payload.clone(), options.clone());
-            let (key, _) = self.locate(&name).expect("its start is a valid name");
-            tried.lock().expect("no holder panics").push((name.clone(), key.clone()));
+        let (timeouts, options) = (self.put_timeouts(&payload), checked(&payload).await?);
+        let (tried, attempts) = (Mutex::new(Vec::new()), Attempts::new(self, payload.content_length()));
+        let put = |server, key: Path| {
+            let (payload, options) = (payload.clone(), options.clone());
+            tried.lock().expect("no holder panics").push(key.clone());
             async move {
                 ObjectStore::put_opts(server, &key, payload, options).await?;
                 if read_back == ReadBack::Soon {
                     confirm_readable(server, &key).await?;
                 }
-                Ok(name)
+                Ok(key)
             }
         };
+        let fresh_key = || self.locate(&fresh_name()).expect("its start is a valid name").0;
+        let attempt = |server| attempts.make(server, fresh_key, put);
         let winner = self.unjamming(payload.content_length(), self.call(&place, timeouts, attempt)).await?;
         let tried = tried.into_inner().expect("no holder panics");
-        for (_, loser) in tried.into_iter().filter(|(name, _)| *name != winner) {
+        for loser in tried.into_iter().filter(|key| *key != winner) {
             let (objects, place) = (self.clone(), place.clone());
             // It may yet arrive. One that this misses stays until its job is removed.
             tokio::spawn(async move {
@@ -76,7 +81,7 @@ impl Objects {
                 objects.delete_key(&loser, &place).await
             });
         }
-        Ok(winner)
+        Ok(format!("{name}.{}", winner.extension().expect("it ends in a number")))
     }
 
     /// Gives an object's bytes a second name, unless that is taken. They don't pass through this process.
@@ -103,7 +108,7 @@ impl Objects {
 
     async fn put_copy(&self, path: &Path, place: &str, chunks: Vec<Bytes>, is_unused: bool) -> Result<()> {
         let payload = PutPayload::from_iter(chunks);
-        let timeouts = timeouts("put", payload.content_length() as u64);
+        let timeouts = self.put_timeouts(&payload);
         if let Some(file) = self.local_path(path) {
             let held = self.hold().await?;
             let put = |server: &s3::Server| {
@@ -127,10 +132,28 @@ impl Objects {
             return Ok(());
         }
         let (is_unused, options) = (AtomicBool::new(is_unused), checked(&payload).await?);
-        let attempt = |server| {
-            put_new_key(server, path, payload.clone(), options.clone(), is_unused.swap(false, Relaxed))
+        let put = |server, spare| {
+            put_new_key(
+                server,
+                (path, spare),
+                payload.clone(),
+                options.clone(),
+                is_unused.swap(false, Relaxed),
+            )
         };
+        let attempts = Attempts::new(self, payload.content_length());
+        let attempt = |server| attempts.make(server, || spare_key(path), put);
         self.unjamming(payload.content_length(), self.call(place, timeouts, attempt)).await
+    }
+
+    /// The same objects, for puts that are repeated only once they are surely stuck.
+    pub fn patient(&self) -> Self {
+        Self { is_patient: true, ..self.clone() }
+    }
+
+    fn put_timeouts(&self, payload: &PutPayload) -> Timeouts {
+        let least_delay = if self.is_patient { PATIENT_DELAY } else { Duration::ZERO };
+        Timeouts { least_delay, ..timeouts("put", payload.content_length() as u64) }
     }
 
     fn unsettled(&self) -> MutexGuard<'_, HashSet<Path>> {
@@ -155,7 +178,7 @@ impl Objects {
             let spare = self.spares(&path, &place).await?.pop();
             spare.map(drop).ok_or_else(|| Error::new(Kind::NotFound, &place, "not found"))
         };
-        Ok(optional(either_copy(self.find_key(&path, &place), spare).await)?.is_some())
+        Ok(optional(either_copy(self.find_key(&path, &place, Duration::ZERO), spare).await)?.is_some())
     }
 
     pub async fn delete(&self, name: &str) -> Result<()> {
@@ -184,7 +207,7 @@ pub(super) async fn checked(payload: &PutPayload) -> Result<PutOptions> {
 
 async fn put_new_key(
     server: &dyn ObjectStore,
-    path: &Path,
+    (path, spare): (&Path, Path),
     payload: PutPayload,
     options: PutOptions,
     is_plain_key_unused: bool,
@@ -202,7 +225,6 @@ async fn put_new_key(
             }
         }
     }
-    let spare = spare_key(path);
     server.put_opts(&spare, payload, options).await?;
     confirm_readable(server, &spare).await
 }
@@ -247,7 +269,6 @@ pub(super) fn spare_folder(path: &Path) -> Path {
 #[cfg(test)]
 mod tests {
     use std::future::pending;
-    use std::time::Duration;
 
     use super::*;
 

@@ -1,5 +1,6 @@
 //! Immutable objects in a directory or a bucket.
 
+mod attempts;
 mod copies;
 mod descriptor;
 mod errors;
@@ -43,6 +44,7 @@ pub fn timeouts(call: &'static str, bytes: u64) -> Timeouts {
         give_up: Duration::from_secs(30) + Duration::from_micros(bytes),
         kind: Some((call, (bytes >> 17).max(1).ilog2())),
         may_stretch: call == "put",
+        least_delay: Duration::ZERO,
     }
 }
 
@@ -59,6 +61,7 @@ pub struct Objects {
     unsettled: Arc<Mutex<HashSet<Path>>>,
     /// How many have gone with their folders.
     removed: Arc<AtomicU64>,
+    is_patient: bool,
     /// Why they are out of reach, if they are not even tried.
     pub absence: Option<Error>,
 }
@@ -82,7 +85,18 @@ impl Objects {
         };
         let servers = Arc::new(Endpoints::new(servers, Role::Gateway).greeted_by(greeting));
         let (jam, (unsettled, removed)) = (Jam::new(&prefix).into(), Default::default());
-        Ok(Self { servers, jam, prefix, place, directory, anchor: None, unsettled, removed, absence: None })
+        Ok(Self {
+            servers,
+            jam,
+            prefix,
+            place,
+            directory,
+            anchor: None,
+            unsettled,
+            removed,
+            is_patient: false,
+            absence: None,
+        })
     }
 
     /// From now on, calls fail while the directory is not that store's.
@@ -98,15 +112,10 @@ impl Objects {
 
     pub fn within(&self, folder: &str) -> Self {
         Self {
-            servers: self.servers.clone(),
-            jam: self.jam.clone(),
             prefix: self.prefix.clone().join(folder),
             place: self.place(folder),
             directory: self.directory.as_ref().map(|directory| directory.join(folder)),
-            anchor: self.anchor.clone(),
-            unsettled: self.unsettled.clone(),
-            removed: self.removed.clone(),
-            absence: self.absence.clone(),
+            ..self.clone()
         }
     }
 
@@ -197,8 +206,8 @@ impl Objects {
     }
 
     /// Fails unless a key is there. One that a dead server has locked is given up as a stalled download is.
-    pub async fn find_key(&self, path: &Path, place: &str) -> Result<()> {
-        let timeouts = Timeouts { give_up: SILENCE, may_stretch: true, ..timeouts("get", 0) };
+    pub async fn find_key(&self, path: &Path, place: &str, least_delay: Duration) -> Result<()> {
+        let timeouts = Timeouts { give_up: SILENCE, may_stretch: true, least_delay, ..timeouts("get", 0) };
         self.call_on_key(place, timeouts, Absence::Believed, |server| server.head(path)).await.map(drop)
     }
 

@@ -5,6 +5,8 @@
 //!
 //! The design is explained in `journal/measurements/why-the-night-fell-behind.md`.
 
+use std::time::Duration;
+
 use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
@@ -13,13 +15,12 @@ use object_store::path::Path;
 use tokio::time::timeout;
 
 use super::copies::{checked, spare_folder};
-use super::{Objects, timeouts};
+use super::{Objects, SILENCE, timeouts};
 use crate::Result;
 use crate::endpoints::SHORTEST_DELAY;
 
 /// The smallest erasure set. A store of no more servers has every key on all of them.
 const SERVERS_OF_A_KEY: usize = 4;
-const MOST_KEYS: usize = 4;
 
 impl Objects {
     /// Puts the object as usual, and at its other keys if they take it soon. No put goes on after this returns.
@@ -39,17 +40,29 @@ impl Objects {
     pub async fn find_spread(&self, name: &str, first: usize) -> Option<usize> {
         let (path, place) = self.locate(name).ok()?;
         let keys = self.spread_keys(path);
-        find_any(keys.len(), first, |number| self.find_key(&keys[number], &place)).await
+        // Another key is better than the same one again.
+        let least_delay = if keys.len() > 1 { SILENCE } else { Duration::ZERO };
+        find_any(keys.len(), first, |number| self.find_key(&keys[number], &place, least_delay)).await
+    }
+
+    /// So many keys all lie on one server less than once in 250 times, if any need not.
+    pub(super) fn keys_for_a_quick_one(&self) -> usize {
+        match self.servers.all().len().div_ceil(SERVERS_OF_A_KEY) {
+            1 => 1,
+            2 => 8,
+            3 => 6,
+            _ => 4,
+        }
     }
 
     fn spread_keys(&self, path: Path) -> Vec<Path> {
-        let count = self.servers.all().len().div_ceil(SERVERS_OF_A_KEY).min(MOST_KEYS);
-        let spares = (1..count).map(|number| spare_folder(&path).join(number.to_string()));
+        let spares =
+            (1..self.keys_for_a_quick_one()).map(|number| spare_folder(&path).join(number.to_string()));
         [path.clone()].into_iter().chain(spares).collect()
     }
 }
 
-/// Begins another look whenever one fails or is late. An object that has been deleted is not awaited at its slow keys.
+/// Begins all the other looks once the first fails or is late. An object that has been deleted is not awaited at its slow keys.
 async fn find_any<Look: Future<Output = Result<()>>>(
     count: usize,
     first: usize,
@@ -57,7 +70,8 @@ async fn find_any<Look: Future<Output = Result<()>>>(
 ) -> Option<usize> {
     let (mut looks, mut asked, mut is_denied) = (FuturesUnordered::new(), 0, false);
     loop {
-        if asked < count {
+        let wanted = if asked == 0 { 1 } else { count };
+        while asked < wanted {
             let number = (first + asked) % count;
             let found = look(number);
             looks.push(async move { found.await.map(|()| number) });
@@ -74,8 +88,6 @@ async fn find_any<Look: Future<Output = Result<()>>>(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::time::{Instant, sleep};
 
     use super::*;
@@ -94,7 +106,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_or_missing_key_hides_no_quick_one() {
         let keys = [(9000, true), (10, false), (10, true)];
-        assert_eq!(find(&keys, 0).await, (Some(2), 270));
+        assert_eq!(find(&keys, 0).await, (Some(2), 260));
         assert_eq!(find(&keys, 2).await, (Some(2), 10));
     }
 

@@ -77,7 +77,7 @@ async fn a_refusal_may_pass_and_says_whose_it_is() {
 async fn a_throttled_head_is_known_by_its_status_alone() {
     let (bucket, _) = bucket_with_reply(503, "", "").await;
     let (path, place) = bucket.locate("a").unwrap();
-    assert!(bucket.find_key(&path, &place).await.unwrap_err().is_throttled());
+    assert!(bucket.find_key(&path, &place, Duration::ZERO).await.unwrap_err().is_throttled());
 }
 
 #[tokio::test]
