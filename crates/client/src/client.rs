@@ -1,5 +1,6 @@
 //! Following the log, and appending to it.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
@@ -11,6 +12,7 @@ use kahn_protocol::ledger::{self, Change, Extent, Job, JobChange, Ledger, LogTai
 use kahn_protocol::limits::LEADER_ABSENCE;
 use kahn_store::{Patience, Share, Store, Tail};
 
+use crate::stand_in::StandIn;
 use crate::{bad_input, opening_error};
 
 /// A busy log is taken in batches.
@@ -42,6 +44,7 @@ pub struct Client {
     pub(crate) log_trouble: Option<String>,
     /// Ends when output may be handed over.
     pub(crate) noted: Shared<BoxFuture<'static, ()>>,
+    pub(crate) stand_in: Option<Arc<dyn StandIn>>,
 }
 
 impl Client {
@@ -93,6 +96,7 @@ impl Client {
             offers_workers: false,
             log_trouble: None,
             noted: ready(()).boxed().shared(),
+            stand_in: None,
         };
         client.refresh().await?;
         Ok(client)

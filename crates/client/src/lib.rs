@@ -30,6 +30,7 @@ mod mending;
 mod output;
 mod removal;
 mod settings;
+mod stand_in;
 mod status;
 mod stopping;
 #[cfg(test)]
@@ -46,6 +47,7 @@ pub use kahn_protocol::ledger;
 pub use mending::Consent;
 pub use output::Selection;
 pub use removal::name_of_remains;
+pub use stand_in::StandIn;
 pub use status::{NO_WORKER, SinkStatus, StallStatus, Status, StopStatus};
 pub use stopping::{Shortfall, Shortfalls};
 

@@ -158,11 +158,19 @@ impl Read {
     }
 
     /// Returns each segment's bytes, or why they are damaged.
-    async fn fetch(self, store: Store, patience: Patience) -> Result<Vec<(Segment, Result<Bytes, String>)>> {
+    async fn fetch(
+        self,
+        store: Store,
+        patience: Patience,
+        late_read: impl Future<Output = Option<Bytes>>,
+    ) -> Result<Vec<(Segment, Result<Bytes, String>)>> {
         let Self { object, range: whole, segments } = self;
         let fetched = match segments.iter().all(|(.., copy)| copy.is_some()) {
             true => Ok(Bytes::new()),
-            false => patience.for_object().retry(|| store.get_range(&object, whole.clone())).await,
+            false => tokio::select! { biased;
+                read = patience.for_object().retry(|| store.get_range(&object, whole.clone())) => read,
+                Some(bytes) = late_read => Ok(bytes),
+            },
         };
         let fetched = match fetched.with_context(|| format!("the object {object} cannot be read")) {
             Err(error) if is_damage(&error) => Err(format!("{error:#}")),
@@ -250,8 +258,9 @@ impl Client {
                         unasked = unasked.saturating_sub(selected.sum());
                         let length = read.memory();
                         bytes_ahead += length;
-                        ahead
-                            .push_back((length, tokio::spawn(read.fetch(self.store.clone(), self.patience))));
+                        let late_read = self.late_read(&read.object, read.range.clone());
+                        let fetch = read.fetch(self.store.clone(), self.patience, late_read);
+                        ahead.push_back((length, tokio::spawn(fetch)));
                     }
                     Err(cause) => _ = progress.lost_chapter.get_or_insert(cause),
                 }

@@ -319,4 +319,6 @@ pub struct StationStatus {
     pub known_to: u64,
     /// As [`Gaps::bytes`].
     pub gap_bytes: u64,
+    /// The gaps in the last seconds that it has released as the owner, and the length of those seconds, in bytes.
+    pub recent_gaps: (u64, u64),
 }

@@ -44,7 +44,7 @@ fn without_unknowns<S: Serializer>(sources: &BTreeMap<String, Progress>, to: S) 
         trimmed: u64,
     }
     to.collect_map(sources.iter().map(
-        |(name, &Progress { durable, ended, gap_bytes, lost_bytes, trimmed, is_unknown })| {
+        |(name, &Progress { durable, ended, gap_bytes, lost_bytes, trimmed, is_unknown, .. })| {
             (name, Known { durable: (!is_unknown).then_some(durable), ended, gap_bytes, lost_bytes, trimmed })
         },
     ))

@@ -205,7 +205,7 @@ pub struct StoreAccess {
     pub latency: Time,
     /// The number of the last [`Control::TryRead`] that worked.
     pub has_read: Option<u64>,
-    /// A gatherer that another has just overtaken.
+    /// A gatherer that its second keeps overtaking.
     pub overtaken: Option<WorkerId>,
 }
 
@@ -377,6 +377,8 @@ pub enum Question {
     },
     /// Which workers are leaving.
     Going,
+    /// Which workers may have gathered recent output.
+    Gatherers,
 }
 
 /// The answer to a [`Question`].
@@ -390,6 +392,8 @@ pub enum Answer {
     Why(Why),
     /// To [`Question::Going`]: for each live worker, whether it is leaving or has just been allowed to.
     Going(BTreeMap<SocketAddr, bool>),
+    /// To [`Question::Gatherers`].
+    Gatherers(Vec<Contact>),
 }
 
 /// The cluster now.

@@ -5,15 +5,18 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
+use bytes::Bytes;
 use kahn_protocol::control::{Answer, Control, Overview, Question, Why};
 use kahn_protocol::ledger::WorkerId;
 use kahn_protocol::plan::Contact;
 use kahn_store::Store;
 use kahn_transport::{Credentials, End, Resumable, Streams};
 
+use crate::gathering::fetch_recent;
 use crate::links;
 use crate::wire::{self, Greeting};
 
@@ -66,6 +69,17 @@ pub async fn going(store: &Store, leader: Contact) -> Result<BTreeMap<SocketAddr
         bail!("the wrong answer came")
     };
     Ok(going)
+}
+
+/// These bytes of an object of output, if it is so new that its gatherer still has them.
+pub async fn recent_output(
+    store: &Store,
+    leader: Contact,
+    object: String,
+    range: Range<u64>,
+) -> Option<Bytes> {
+    let Ok(Answer::Gatherers(gatherers)) = ask(store, leader, Question::Gatherers).await else { return None };
+    fetch_recent(store.credentials(), gatherers, object, range).await
 }
 
 /// Has a worker hand its work over, and waits until it has exited.

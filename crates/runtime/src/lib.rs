@@ -26,7 +26,7 @@ mod upkeep;
 mod wire;
 mod worker;
 
-pub use ask::{LeaderGone, drain, going, may_leave, overview, why};
+pub use ask::{LeaderGone, drain, going, may_leave, overview, recent_output, why};
 pub use kahn_core::reservations;
 pub use kahn_protocol::budget::memory_for;
 pub use kahn_protocol::control::{Overview, Why, WorkerView};

@@ -183,6 +183,7 @@ impl<Server> Endpoints<Server> {
                     continue;
                 }
                 () = any.still_for(last_asked_at, delay), if !overdue => {
+                    tracing::debug!(place, kind = ?timeouts.kind, asked, taken = ?start.elapsed(), "a call is late");
                     (overdue, may_ask, late_at) = (true, !is_gateway, Instant::now());
                     if is_gateway && asked % 2 == 0 {
                         delay = (2 * delay).min(trial_time).max(delay);
@@ -218,6 +219,9 @@ impl<Server> Endpoints<Server> {
                     return Err(error);
                 }
                 answer => {
+                    if late_at > start {
+                        tracing::debug!(place, asked, taken = ?start.elapsed(), "a late call is answered");
+                    }
                     match has_repeated && has_overtaken(start, asked_at) {
                         true => repeats.give_back(paid + 1),
                         false => repeats.note_success(),
@@ -290,14 +294,18 @@ impl<Server> Endpoints<Server> {
         timeouts.kind.and_then(|kind| self.standing().latencies.get(&kind).copied())
     }
 
-    /// A backlog brings sizes that have not been timed, and they take no less than smaller ones.
+    /// A backlog brings sizes that have not been timed. They take no less than smaller ones, and no more for each byte.
     fn first_delay(&self, timeouts: Timeouts) -> Duration {
         let standing = self.standing();
-        let is_smaller =
-            |(call, size): CallKind| timeouts.kind.is_some_and(|own| own.0 == call && size < own.1);
-        let smaller = standing.latencies.iter().filter(|&(&kind, _)| is_smaller(kind));
-        let longest = smaller.map(|(_, latency)| 2 * latency.second_try_after()).max().unwrap_or_default();
-        longest.min(timeouts.give_up / 3).max(timeouts.ask_another)
+        let smaller = standing.latencies.iter().filter_map(|(&(call, size), latency)| {
+            let (_, own) = timeouts.kind.filter(|own| own.0 == call && size < own.1)?;
+            Some((2 * latency.second_try_after(), own - size))
+        });
+        let longest = smaller.clone().map(|(delay, _)| delay).max().unwrap_or_default();
+        let scaled = smaller.map(|(delay, doublings)| delay.saturating_mul(1 << doublings)).min();
+        let guess =
+            scaled.map_or(timeouts.ask_another, |it| it.max(SHORTEST_DELAY).min(timeouts.ask_another));
+        longest.min(timeouts.give_up / 3).max(guess)
     }
 
     /// Puts that share too slow a link would otherwise all be given up, begun again, and never end.

@@ -369,6 +369,7 @@ fn total<'a>(sources: impl Iterator<Item = &'a Progress>) -> Progress {
         gap_bytes: sum.gap_bytes + source.gap_bytes,
         lost_bytes: sum.lost_bytes + source.lost_bytes,
         trimmed: sum.trimmed + source.trimmed,
+        recent_gaps: None,
     };
     sources.copied().reduce(add).unwrap_or_default()
 }

@@ -48,14 +48,15 @@ impl Loss {
         let lossy = now.journal.iter().flatten().filter(|(_, progress)| progress.gap_bytes > 0);
         let mut losses = Vec::from_iter(lossy.map(|(source, now)| {
             let before = before.map(|before| before.get(source).copied().unwrap_or_default());
+            let since = |before: Progress| {
+                (now.gap_bytes.saturating_sub(before.gap_bytes), now.durable.saturating_sub(before.durable))
+            };
+            let recent = before.map(since).or(now.recent_gaps).filter(|&(_, length)| length > 0);
             Self {
                 source: source.clone(),
                 gap_bytes: now.gap_bytes,
                 part: now.gap_bytes as f64 / now.durable as f64,
-                recent_part: before.filter(|before| now.durable > before.durable).map(|before| {
-                    now.gap_bytes.saturating_sub(before.gap_bytes) as f64
-                        / (now.durable - before.durable) as f64
-                }),
+                recent_part: recent.map(|(gaps, length)| gaps as f64 / length as f64),
             }
         }));
         let weight = |loss: &Self| loss.losing().map_or(loss.part, |part| 1.0 + part);

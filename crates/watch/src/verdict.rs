@@ -126,7 +126,8 @@ impl Sample {
         Self { time, lag, usage, holdups, unsaved_seconds, journal, ..Self::default() }
     }
 
-    /// Whether a verdict needs an earlier sample. The leader keeps the trend of a lag that sinks measure.
+    /// Whether a verdict needs an earlier sample. The leader keeps the trend of a lag that sinks measure, and holders that
+    /// of antennas' gaps.
     pub fn needs_trend(&self, job: &Job) -> bool {
         self.may_be_losing() || Behind::measured(job, self).is_none() && self.may_be_late(job)
     }
@@ -141,7 +142,7 @@ impl Sample {
     }
 
     fn may_be_losing(&self) -> bool {
-        self.sources().any(|source| source.gap_bytes > 0 && !source.ended)
+        self.sources().any(|source| source.gap_bytes > 0 && !source.ended && source.recent_gaps.is_none())
     }
 
     fn may_be_late(&self, job: &Job) -> bool {
@@ -374,7 +375,7 @@ fn lack_of_listeners(now: &Sample) -> Option<Finding> {
 }
 
 fn loss(now: &Sample, earlier: Option<&Sample>) -> Option<Finding> {
-    let losses = Loss::all(now, Some(earlier?));
+    let losses = Loss::all(now, earlier);
     let losing =
         Vec::from_iter(losses.iter().filter_map(|loss| Some((now.name(&loss.source), loss.losing()?))));
     let describe = |(name, part): &(String, f64)| match part {

@@ -39,21 +39,11 @@ with Cluster() as site:
     checkpoints = lambda: set(store.glob("objects/jobs/*/checkpoints/*"))
 
     time.sleep(5)
-    for attempt in range(1, TRIES + 1):
+    attempt = 0
+    while attempt < TRIES:
         site.start(1, memory="256MiB")
-        # The gatherer must be the job's other worker. One that is killed is replaced.
-        while True:
-            workers, victim = site.status("job")["workers"], site.host("job", "out")
-            listed = json.loads(site.ask("workers", "--json").stdout)["workers"]
-            gathering = next(it["address"] for it in listed if it["is_gatherer"])
-            assert leader not in workers
-            if gathering in workers and gathering != victim:
-                break
-            if gathering != leader:
-                end(site.workers[gathering])
-                site.start(1, memory="256MiB")
-            time.sleep(3)
-        gatherer = site.workers[gathering]
+        workers, victim = site.status("job")["workers"], site.host("job", "out")
+        assert leader not in workers
         for _ in range(2):
             seen = checkpoints()
             comes_true(lambda: checkpoints() - seen, 6, 0.02)
@@ -61,6 +51,13 @@ with Cluster() as site:
         seen = early_objects()
         end(site.workers[victim])
         comes_true(lambda: early_objects() - seen, 3, 0.002)
+        listed = json.loads(site.ask("workers", "--json").stdout)["workers"]
+        gathering = next(it["address"] for it in listed if it["is_gatherer"])
+        if gathering not in set(workers) - {victim}:
+            print("this try does not count, since the job's other worker does not gather")
+            time.sleep(5)
+            continue
+        attempt, gatherer = attempt + 1, site.workers[gathering]
         time.sleep(5 if CONTROL else 0)
         gatherer.send_signal(signal.SIGSTOP)
         time.sleep(0.2)

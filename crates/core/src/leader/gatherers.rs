@@ -1,7 +1,7 @@
 //! Which workers gather the others' small objects, and give the turns for large ones.
 //!
 //! All that those others save waits for a gatherer, so it must be on a quick machine. It keeps nothing, so it is replaced as
-//! soon as there is a better one: when its host withholds its cores, or another gatherer has overtaken it.
+//! soon as there is a better one: when its host withholds its cores, or another gatherer keeps overtaking it.
 //!
 //! The design is explained in `journal/decisions/urgent-output-first.md`.
 
@@ -27,7 +27,7 @@ const SLOW: f64 = 0.7;
 #[derive(Default)]
 pub(super) struct Gathering {
     /// Each stands in for the one before it. There are two even if one has all the work.
-    chosen: Vec<Contact>,
+    pub chosen: Vec<Contact>,
     /// How many have workers of their own.
     needed: usize,
     slow_at: BTreeMap<WorkerId, Time>,

@@ -50,8 +50,8 @@ pub(super) struct Access {
     /// The read under way for the leader, with its number, and the number of the last that worked.
     reading: Option<(Ticket, u64)>,
     has_read: Option<u64>,
-    /// The gatherer that was last overtaken, and when.
-    pub overtaken: Option<(WorkerId, Time)>,
+    /// The gatherer that has been overtaken with all urgent output during this time.
+    overtaken: Option<(WorkerId, Range<Time>)>,
 }
 
 /// As much of a read as another worker can make without reserving memory.
@@ -103,6 +103,10 @@ impl Access {
     pub fn status(&self, now: Time) -> StoreAccess {
         let (is_served, waited) = (self.is_served(now), self.waiting_since.map(|since| now - since));
         let tried = self.trying_since.map_or(0, |since| now - since);
+        // Once may be the doing of a slow key.
+        let is_lasting = |(_, time): &(WorkerId, Range<Time>)| {
+            time.end >= time.start + HEARTBEAT && now < time.end + 2 * HEARTBEAT
+        };
         StoreAccess {
             is_served,
             is_prompt: is_served && self.was_prompt,
@@ -111,7 +115,7 @@ impl Access {
             tried,
             latency: self.latency.mean(),
             has_read: self.has_read,
-            overtaken: self.overtaken.filter(|&(_, at)| now < at + 2 * HEARTBEAT).map(|(id, _)| id),
+            overtaken: self.overtaken.clone().filter(is_lasting).map(|(id, _)| id),
         }
     }
 
@@ -132,6 +136,13 @@ impl Access {
             self.latency.note(now - asked_at);
             self.was_prompt = now - asked_at < SHORTEST_GAP;
         }
+    }
+
+    /// Urgent output is stored, perhaps by the second gatherer in place of this one.
+    pub fn note_gathered(&mut self, now: Time, overtaken: Option<WorkerId>) {
+        let since =
+            self.overtaken.take().filter(|(id, _)| Some(*id) == overtaken).map_or(now, |(_, it)| it.start);
+        self.overtaken = overtaken.map(|id| (id, since..now));
     }
 
     /// Asks for a turn, unless there has been an answer a moment ago.

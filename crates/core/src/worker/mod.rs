@@ -42,7 +42,7 @@ pub(crate) use self::outbox::{MOST_GROWTHS, awaits_commit, lasting_part};
 use self::restore::{Fetch, Restore};
 pub use self::states::Split;
 use self::upload::{Sent, Uploads};
-use crate::io::{Action, Io, QUIET_AFTER, Reply, Request, Requests, Stored, Ticket};
+use crate::io::{Action, Io, QUIET_AFTER, Reply, Request, Requests, Ticket};
 
 /// Memory comes back from other threads without a word, so a run that waits for it looks this often.
 const POLL: Time = 5 * MILLISECOND;
@@ -384,8 +384,10 @@ impl Worker {
             Purpose::Upload(sent) if sent.class != Class::Checkpoint => self.output_bytes += bytes,
             _ => self.checkpoint_bytes += bytes,
         }
-        if let Reply::Stored(Stored { overtaken: Some(gatherer), .. }) = reply {
-            self.access.overtaken = Some((gatherer, io.now));
+        if let (Purpose::Upload(Sent { class: Class::Prompt, .. }), Reply::Stored(stored)) =
+            (&purpose, &reply)
+        {
+            self.access.note_gathered(io.now, stored.overtaken);
         }
         if purpose.source().is_none() {
             self.access.note_answer(io.now, tried_at);

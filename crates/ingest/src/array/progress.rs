@@ -100,7 +100,7 @@ impl Array {
         let vouched = self.vouch(doubtful, &holders, cover).await?;
 
         let progress = |source: &str, &station: &Station| {
-            let StationStatus { released, gap_bytes, .. } = told(station);
+            let StationStatus { released, gap_bytes, recent_gaps, .. } = told(station);
             let (released, is_unknown) = match vouched.get(&station) {
                 Some(&(least, is_known)) => (offset(released.max(least)), !is_known),
                 None => (offset(released), false),
@@ -121,7 +121,15 @@ impl Array {
             let unlogged = if lost.iter().any(|&[_, to]| to > job.logged.to) { 0 } else { gap_bytes };
             let gap_bytes = unlogged + filled + job.logged.bytes.get(&station).unwrap_or(&0);
             let trimmed = job.needed.unwrap_or(durable).min(durable);
-            Progress { durable, ended, gap_bytes, lost_bytes: ledger::length(&lost), trimmed, is_unknown }
+            Progress {
+                durable,
+                ended,
+                gap_bytes,
+                lost_bytes: ledger::length(&lost),
+                trimmed,
+                is_unknown,
+                recent_gaps: Some(recent_gaps).filter(|_| !ended),
+            }
         };
         Ok(binding
             .stations

@@ -132,6 +132,7 @@ pub(super) fn by_station(holders: &BTreeMap<SocketAddr, HolderStatus>) -> BTreeM
     for (&station, one) in holders.values().flat_map(|holder| &holder.stations) {
         let all = stations.entry(station).or_default();
         all.current_in = all.current_in.or(one.current_in);
+        all.recent_gaps = all.recent_gaps.max(one.recent_gaps);
         all.oldest = all.oldest.into_iter().chain(one.oldest).min();
         (all.released, all.gap_bytes) = (all.released.max(one.released), all.gap_bytes.max(one.gap_bytes));
     }

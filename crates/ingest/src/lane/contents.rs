@@ -34,6 +34,9 @@ pub struct Progress {
     /// Whether more may be durable, since the workers that would know don't answer.
     #[serde(skip)]
     pub is_unknown: bool,
+    /// For an antenna that goes on: the gaps in its last seconds, and the length of those seconds, in bytes.
+    #[serde(skip)]
+    pub recent_gaps: Option<(u64, u64)>,
 }
 
 /// An object of a lane.

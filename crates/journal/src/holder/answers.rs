@@ -25,6 +25,9 @@ pub const DEAF_AFTER: Duration = Duration::from_secs(3);
 const LONGEST_DOUBT: Duration = Duration::from_secs(12);
 const LOADS_AT_ONCE: usize = 4;
 
+/// A status tells the gaps of so many.
+const RECENT_BLOCKS: Block = 20;
+
 impl<W: World> Holder<W> {
     /// Answers a request. The call may be dropped.
     pub async fn answer(&self, request: Request) -> Result<Reply> {
@@ -328,6 +331,9 @@ impl<W: World> Holder<W> {
             let holds = shelf.history.last().is_some_and(|last| last.holders.contains(&self.me));
             let oldest = (holds && within == HolderStatus::WITH_OLDEST).then(|| shelf.whole_from()).flatten();
             let gaps = shelf.gaps(state.plan.rate, within.clone());
+            let [from, to] = [released.saturating_sub(RECENT_BLOCKS), released]
+                .map(|it| state.plan.rate.positions(it).start);
+            let recent = shelf.current_in.map(|_| shelf.gaps(state.plan.rate, from..to));
             // The holders learn of a release with the next round.
             let is_untold = shelf.current_in.is_some_and(|epoch| shelf.released_in(epoch) < shelf.laps.1);
             StationStatus {
@@ -337,6 +343,7 @@ impl<W: World> Holder<W> {
                 laps: shelf.laps.0 - u64::from(is_untold),
                 known_to: gaps.known_to,
                 gap_bytes: gaps.bytes,
+                recent_gaps: recent.map_or((0, 0), |it| (it.bytes, it.known_to - from)),
             }
         };
         HolderStatus {

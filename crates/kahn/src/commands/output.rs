@@ -116,6 +116,11 @@ impl Cat {
         let write = |_, bytes: &[u8]| output.write(bytes);
         match self.follow {
             true => {
+                let store = client.store().clone();
+                client.read_late_output_with(move |leader, object, range| {
+                    let store = store.clone();
+                    Box::pin(async move { kahn_runtime::recent_output(&store, leader, object, range).await })
+                });
                 client.follow_output(&self.job.name, &selection, write).await?;
                 check_is_stored(&client, client.job(&self.job.name)?, &selection).await
             }

@@ -11,15 +11,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use kahn_core::io::{GATHERED_AT_ONCE, LARGEST_GATHERED, LONGEST_GATHERING, Stored};
 use kahn_protocol::budget::{Budget, Staged};
-use kahn_store::{Motion, Store};
+use kahn_store::{Motion, Store, Urgency};
 use kahn_transport::Resumable;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::pace::Pace;
+use super::recent::Recent;
 use super::turns::{Turn, Turns};
-use super::{Answer, Ask, LEAST_WAIT, Offer, Outcome, put_alone};
+use super::{Answer, Ask, LEAST_WAIT, Offer, Outcome, read_back};
 use crate::wire;
 
 pub(crate) struct Gatherer {
@@ -29,6 +30,7 @@ pub(crate) struct Gatherer {
     open: Mutex<HashMap<String, Batch>>,
     places: Semaphore,
     pace: Mutex<Pace>,
+    recent: Recent,
     pub(super) turns: Arc<Turns>,
     /// Whether its last call did. A store that is in reach may still take nothing from this worker.
     has_failed: AtomicBool,
@@ -53,6 +55,7 @@ impl Gatherer {
             open: Mutex::default(),
             places: Semaphore::new(GATHERED_AT_ONCE),
             pace: Mutex::default(),
+            recent: Recent::default(),
             turns: Turns::new(),
             has_failed: false.into(),
             reached_at: None.into(),
@@ -79,6 +82,9 @@ impl Gatherer {
                 Ask::Turn(patience) => {
                     turn = Some(self.keep_waiting(&mut stream, None, self.turns.take(patience)).await?);
                     Ok(Outcome::Done)
+                }
+                Ask::Recent(object, range) => {
+                    self.recent.get(&object, range).map(Outcome::Bytes).ok_or_else(String::new)
                 }
                 Ask::Pace => Ok(Outcome::Pace(self.pace())),
                 Ask::Confirm(name) => {
@@ -168,9 +174,24 @@ impl Gatherer {
         let _place = timeout(Duration::from_nanos(LONGEST_GATHERING), self.places.acquire()).await;
         let batch = self.open().remove(&first.group).expect("only this closes a batch");
         let start = self.lock_pace().begin();
-        let whole = put_alone(&self.store, &first.name, batch.chunks, first.is_read_back);
-        let whole = self.note_outcome(batch.motion.watch(whole).await.map_err(|error| format!("{error:#}")));
+        let put = async {
+            let (chunks, read_back) = (batch.chunks.clone(), read_back(first.is_read_back));
+            let object =
+                self.store.put_unique_unconfirmed(&first.name, chunks, read_back, Urgency::Urgent).await?;
+            self.confirm(&object).await?;
+            Ok::<_, kahn_store::Error>(Stored {
+                object,
+                start: 0,
+                object_bytes: batch.length,
+                overtaken: None,
+                queued: 0,
+            })
+        };
+        let whole = self.note_outcome(batch.motion.watch(put).await.map_err(|error| error.to_string()));
         self.lock_pace().end(start);
+        if let Some(whole) = whole.as_ref().ok().filter(|_| !first.is_read_back && self.store.is_bucket()) {
+            self.recent.keep(&self.budget, whole, &batch.chunks);
+        }
         for (start, sender) in batch.offers {
             _ = sender.send(whole.clone().map(|whole| Outcome::Stored(Stored { start, ..whole })));
         }

@@ -13,11 +13,13 @@
 mod gatherer;
 mod offers;
 mod pace;
+mod recent;
 #[cfg(test)]
 mod tests;
 mod turns;
 
 use std::future::pending;
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -37,6 +39,7 @@ use tokio::time::{Instant, sleep_until};
 
 pub(crate) use self::gatherer::Gatherer;
 use self::offers::Offers;
+pub(crate) use self::recent::fetch as fetch_recent;
 
 /// What a gatherer is asked. It is answered by an [`Answer`] in a `Some`, and until then by a `None` now and then while
 /// waiting makes sense.
@@ -50,6 +53,8 @@ enum Ask {
     Confirm(String),
     /// How long its puts take now.
     Pace,
+    /// For these bytes of an object that it has just put.
+    Recent(String, Range<u64>),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,6 +62,7 @@ enum Outcome {
     Done,
     Stored(Stored),
     Pace(Duration),
+    Bytes(Bytes),
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 /// For one gatherer's workers, however slow the store is.
-const FEWEST: usize = 4;
+const FEWEST: usize = 2;
 /// How much longer than usual small calls may take. Saving urgent output takes about three times as long as they do.
 const TOLERANCE: Duration = Duration::from_millis(80);
 /// A put that takes longer may be sharing a link that small calls pass.
@@ -50,7 +50,7 @@ impl Turns {
     pub fn new() -> Arc<Self> {
         let (waiting, present) = Default::default();
         Arc::new(Self(Mutex::new(State {
-            count: FEWEST,
+            count: 2 * FEWEST,
             taken: 0,
             waiting,
             arrivals: 0,
@@ -73,7 +73,7 @@ impl Turns {
         let mut state = self.state();
         let usual = state.usual.map_or(time, |usual| usual.min(time));
         // With so few turns, a delay is not their doing.
-        let drift = if state.count == FEWEST { (time - usual) / 16 } else { Duration::ZERO };
+        let drift = if state.count == FEWEST { (time - usual) / 64 } else { Duration::ZERO };
         (state.usual, state.present) = (Some(usual + drift), time);
     }
 
@@ -158,7 +158,7 @@ mod tests {
                 taken_at
             }
         };
-        let mut puts = JoinSet::from_iter([Duration::ZERO; FEWEST].map(put));
+        let mut puts = JoinSet::from_iter([Duration::ZERO; 2 * FEWEST].map(put));
         sleep(LONGEST / 10).await;
         let patient = tokio::spawn(put(2 * LONGEST));
         // Twice as many as there are turns for.
@@ -172,7 +172,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn puts_that_are_stuck_give_up_their_turns() {
         let (turns, start, mut stuck) = (Turns::new(), Instant::now(), vec![]);
-        for _ in 0..=FEWEST {
+        for _ in 0..=2 * FEWEST {
             stuck.push(turns.take(Duration::ZERO).await);
         }
         assert_eq!(start.elapsed(), Duration::from_nanos(STORE_OVERDUE));
