@@ -27,6 +27,8 @@ pub const LARGEST_GATHERED: u64 = 1 << 20;
 pub const GATHERED_AT_ONCE: usize = 4;
 /// It does so for this long at most, since those puts may be stuck.
 pub const LONGEST_GATHERING: Time = SECOND / 2;
+/// A gatherer keeps output for this long after it has put it. A follower that keeps up has asked by then.
+pub const RECENT_OUTPUT: Time = 4 * SECOND;
 /// The [patience](Gathering::patience) of a checkpoint's objects. Output has less.
 pub const CHECKPOINT_PATIENCE: Time = 3 * SECOND / 2;
 

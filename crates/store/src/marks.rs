@@ -17,6 +17,7 @@ use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::endpoints::SHORTEST_DELAY;
 use crate::etcd::{Compare, Operation, Relation, Transaction};
 use crate::home::Home;
 use crate::log::padded;
@@ -120,18 +121,21 @@ async fn glance_or(
     }
 }
 
-/// Waits for a glance, unless a later one succeeds first: by then a newer mark may have replaced one that is locked.
-/// Every worker may be waiting, so none lists the marks for that.
-async fn glance_anew<Glance: Future<Output = bool>>(glance: impl Fn() -> Glance) -> bool {
-    let later = async {
-        sleep(MEMORY).await;
-        while timeout(MEMORY, Box::pin(glance())).await != Ok(true) {
-            sleep(MEMORY).await;
+/// Waits for a look at a mark, and gives false once a newer one has replaced it. While a mark is deleted, a slow server keeps
+/// all of its keys locked. Every worker may be waiting, so none lists the marks for that.
+async fn unless_replaced<Asked: Future<Output = bool>>(
+    look: impl Future<Output = bool>,
+    is_replaced: impl Fn() -> Asked,
+) -> bool {
+    let replacement = async {
+        sleep(2 * SHORTEST_DELAY).await;
+        while !Box::pin(is_replaced()).await {
+            sleep(2 * SHORTEST_DELAY).await;
         }
     };
     tokio::select! { biased;
-        is_there = Box::pin(glance()) => is_there,
-        () = later => true,
+        is_there = Box::pin(look) => is_there,
+        () = replacement => false,
     }
 }
 
@@ -230,19 +234,17 @@ impl Marks {
 
     /// A cheaper [`Marks::check`] of the objects alone, which usually takes one call. False proves nothing.
     pub async fn is_newest_there(&self) -> bool {
-        glance_anew(|| self.glance_at_newest()).await
-    }
-
-    async fn glance_at_newest(&self) -> bool {
         let (mut must_ask, mut missed) = (self.known().asked_at.is_none_or(|at| at.elapsed() > MEMORY), None);
         for _ in 0..LOOKS {
             if must_ask && self.look_with(Vec::new()).await.is_err() {
                 break;
             }
             let newest = self.known().newest;
+            let is_replaced =
+                || async { self.look_with(Vec::new()).await.is_ok_and(|it| it.reached() > newest) };
             if missed == Some(newest) {
                 break;
-            } else if self.has(newest).await {
+            } else if unless_replaced(self.has(newest), is_replaced).await {
                 return true;
             }
             (must_ask, missed) = (true, Some(newest));
@@ -397,14 +399,14 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_locked_mark_is_awaited_only_until_a_newer_one_shows() {
         let start = Instant::now();
-        assert!(glance_anew(|| async move { start.elapsed() > SILENCE || pending().await }).await);
-        assert_eq!(start.elapsed(), 3 * MEMORY);
+        assert!(!unless_replaced(pending(), || ready(start.elapsed() > SILENCE)).await);
+        assert_eq!(start.elapsed(), SILENCE + 2 * SHORTEST_DELAY);
         for is_there in [false, true] {
-            let slow = || async move {
+            let slow = async move {
                 sleep(4 * SILENCE).await;
                 is_there
             };
-            assert_eq!(glance_anew(slow).await, is_there);
+            assert_eq!(unless_replaced(slow, || ready(false)).await, is_there);
         }
     }
 

@@ -15,7 +15,7 @@ use kahn_protocol::time::{SECOND, Time};
 
 use super::health::Health;
 use super::members::{Member, Members};
-use crate::io::Link;
+use crate::io::{Link, RECENT_OUTPUT};
 
 /// More would make a gatherer's share of the traffic a burden to its own processes.
 const WORKERS_PER_GATHERER: usize = 50;
@@ -27,10 +27,12 @@ const SLOW: f64 = 0.7;
 #[derive(Default)]
 pub(super) struct Gathering {
     /// Each stands in for the one before it. There are two even if one has all the work.
-    pub chosen: Vec<Contact>,
+    chosen: Vec<Contact>,
     /// How many have workers of their own.
     needed: usize,
     slow_at: BTreeMap<WorkerId, Time>,
+    /// When each was last among the chosen.
+    chosen_at: BTreeMap<Contact, Time>,
 }
 
 impl Gathering {
@@ -68,6 +70,8 @@ impl Gathering {
             chosen.extend(best.map(|(_, member)| member));
         }
         let chosen = Vec::from_iter(chosen.into_iter().map(Member::contact));
+        self.chosen_at.extend(chosen.iter().map(|&gatherer| (gatherer, now)));
+        self.chosen_at.retain(|_, at| now < *at + RECENT_OUTPUT);
         let has_changed = (needed, &chosen) != (self.needed, &self.chosen);
         (self.needed, self.chosen) = (needed, chosen);
         has_changed
@@ -79,6 +83,11 @@ impl Gathering {
         let first = *self.chosen.get(place)?;
         let second = self.chosen[(place + 1) % self.chosen.len()];
         Some(Gatherers { first, second: (second != first).then_some(second) })
+    }
+
+    /// Those that may still have output that they have put.
+    pub fn recent(&self) -> Vec<Contact> {
+        self.chosen_at.keys().copied().collect()
     }
 
     /// Whether it has workers of its own.

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kahn_core::io::Stored;
+use kahn_core::io::{RECENT_OUTPUT, Stored};
 use kahn_protocol::budget::Budget;
 use kahn_protocol::plan::Contact;
 use kahn_transport::{Credentials, Streams};
@@ -19,8 +19,6 @@ use tokio::task::JoinSet;
 use super::offers::Offers;
 use super::{Ask, Outcome};
 
-/// A follower that keeps up has asked by then.
-const KEPT_FOR: Duration = Duration::from_secs(4);
 /// They take at most this part of the memory for what is on its way to the store.
 const STAGING_PARTS: u64 = 4;
 
@@ -37,7 +35,7 @@ impl Recent {
         let (recent, object, charge) = (self.clone(), object.clone(), budget.stage(*object_bytes));
         self.objects().insert(object.clone(), chunks.concat().into());
         tokio::spawn(async move {
-            tokio::time::sleep(KEPT_FOR).await;
+            tokio::time::sleep(Duration::from_nanos(RECENT_OUTPUT)).await;
             drop((recent.objects().remove(&object), charge));
         });
     }
