@@ -85,6 +85,7 @@ the [manual](../README.md) describes the present. A new decision or measurement 
 - [The log](decisions/store-and-log.md): an append creates a numbered record if it is absent, and trimming lets no paused writer in.
 - [Calls to the store](decisions/store-calls.md): output is gathered into few large puts, and a late put is overtaken under another key. **Partly replaced** by the next.
 - [The pace of puts](decisions/puts-follow-the-stores-progress.md): they go through a window, oldest first, and are repeated only once their bytes have stopped.
+- [Urgent output first](decisions/urgent-output-first.md): gatherers are chosen and overtaken, large tokens have their own lane, and repeats avoid a frozen server.
 - [Storms](decisions/store-storms.md): tries, flushes and large puts have budgets for the cluster, so a slow store is offered no more.
 - [When a put counts](decisions/put-then-mark-then-object.md): after the newest mark has been seen, and then the object.
 - [Held up by the store](decisions/held-up-by-the-store.md): every request gets an answer, so a long one is the store's doing.

@@ -141,8 +141,11 @@ impl Sample {
         self.antenna(source).cloned().unwrap_or_else(|| format!("`{source}`"))
     }
 
+    /// Whether only a second reading can tell that it is losing input.
     fn may_be_losing(&self) -> bool {
-        self.sources().any(|source| source.gap_bytes > 0 && !source.ended && source.recent_gaps.is_none())
+        let lossy = || self.sources().filter(|source| source.gap_bytes > 0 && !source.ended);
+        let recent = || lossy().map(|source| source.recent_gaps.unwrap_or_default());
+        recent().all(|(gaps, _)| gaps == 0) && recent().any(|(_, length)| length == 0)
     }
 
     fn may_be_late(&self, job: &Job) -> bool {

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use clap::Args;
+use futures_util::future::OptionFuture;
 use kahn_client::ledger::{Event, JobState};
 use kahn_client::{Client, Cursor};
 use kahn_ingest::Journal;
@@ -89,16 +90,18 @@ impl Status {
             Client::open_to_look_at(&self.job.store.location, name).await?.look_for_leader().await?;
         let has_stopped = client.job(name)?.state.has_stopped();
         let releases = async { if has_stopped { None } else { other_releases(&client).await } };
-        let (sampled, other_releases) = tokio::join!(sample(&client, name), releases);
-        let (mut journal, mut now, unfit_workers) = sampled?;
         let is_running = client.status(name)?.state == JobState::Running;
+        let network = async || timeout(TREND_SPAN, client.network(client.job(name).ok()?)).await.ok()?.ok();
+        let is_wanted = is_running || is_only_delayed(client.job(name)?, &client.status(name)?);
+        let early = OptionFuture::from(is_wanted.then(&network));
+        let (sampled, other_releases, early) = tokio::join!(sample(&client, name), releases, early);
+        let (mut journal, mut now, unfit_workers) = sampled?;
         let (mut before, mut outline) = (None, None);
         let later = tokio::time::sleep(TREND_SPAN);
         // A network that cannot be read costs only the trend, the views and the antennas' names.
         let has_losses = !now.unheard.is_empty() || !Loss::all(&now, None).is_empty();
-        if (is_running || has_losses || is_only_delayed(client.job(name)?, &client.status(name)?))
-            && let Ok(Ok(network)) = timeout(TREND_SPAN, client.network(client.job(name)?)).await
-        {
+        let network = if early.is_none() && has_losses { network().await } else { early.flatten() };
+        if let Some(network) = network {
             let views = Views::of(&network, registry);
             let timetable = views.as_deref().map(Views::timetable);
             (now.timetable, outline) = (timetable.clone(), Some(Arc::new(Outline::of(&network)?)));
