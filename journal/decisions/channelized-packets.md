@@ -36,6 +36,11 @@ Only the chosen ones were built, except where a figure is given. The others' cos
 - The manual counts a SNAP2's `seq` from its `sync_time`, but OVRO-LWA's own pipeline takes it to be from 1970. So the array file can overrule the packets.
 - A SPEAD heap's size does not tell 4 bits from 8. Without `heap`'s channels, a wrong `bits` would have been believed.
 - A job could start before the map's `spectra` had changed, and saved the old channels as the new. A tester (a model) found it. The log now has that date.
+- That date took it that every listener follows within 1.5 s. One that was cut off from etcd went on with the old channels, and a whole night was saved wrong (`cut_off_listener_keeps_the_old_channels`).
+  Now the log says that a change is under way, and `map` logs its date once each listener has answered with the new map, or refuses connections. So a `map` that is interrupted leaves jobs refused.
+  Marking each block with its map would need no wait, but changes the disks' format. A listener that the same change drops is not asked.
+- A packet with a wrong time inside its own sheet was taken, and the right one then lost to it: 15 times in 48. Mostly the gap in its own place hid that from the weights. Now two packets for one place leave a gap, and a sheet whose end came early waits.
+  Choosing by their order would save one spectrum, and be wrong after reordering.
 - With under four channels, the RFI reporter declared no tokens, and failed.
 
 ## Cost
@@ -61,4 +66,4 @@ At so low a rate a sheet's 8 ms are only 1.5 KB, and listening took 6.9 ns again
 ## Not done
 
 No real F-engine has been tried. The sky judges clocks by the same fringe as for samples, which in spectra shows only where a baseline's phase is nearly flat across the band; otherwise arrivals decide. That is reasoned, not measured.
-A packet whose wrong time falls inside its own open sheet is taken as right. `kahn dump` and VDIF exports refuse spectra, and a network of one's own cannot read them.
+`kahn dump` and VDIF exports refuse spectra, and a network of one's own cannot read them.

@@ -1,7 +1,7 @@
 # Each integration's residuals weigh its baselines
 
 **Problem.** With a quarter of the power in a Galactic plane, 20 antennas had gains that were right to 3.5°, and no weight. Every low-frequency sky has that much.
-Of 54 simulated nights of 16 or 48 antennas, one had any weight. In those the gains were wrong or unknown too: on short baselines the emission is ten times the calibrator.
+Of 54 simulated nights of 16 or 48 antennas, one had over 1% with weight. In those the gains were wrong or unknown too: on short baselines the emission is ten times the calibrator.
 
 ## Which baselines count
 

@@ -18,5 +18,5 @@ Set gains are always held. The solver goes on fitting beside them, so it needs n
 
 On etcd and MinIO, one run each. With 256 channels and no worker, `set --gains` took 0.7 to 1.0 s, where `--flag` took 0.5. With 64 channels on five workers it took 0.3 to 0.6 s, and the night saved again 4.3 s after a kill.
 
-**The worst gap is the log.** A file is 1.9 MB there at 256 channels, and every replay needs it. Events would have held it again, so they have only its length. A job may have 32 MiB of such settings, and more are refused.
+**The worst gap is the log.** A file is 1.9 MB there at 256 channels, and every replay needs it. Events would have held it again, so they have only its length. A job may have 32 MiB of such settings, and more are refused. At that size a `set` took 3.9 s in a running night, which kept its pace.
 Keeping the files in the bucket would lift that, but workers would have to fetch them before a process opens. That is not built.

@@ -284,6 +284,8 @@ pub struct Drops {
 /// How a holder is doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HolderStatus {
+    /// The index in the map's log up to which its listener has taken the map. The holder's host fills it in.
+    pub followed: u64,
     /// What the journal may take of its disk.
     pub capacity_bytes: u64,
     /// How much of that it cannot free, since a job keeps it.

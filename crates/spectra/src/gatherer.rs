@@ -3,6 +3,9 @@
 //! A packet may have under a hundred bytes of each input, and the journal's work goes by frames. So the packets of a few
 //! milliseconds fill a **sheet**, which is then cut into its inputs. A sheet that stays unfinished gives just what it has,
 //! so another listener can fill a hole of one packet.
+//!
+//! The journal tells a frame whose time is wrong by the right frame that comes for that time. It cannot see into a sheet,
+//! so there two packets for one time leave a gap.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -52,6 +55,8 @@ struct Sheet {
     table: Vec<u8>,
     /// The values that it has, in order and apart.
     heard: Vec<Range<usize>>,
+    /// Where those of its last packet end.
+    last: usize,
     at: Duration,
 }
 
@@ -60,6 +65,12 @@ impl Sheet {
         self.heard
             .get(self.heard.partition_point(|it| it.end <= values.start))
             .is_some_and(|it| it.start < values.end)
+    }
+
+    fn remove(&mut self, values: &Range<usize>) {
+        let sides =
+            |it: &Range<usize>| [it.start..it.end.min(values.start), it.start.max(values.end)..it.end];
+        self.heard = self.heard.iter().flat_map(sides).filter(|it| !it.is_empty()).collect();
     }
 
     fn add(&mut self, values: Range<usize>) {
@@ -124,7 +135,7 @@ impl Cutter {
         let mut table = self.spares.pop().unwrap_or_default();
         table.resize(self.sheet_values() * inputs * self.spectra.value_bytes(), 0);
         self.open_bytes += table.len();
-        Sheet { number, table, heard: Vec::new(), at }
+        Sheet { number, table, heard: Vec::new(), last: 0, at }
     }
 
     fn cut(&mut self, (first, inputs, sender): Source, sheet: Sheet, take: &mut impl FnMut(Run)) {
@@ -153,7 +164,9 @@ impl Cutter {
         take: &mut impl FnMut(Run),
     ) {
         let all = self.sheet_values();
-        let is_ready = |it: &mut Sheet| it.heard.first() == Some(&(0..all)) || it.at + PATIENCE <= now;
+        // If its end came early, the right packet for that may be next.
+        let is_ready =
+            |it: &mut Sheet| it.last == all && it.heard.first() == Some(&(0..all)) || it.at + PATIENCE <= now;
         while let Some(sheet) = sheets.pop_front_if(is_ready) {
             self.cut(source, sheet, take);
         }
@@ -264,10 +277,7 @@ impl Gatherer {
             let more = if is_whole { (tiles - done).min((cutter.tiles - within) as usize) } else { 1 };
             let start = within as usize * tile_values + place;
             let new = start..start + more * count + padding;
-            // Other values for one time are for the journal's rules to judge, so they go on a sheet of their own.
-            let known =
-                sheets.iter().rposition(|it| it.number == number).filter(|&at| !sheets[at].has_any(&new));
-            let at = known.unwrap_or_else(|| {
+            let at = sheets.iter().rposition(|it| it.number == number).unwrap_or_else(|| {
                 sheets.push_back(cutter.open(number, inputs, now));
                 sheets.len() - 1
             });
@@ -275,7 +285,12 @@ impl Gatherer {
             let (to, rest) = sheet.table[new.start * step..new.end * step].split_at_mut(more * count * step);
             cutter.spectra.recode(&values[(done * row + skipped) * step..], to);
             rest.fill(0);
-            sheet.add(new);
+            sheet.last = new.end;
+            if sheet.has_any(&new) {
+                sheet.remove(&new)
+            } else {
+                sheet.add(new)
+            }
             (sheet.at, done) = (sheet.at.max(now), done + more);
         }
         cutter.cut_ready(source, sheets, now, take);

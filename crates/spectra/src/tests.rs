@@ -170,7 +170,7 @@ fn streams_have_just_what_was_heard_through_loss_repeats_and_reordering() {
 }
 
 #[test]
-fn other_values_for_one_time_reach_the_journal() {
+fn other_values_for_a_time_that_has_been_given_reach_the_journal() {
     let spectra = arrays().next().unwrap();
     let (mut gatherer, (mut datagram, _), mut runs) =
         (Gatherer::new(&spectra).unwrap(), packets(&spectra).remove(0), vec![]);
@@ -180,9 +180,26 @@ fn other_values_for_one_time_reach_the_journal() {
         datagram[32] = code;
         let (packet, _) = gatherer.decode(&datagram, 0).unwrap().unwrap();
         gatherer.hear(packet, ([127, 0, 0, 1], 1).into(), Duration::ZERO, &mut take).unwrap();
+        gatherer.tick(Duration::MAX, &mut take);
     }
-    gatherer.tick(Duration::MAX, &mut take);
     assert_eq!(runs, [(runs[0].0, 0x19), (runs[0].0, 0x2a)]);
+}
+
+#[test]
+fn a_packet_with_a_later_time_or_that_of_its_own_sheet_leaves_gaps_and_no_wrong_value() {
+    // A sheet has 24 spectra, of which the last is number 119.
+    let stated = Stated { format: "snap2".into(), bits: 4, channel_width: 3e3, ..Stated::default() };
+    let spectra = stated.settle(32, 2).unwrap();
+    let all = Vec::from_iter(packets(&spectra).into_iter().step_by(4));
+    let right = gather(&spectra, &[0], &Vec::from_iter(&all)).remove(&0).unwrap();
+    for (own, stated) in [(100, 101), (100, 99), (100, 108), (100, 119), (95, 96), (95, 119), (119, 96)] {
+        let (mut stray, mut heard) = (all[own].clone(), Vec::from_iter(&all));
+        stray.0[..8].copy_from_slice(&(stated as u64).to_be_bytes());
+        heard[own] = &stray;
+        let mut expected = right.clone();
+        [own, stated].into_iter().for_each(|time| expected[32 * time..][..32].fill(0));
+        assert!(gather(&spectra, &[0], &heard)[&0] == expected, "{own} as {stated}");
+    }
 }
 
 #[test]

@@ -102,6 +102,21 @@ class Board(Engines):
             )
 
 
+class Noisy(Board):
+    """The same with noise."""
+
+    values, scale, loss = noise(32, 4, 2.2, 7), 90, 0.0001
+    payloads = tuple(it.tobytes() for it in nibbles(values))
+
+    def stamp(self, count):
+        return count
+
+    def packets(self, first):
+        for at, count in enumerate(range(first, first + self.step)):
+            header = struct.pack(">QLHHHHLLL", self.stamp(count), self.zero, 4, 4, 32, 32, 0, 0, 0)
+            yield header + self.payloads[count % PERIOD], 0, at
+
+
 class Night(Site):
     def use_servers(self):
         etcd = Etcd(self).start()

@@ -294,9 +294,9 @@ pub struct Array {
     /// Those of the map, and of the jobs by their folders. A snapshot of format 4 ends before them.
     #[serde(deserialize_with = "unless_absent")]
     spectra: (Option<Spectra>, BTreeMap<String, Spectra>),
-    /// The date at which a map last changed what the streams hold. A snapshot of format 4 ends before it.
+    /// See [`Change::RetunedAt`]. A snapshot of format 4 ends before it.
     #[serde(deserialize_with = "unless_absent")]
-    retuned_at: Option<Block>,
+    pub retuned_at: Option<Block>,
 }
 
 pub type Runs = BTreeMap<Station, Vec<Range<Block>>>;
@@ -358,7 +358,12 @@ pub enum Change {
     Dropped(Dropped),
     MapOfSpectraAt(AntennaMap, Spectra, Block),
     BindSpectra(String, Binding, Spectra, Option<Stored>),
+    /// From when on [`FOLLOWED_WITHIN`] holds for a change of the map's streams, or [`UNCONFIRMED`].
+    RetunedAt(Block),
 }
+
+/// The streams are changing, and some listener may still have the old ones.
+pub const UNCONFIRMED: Block = Block::MAX;
 
 impl Change {
     pub fn map(map: AntennaMap, date: Block) -> Self {
@@ -379,12 +384,12 @@ impl Change {
 
 impl State for Array {
     type Change = Change;
-    const FORMAT: u8 = 5;
+    const FORMAT: u8 = 6;
 
     fn from_snapshot(bytes: &[u8]) -> Result<Self> {
         let [1, ..] = bytes else {
             let mut array: Self =
-                decode_as(if let [format @ 2..=4, ..] = *bytes { format } else { Self::FORMAT }, bytes)?;
+                decode_as(if let [format @ 2..=5, ..] = *bytes { format } else { Self::FORMAT }, bytes)?;
             array
                 .moved
                 .clone()
@@ -403,7 +408,7 @@ impl State for Array {
     }
 
     fn from_record(bytes: &[u8]) -> Result<Change> {
-        decode_as(if let [format @ 1..=4, ..] = *bytes { format } else { Self::FORMAT }, bytes)
+        decode_as(if let [format @ 1..=5, ..] = *bytes { format } else { Self::FORMAT }, bytes)
     }
 
     fn apply(&mut self, change: Change) {
@@ -412,11 +417,12 @@ impl State for Array {
             Change::FirstMapAt(map, date) => self.apply(Change::MapAt(map.into(), date)),
             Change::MapAt(map, date) => {
                 if self.map.as_ref().is_some_and(|old| !is_same_stream(&old.spectra, &map.spectra)) {
-                    self.retuned_at = Some(date);
+                    self.retuned_at = self.retuned_at.max(Some(date));
                 }
                 self.note_dropped(&map, date);
                 self.follow(map);
             }
+            Change::RetunedAt(date) => self.retuned_at = Some(date),
             Change::MapOfSpectraAt(map, spectra, date) => {
                 self.apply(Change::MapAt(AntennaMap { spectra: Some(spectra), ..map }, date));
             }
@@ -486,6 +492,10 @@ impl Array {
 
     /// A block does not say by which map it was heard, so no job may begin before the last change of the spectra.
     pub fn check_start(&self, start: u64) -> Result<()> {
+        ensure!(
+            self.retuned_at != Some(UNCONFIRMED),
+            Refused("not every listener is known to have the map's new `spectra`; run `kahn map --array FILE` again".into())
+        );
         let first = self.retuned_at.map_or(0, |date| (date + blocks(FOLLOWED_WITHIN)).div_ceil(10));
         ensure!(
             start >= first,

@@ -21,6 +21,7 @@ mod map;
 mod progress;
 mod proposal;
 mod reading;
+mod retuning;
 mod service;
 mod survey;
 
@@ -42,7 +43,7 @@ use self::jobs::Jobs;
 pub use self::links::HOLDER_GREETING;
 use self::links::Links;
 pub use self::map::{AntennaMap, Binding, FOLLOWED_WITHIN, Route};
-use self::map::{Bound, Change, Runs};
+use self::map::{Bound, Change, Runs, UNCONFIRMED, is_same_stream};
 pub use self::proposal::Proposal;
 pub use self::service::{DiskSettings, Memo, Service, is_missing_frames};
 use self::survey::CALLS_AT_ONCE;
@@ -119,9 +120,20 @@ impl Array {
                 fits(&job.binding, &map)
                     .with_context(|| Refused(format!("the job in {folder} reads the array")))?;
             }
+            let is_retuned =
+                array.map.as_ref().is_some_and(|old| !is_same_stream(&old.spectra, &map.spectra));
+            if is_retuned && array.retuned_at != Some(UNCONFIRMED) {
+                return Ok(Some(Change::RetunedAt(UNCONFIRMED)));
+            }
             Ok((array.map.as_deref() != Some(&map)).then(|| Change::map(map.clone(), self.0.links.date())))
         };
-        self.log().await?.change(decide).await
+        let log = self.log().await?;
+        log.change(decide).await?;
+        if log.view().state.retuned_at == Some(UNCONFIRMED) {
+            log.change(decide).await?;
+            self.confirm_retuning().await?;
+        }
+        Ok(())
     }
 
     /// The failure domains by which holders choose who stands in for a listener.
@@ -249,7 +261,7 @@ fn fits(binding: &Binding, map: &AntennaMap) -> Result<()> {
     let [wanted, heard] =
         [&binding.spectra, &map.spectra].map(|it| it.as_ref().map_or("samples".into(), ToString::to_string));
     ensure!(
-        map::is_same_stream(&binding.spectra, &map.spectra),
+        is_same_stream(&binding.spectra, &map.spectra),
         Refused(format!("the job takes {wanted}, and the map has {heard}"))
     );
     let (wanted, heard) = (binding.sample_rate, map.sample_rate);

@@ -347,6 +347,7 @@ impl<W: World> Holder<W> {
             }
         };
         HolderStatus {
+            followed: 0,
             capacity_bytes: capacity - space::reserve(capacity),
             kept_bytes: state.space.kept_bytes(capacity, &state.plan.kept),
             expended_to: state.space.expended_to,

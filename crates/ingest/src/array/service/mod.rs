@@ -10,11 +10,12 @@ mod news;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use kahn_disk::Disk;
-use kahn_journal::{Holder, Place, Plan};
+use kahn_journal::{Holder, Place, Plan, Reply, Request};
 use kahn_transport::{Stream, Streams};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -54,6 +55,8 @@ pub struct Service {
     maps: watch::Sender<Option<Arc<AntennaMap>>>,
     /// The map that the listener has last taken.
     tuned: watch::Receiver<Option<Arc<AntennaMap>>>,
+    /// The index in the log up to which the listener has been told.
+    followed: Arc<AtomicU64>,
 }
 
 impl Service {
@@ -130,8 +133,15 @@ impl Service {
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         let runtime =
             runtime.max_blocking_threads(STORE_THREADS).thread_name("store").enable_all().build()?;
-        let service =
-            Self { holder: holder.clone(), runtime: runtime.handle().clone(), address, cluster, maps, tuned };
+        let service = Self {
+            holder: holder.clone(),
+            runtime: runtime.handle().clone(),
+            address,
+            cluster,
+            maps,
+            tuned,
+            followed: Arc::default(),
+        };
         let thread = std::thread::Builder::new().name("journal".into()).stack_size(crate::STACK_BYTES);
         thread.spawn(move || {
             // What the listener has read waits in memory for this thread and the disk's.
@@ -208,6 +218,7 @@ impl Service {
                 });
                 self.holder.world().note(memo);
             }
+            self.followed.store(index, SeqCst);
             while log.view().index == index {
                 if let Err(error) = log.await_news(WATCH_FOR, POLL_EVERY).await {
                     complaints.make(format_args!("cannot read the map of antennas: {error:#}"));
@@ -224,12 +235,21 @@ impl Service {
 
     /// Serves a connection that began with [`HOLDER_GREETING`](super::HOLDER_GREETING).
     pub fn accept(&self, first: Stream, streams: Arc<Streams>) {
-        let holder = self.holder.clone();
+        let service = self.clone();
         self.runtime.spawn(async move {
             let mut first = first.into_this_runtime()?;
             let (from, end) = wire::receive(&mut first).await?;
-            wire::answer_calls(streams.watched(end, from, first), |request| holder.answer(request)).await
+            wire::answer_calls(streams.watched(end, from, first), |request| service.answer(request)).await
         });
+    }
+
+    async fn answer(&self, request: Request) -> Result<Reply> {
+        let mut reply = self.holder.answer(request).await?;
+        if let Reply::Status(status) = &mut reply {
+            let followed = self.followed.load(SeqCst);
+            status.followed = if *self.tuned.borrow() == *self.maps.borrow() { followed } else { 0 };
+        }
+        Ok(reply)
     }
 }
 
